@@ -11,6 +11,8 @@ One term ended, the next began within 0.6 s, and about 50 blocks had three votes
 A block is derived only once its parent is here, and the liar's batches have to be asked for, so it fetched batches for 621 blocks of 1,232. Fetching a block takes two round trips, which is longer than the interval.
 With no liar (one seed), or with blocks of 75 ms (two), a restarted validator voted again within about 130 blocks. Why repairing the liar's lane gains nothing on the chain was not found. It resembles [a far node with short blocks](bug-very-far-or-thinly-linked-node-stays-behind.md).
 
+With [the vote guard](vote-guard.md) that plan showed it in none of 48 seeds, and its test of 240 stopped failing. The bug was only hidden: with one plain restart in place of the plan's eleven faults, six of the first ten seeds show it. That is the plan now.
+
 **Tried.** Asking one more holder every 5 ms in place of 20, and repairing lanes while the node is a commit behind. With each, a validator still missed over 700 blocks in a row in two seeds of four. Neither was kept.
 
 **Test.** `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar`.

@@ -1,6 +1,6 @@
 # A validator on an old disk can sign twice if nobody that reports has its later votes
 
-**Open.** Found in the project's own documents. It breaks R4. No fork follows while that validator and the other faulty ones are at most f.
+**Fixed** by [the vote guard](vote-guard.md), which gives up the second assumption below, for *finalize* alone. The rest of this page is as it was before that. Found in the project's own documents. It broke R4. No fork follows while that validator and the other faulty ones are at most f.
 
 **How it shows.** A validator's disk is copied, it votes to finalize a view, and no node that later reports hears that vote. It is put back on the copy while
 the view is still open, and votes to nullify it. Whoever has both votes can convict it as a liar.

@@ -369,3 +369,12 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing` | Slows the disk at once | First waits until no commit is unpublished | A new schedule began the scene during a quick sync. The block was then published in time, and the fare rightly admitted | Pending |
 | The planted bugs `stallers-asked-again`, `ancestors-by-height` and `live-ids-forgotten` | Patched the old fetch and commit | The same faults in the new code. The first also never asks a second peer before the timeout | The code moved. A random choice of peers is no longer the only defence | Pending |
 | `operators_who_share_no_secret_run_a_network_that_certifies_a_payment` and the others in `operating/ceremony.rs` that read a balance, and the new network's balance in `operating/last_resort.rs` | Read it with no token, and with a proof | Read it as the account's owner, on the word of f + 1 validators. A waiting node must still answer that owner 503 | A real network is now private. A new test reads a proved balance there with a credential | Pending |
+| `known_bug_a_validator_on_an_old_disk_never_signs_twice_though_nobody_heard_its_votes` | Expected to fail | Must pass, without its prefix. Its body is the same | [The bug is fixed](vote-guard.md) | Pending |
+| `a_mark_counts_once_a_quorum_has_shown_no_other_debut_of_its_key`, `a_node_keeps_each_validators_first_debut_through_a_restart_and_copies_those_that_it_lacks`, `a_folder_that_is_given_a_peers_debuts_does_not_pass_for_the_first` | Tested the debut | Deleted | The debut is gone. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` still tests what it was for, unchanged | Pending |
+| `a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote` | Tested `data/last-vote` | Deleted | That copy is gone. Such a journal is an old disk, which `simulate::tests::old_disk` covers | Pending |
+| `a_validator_sees_for_itself_that_its_journal_has_lost_its_end` | The log must say that the copy of the last vote showed the loss | Now `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again`: the log must say that it is fenced | The same | Pending |
+| `a_witness_shows_each_asker_its_own_latest_signatures` | A report has the asker's latest votes | Now `a_witness_shows_each_asker_the_latest_certificate_that_it_signed`: it has none | Single votes are no longer kept | Pending |
+| `stray_names_do_not_cost_a_validator_its_vote_journal`, `the_first_vote_ends_the_mark_of_an_unused_key` | A stray name in `data/last-vote`. Called `keep_last_vote` | One in `data/sync-probe`. Calls `drop_mark_after` | They follow the code that took over | Pending |
+| The simulation's seeds | Excused double votes after some unnoticed losses | Excuse none, and a quarter of those with room draw unheard votes and an old disk. Liars that withhold votes also withhold their word, and `false-testimony` lies about its view | [The bug is fixed](vote-guard.md) | Pending |
+| `the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run` | The log must have the debut's warning | The quorum needs the copy for one payment, and the log must then say that the original is fenced | The debut is gone, and a certificate with the copy's vote shows the same | Pending |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | A plan of eleven faults, twelve seeds at a time | The same network and liar with one restart, four seeds at a time | With the vote guard the old plan no longer showed the bug. The new one does in six seeds of ten | Pending |

@@ -33,7 +33,7 @@ pub use leaders::Leaders;
 pub use metrics::Stages;
 pub use node::{Node, Setup, start};
 pub use pools::Pools;
-pub use sync::{Debut, Journal, UnusedKey};
+pub use sync::{Journal, UnusedKey};
 pub use tollway_core::{
     chain::{Commit, Tip},
     sync::Choice,

@@ -79,12 +79,14 @@ struct Alarm {
     pace: Watch<Pace>,
     /// For a sleep that outlasts a change of pace.
     host: Host,
+    allows: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
     rings: Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>,
 }
 
 impl Alarm {
     /// Until the slowed clock shows `deadline`, or the alarm rings.
     async fn sleep_until(self, deadline: SystemTime) {
+        (self.allows)().await;
         loop {
             let pace = self.pace.get();
             let left = deadline.duration_since(pace.at(self.host.clock())).unwrap_or_default();
@@ -130,14 +132,18 @@ impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
         Self { runtime, stand_in, clock: None, alarm: None, folder: None, label: "", pace: None }
     }
 
-    /// In a child context with this `label`, `sleep_until` also returns when `rings` does. In those
-    /// that are `slowed`, time passes at `pace`.
-    pub fn with_alarm<Ring: Future<Output = ()> + Send + 'static>(
+    /// In a child context with this `label`, `sleep_until` never returns before `allows` does, and
+    /// then also when `rings` does. In those that are `slowed`, time passes at `pace`.
+    pub fn with_alarm<
+        Allow: Future<Output = ()> + Send + 'static,
+        Ring: Future<Output = ()> + Send + 'static,
+    >(
         self,
         host: Host,
         label: &'static str,
         slowed: &'static [&'static str],
         pace: Watch<Pace>,
+        allows: impl Fn() -> Allow + Send + Sync + 'static,
         rings: impl Fn() -> Ring + Send + Sync + 'static,
     ) -> Self {
         Self {
@@ -146,6 +152,7 @@ impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
                 slowed,
                 pace,
                 host,
+                allows: Arc::new(move || allows().boxed()),
                 rings: Arc::new(move || rings().boxed()),
             }),
             ..self

@@ -215,6 +215,9 @@ async fn the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run() {
     operators.begin(0..4);
     operators.pay().await;
     operators.all_vote().await;
+    // Without the last validator, the certificates that the others keep must have the first one's votes.
+    operators.nodes.pop();
+    operators.pay().await;
 
     operators.nodes.clear();
     shell(&root, "rm -r 0; mv original 0");
@@ -223,7 +226,7 @@ async fn the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run() {
     operators.start();
     operators.all_vote().await;
     let log = fs::read_to_string(root.join("0.log")).unwrap();
-    assert!(log.contains("this key has run from another folder"), "{log}");
+    assert!(log.contains("signing nothing until"), "{log}");
 }
 
 #[tokio::test]

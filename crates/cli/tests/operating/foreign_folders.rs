@@ -91,9 +91,9 @@ async fn stray_names_do_not_cost_a_validator_its_vote_journal() {
     network.wait_until_committing().await.unwrap();
     (0..4).for_each(|node| network.kill(node));
     fs::create_dir_all(network.data_path(0).join("votes/lost+found")).unwrap();
-    fs::create_dir_all(network.data_path(1).join("last-vote")).unwrap();
+    fs::create_dir_all(network.data_path(1).join("sync-probe")).unwrap();
     fs::write(network.data_path(0).join("votes/cafe"), "a note").unwrap();
-    fs::write(network.data_path(1).join("last-vote/notes.txt"), "a note").unwrap();
+    fs::write(network.data_path(1).join("sync-probe/notes.txt"), "a note").unwrap();
     network.start_all().unwrap();
     for node in [0, 1] {
         network.wait_for(node, |_| true).await.unwrap();

@@ -12,6 +12,12 @@ pub const FENCE_SPARE_ROUNDS: u32 = 2;
 /// it, and this is long enough for one that is up to dial again.
 pub const FENCE_SPARE_ROUNDS_STOPPED: u32 = 10;
 
+/// Votes to finalize that wait for the others' word. A chain that commits needs two.
+pub const HELD_VOTES_MAX: usize = 64;
+
+/// How often a validator says again which view it has entered, while the view before is not finalized.
+pub const ENTERED_VIEW_REPEAT: Duration = Duration::from_millis(200);
+
 /// The time allowed for a round trip to a quorum. A read waits this long for one, and a lease lasts
 /// at least this long.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);

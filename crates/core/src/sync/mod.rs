@@ -21,7 +21,7 @@ pub use self::{
     choice::Choice,
     condition::{Activity, Condition},
     conflict::Conflict,
-    fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, PeerStatus},
+    fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, HeldVotes, PeerStatus, VoteGuard},
     floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},
     history::{FillRound, Refill},

@@ -25,6 +25,16 @@ impl Signed {
     /// All that the journal of a key that has never voted holds. An empty journal is a lost one.
     pub const GENESIS: Self = Self { view: 0, kind: Kind::Finalize, is_certificate: true };
 
+    /// The view that this certificate takes a validator into. A notarization takes it nowhere until
+    /// it has saved the block.
+    pub fn leads_to(self, term_length: TermLength) -> Option<u64> {
+        match (self.is_certificate, self.kind) {
+            (true, Kind::Finalize) => Some(self.view.saturating_add(1)),
+            (true, Kind::Nullify) => Some(term_length.next_term_view(self.view)),
+            (true, Kind::Notarize) | (false, _) => None,
+        }
+    }
+
     fn is_finalization(self) -> bool {
         self.is_certificate && self.kind == Kind::Finalize
     }
@@ -65,15 +75,13 @@ impl VoteLog {
     }
 }
 
-/// The latest signatures of every validator, kept to show one that may have lost its own.
+/// The latest certificates, kept to show a validator that may have lost its part in them.
 /// `P` is the proof that goes with each.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SeenVotes<P> {
     certificate: Latest<P>,
     finalization: Latest<P>,
-    /// For each signer, its vote of each kind and then a certificate. Votes arrive unverified, but
-    /// only from their signer's own connection, so a forgery displaces only the forger's votes.
-    by_signer: Vec<[Latest<P>; 4]>,
+    by_signer: Vec<Latest<P>>,
     /// This node may have lost certificates above any that it can show, until it has seen a
     /// finalization that this allows. A certificate of another kind does not rule that out.
     floor: Floor,
@@ -83,10 +91,10 @@ type Latest<P> = Option<(u64, P)>;
 
 impl<P: Clone> SeenVotes<P> {
     /// The most that [`Self::evidence_for`] gives.
-    pub const EVIDENCE_MAX: usize = 5;
+    pub const EVIDENCE_MAX: usize = 2;
 
     pub fn new(validators: usize, floor: Floor) -> Self {
-        let by_signer = vec![Default::default(); validators];
+        let by_signer = vec![None; validators];
         Self { certificate: None, finalization: None, by_signer, floor }
     }
 
@@ -94,32 +102,31 @@ impl<P: Clone> SeenVotes<P> {
         self.floor = if floor.allows(self.finalized_view()) { Floor::GENESIS } else { floor };
     }
 
+    /// Single votes are not kept.
     pub fn record(&mut self, signed: Signed, signers: impl Iterator<Item = usize>, proof: &P) {
+        if !signed.is_certificate {
+            return;
+        }
         let keep = |latest: &mut Latest<P>| {
             if view(latest) < signed.view {
                 *latest = Some((signed.view, proof.clone()));
             }
         };
-        if signed.is_certificate {
-            keep(&mut self.certificate);
-        }
+        keep(&mut self.certificate);
         if signed.is_finalization() {
             keep(&mut self.finalization);
             self.set_floor(self.floor);
         }
         for signer in signers {
-            let Some([votes @ .., certificate]) = self.by_signer.get_mut(signer) else { continue };
-            keep(if signed.is_certificate {
-                certificate
-            } else {
-                &mut votes[signed.kind as usize]
-            });
+            if let Some(latest) = self.by_signer.get_mut(signer) {
+                keep(latest);
+            }
         }
     }
 
-    /// The asker's latest signatures, if it is a validator, and the highest certificate.
+    /// The latest certificate that the asker signed, if it is a validator, and the highest of all.
     pub fn evidence_for(&self, asker: Option<usize>) -> impl Iterator<Item = &P> {
-        let own = asker.into_iter().flat_map(|asker| &self.by_signer[asker]);
+        let own = asker.into_iter().map(|asker| &self.by_signer[asker]);
         own.chain([&self.certificate]).flatten().map(|(_, proof)| proof)
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_actor::Feedback;
 use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
@@ -18,14 +19,19 @@ use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
 use tokio::sync::oneshot;
 use tollway_core::{
-    sync::{BLANK_TERMS, Signed},
+    sync::{Kind, Signed, VoteGuard},
     term::Term,
     voter::{Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
 use super::{
-    ENGINE_START, Oversight, Proposer, Voter, transport::channel, vote_filter::VoteFilter,
+    ENGINE_START, Oversight, Proposer, Voter,
+    disk_timer::retime_slow_disk,
+    holder::Holder,
+    signer::{GuardedSigner, guarded, unguarded},
+    transport::{channel, channel_through},
+    vote_filter::VoteFilter,
     voter::view_timeout,
 };
 use crate::{
@@ -33,9 +39,9 @@ use crate::{
     leaders::elector,
     limits,
     misbehaviour::{Accusation, Recorder},
-    p2p::{Channel, Inbox, Peers},
+    p2p::{Channel, Inbox, Peers, To},
     reclocked::Reclocked,
-    sync::{Freshness, Journal, Witness},
+    sync::{Freshness, Journal, Witness, fence::Evidence},
 };
 
 /// The engine's task that casts votes. Its only timer is the view's, and whenever that fires it votes to
@@ -57,6 +63,14 @@ pub struct Consensus {
     pub oversight: Oversight,
 }
 
+/// What the running engine calls.
+#[derive(Clone)]
+struct Adapter {
+    consensus: Consensus,
+    guard: Watch<VoteGuard>,
+    holder: Holder,
+}
+
 impl Consensus {
     /// Starts voting, in views after `floor`.
     pub fn start_engine(
@@ -64,6 +78,7 @@ impl Consensus {
         context: impl Runtime,
         signer: VoteScheme,
         floor: Option<EngineFinalization>,
+        guard: Watch<VoteGuard>,
         certificates: Inbox,
     ) -> Handle<()> {
         let Voter { host, spec, lanes, .. } = &self.voter;
@@ -75,20 +90,27 @@ impl Consensus {
         self.voter.standing.note_started();
         host.spawn("watchdog", self.clone().watch_leaders());
         let filter = VoteFilter::new(self.peers.clone());
+        let holder = Holder::new(
+            self.peers.clone(),
+            self.witness.clone(),
+            spec.epoch_at(ENGINE_START).quorum(),
+        );
+        holder.start(host);
+        let adapter = Adapter { consensus: self.clone(), guard: guard.clone(), holder };
         let config = Config {
-            scheme: signer,
+            scheme: GuardedSigner { keys: signer, guard: guard.clone() },
             elector: elector(spec),
             blocker: filter.clone(),
-            automaton: self.clone(),
-            relay: self.clone(),
-            reporter: self.clone(),
+            automaton: adapter.clone(),
+            relay: adapter.clone(),
+            reporter: adapter.clone(),
             // Otherwise a second vote that comes after the view's certificate leaves no proof.
             track_historical_votes: true,
             strategy: Sequential,
             partition: Journal::PARTITION.into(),
             mailbox_size: limits::ENGINE_MAILBOX,
             epoch: Epoch::zero(),
-            floor: floor.map_or(genesis, Floor::Finalized),
+            floor: floor.map_or(genesis, |floor| Floor::Finalized(guarded(floor))),
             replay_buffer: limits::JOURNAL_BUFFER_BYTES,
             write_buffer: limits::JOURNAL_BUFFER_BYTES,
             page_cache: Journal::page_cache(),
@@ -106,20 +128,26 @@ impl Consensus {
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
         let votes = filter.screen(host, spec, lanes.view(), votes);
-        let mut votes = channel(&self.peers, Channel::Votes, votes);
-        votes.0.last_vote = Some(self.last_vote.clone());
-        let (storage, sent) = (context.child("last_vote"), votes.0.last_sent.clone());
+        let send_vote = move |to, bytes| adapter.send_vote(to, bytes);
+        let votes = channel_through(&self.peers, Channel::Votes, votes, send_vote);
+        let (last_vote, earlier) = (self.last_vote.clone(), self.last_vote.get());
+        let first_vote = async move { last_vote.until(|&last| last != earlier).await };
+        host.spawn(
+            "mark",
+            Journal::drop_mark_after(first_vote, context.child("mark"), host.clone()),
+        );
         let (syncs, waits) = (self.freshness.sync.clone(), self.voter.standing.disk_waits.clone());
         host.spawn(
-            "last_vote",
-            Journal::keep_last_vote(storage, host.clone(), sent, syncs.clone()),
+            "disk_timer",
+            retime_slow_disk(context.child("timer"), host.clone(), syncs.clone()),
         );
-        let oversight = self.oversight.clone();
+        let (oversight, gate) = (self.oversight.clone(), self.oversight.clone());
         let context = Reclocked::with_few_files(context, syncs, waits).with_alarm(
             host.clone(),
             VOTER_LABEL,
             SLOWED_LABELS,
             oversight.pace.clone(),
+            move || gate.clone().until_may_nullify(guard.clone()),
             move || oversight.clone().alarm(),
         );
         Engine::new(context, config).start(votes, certificates, repairs)
@@ -145,14 +173,29 @@ impl Consensus {
     }
 }
 
-impl Automaton for Consensus {
+impl Adapter {
+    fn send_vote(&self, to: To, bytes: Bytes) {
+        let vote = Evidence::leading_vote(bytes.clone()).expect("the engine sends votes").signed;
+        match vote.kind {
+            Kind::Finalize => self.holder.hold(vote.view, bytes),
+            Kind::Notarize | Kind::Nullify => self.consensus.peers.send(to, Channel::Votes, bytes),
+        }
+        self.consensus.last_vote.update(|last| *last = Some(vote).max(*last));
+    }
+}
+
+impl Automaton for Adapter {
     type Context = Context<Digest, PublicKey>;
     type Digest = Digest;
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
-        let (proposer, view) = (self.proposer.clone(), context.view().get());
-        self.answer("propose", async move {
-            (Term::of(view).0 > BLANK_TERMS).then_some(())?;
+        let (proposer, view) = (self.consensus.proposer.clone(), context.view().get());
+        let may_vote = self.guard.get().may_sign(Kind::Notarize, view);
+        self.consensus.answer("propose", async move {
+            // Only its own block could lift the guard in this term.
+            if !may_vote {
+                return None;
+            }
             let block = proposer.propose(view, context.parent.1.into()).await?;
             proposer.voter.standing.vouch().await;
             Some(block.into())
@@ -160,10 +203,12 @@ impl Automaton for Consensus {
     }
 
     async fn verify(&mut self, context: Self::Context, payload: Digest) -> oneshot::Receiver<bool> {
-        let (voter, view, parent) = (self.voter.clone(), context.view().get(), context.parent.1);
-        let leader = self.peers.directory().peer(&context.leader);
-        self.answer("verify", async move {
-            (Term::of(view).0 > BLANK_TERMS).then_some(())?;
+        let (voter, guard) = (self.consensus.voter.clone(), self.guard.clone());
+        let (view, parent) = (context.view().get(), context.parent.1);
+        let leader = self.consensus.peers.directory().peer(&context.leader);
+        self.consensus.answer("verify", async move {
+            // The engine asks for the signature only once, and the parent's finalization may allow it.
+            guard.until(|guard| guard.may_sign(Kind::Notarize, view)).await;
             match voter
                 .verify(Proposal { view, parent: parent.into(), block: payload.into() })
                 .await
@@ -182,11 +227,11 @@ impl Automaton for Consensus {
     }
 }
 
-impl CertifiableAutomaton for Consensus {
+impl CertifiableAutomaton for Adapter {
     /// Never `false` and never declined: either could halt the chain for good.
     async fn certify(&mut self, _: Round, payload: Digest) -> oneshot::Receiver<bool> {
-        let consensus = self.clone();
-        self.answer("certify", async move {
+        let consensus = self.consensus.clone();
+        self.consensus.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
             consensus.freshness.voted.update(|voted| voted.raise(block.height()));
             consensus.oversight.note_saved(consensus.voter.host.clock());
@@ -195,7 +240,7 @@ impl CertifiableAutomaton for Consensus {
     }
 }
 
-impl Relay for Consensus {
+impl Relay for Adapter {
     type Digest = Digest;
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
@@ -207,12 +252,17 @@ impl Relay for Consensus {
 }
 
 /// The engine reports every vote and certificate that it handles.
-impl Reporter for Consensus {
-    type Activity = Activity<VoteScheme, Digest>;
+impl Reporter for Adapter {
+    type Activity = Activity<GuardedSigner, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let Self { voter, witness, recorder, oversight, .. } = self;
+        let Self {
+            consensus: Consensus { voter, witness, recorder, oversight, .. },
+            guard,
+            holder,
+        } = self;
         let Voter { host, spec, lanes, finalized, metrics, .. } = voter;
+        let Some(activity) = unguarded(spec, activity) else { return Feedback::Ok };
         witness.observe(&activity);
         if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
             recorder.report(voter, accusation);
@@ -224,6 +274,7 @@ impl Reporter for Consensus {
                 return Feedback::Ok;
             }
             Activity::Certification(_) => {
+                holder.announce();
                 oversight.note_synced(host.clock());
                 view + 1
             }
@@ -233,6 +284,8 @@ impl Reporter for Consensus {
             }
             Activity::Finalization(finalization) => {
                 finalized.learn(finalization);
+                guard.update(|guard| guard.note_finalized(view));
+                holder.note_finalized(view);
                 oversight.credence.update(|credence| credence.note_finalized(view, host.clock()));
                 view + 1
             }

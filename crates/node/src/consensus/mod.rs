@@ -14,8 +14,11 @@
 use tollway_protocol::Height;
 
 mod deriver;
+mod disk_timer;
 mod engine;
+mod holder;
 mod proposer;
+mod signer;
 mod standing;
 mod transport;
 mod vote_filter;

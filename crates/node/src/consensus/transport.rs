@@ -1,6 +1,6 @@
 //! Our channels, in the shapes that the engine expects.
 
-use std::{fmt, io, num::NonZeroUsize, time::SystemTime};
+use std::{fmt, io, num::NonZeroUsize, sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -8,27 +8,32 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
 use futures::StreamExt;
-use tollway_core::sync::Signed;
 
 use crate::{
-    Watch, limits,
+    limits,
     p2p::{Channel, Inbox, Peers, To},
-    sync::Evidence,
 };
 
 pub fn channel(peers: &Peers, channel: Channel, inbox: Inbox) -> (Outgoing, Incoming) {
-    let (last_sent, last_vote) = (Watch::default(), None);
-    let outgoing = Outgoing { peers: peers.clone(), channel, last_sent, last_vote };
+    let sender = peers.clone();
+    channel_through(peers, channel, inbox, move |to, bytes| sender.send(to, channel, bytes))
+}
+
+/// What the engine sends on this channel goes to `send`, in the engine's own task.
+pub fn channel_through(
+    peers: &Peers,
+    channel: Channel,
+    inbox: Inbox,
+    send: impl Fn(To, Bytes) + Send + Sync + 'static,
+) -> (Outgoing, Incoming) {
+    let outgoing = Outgoing { peers: peers.clone(), send: Arc::new(send) };
     (outgoing, Incoming { peers: peers.clone(), channel, inbox })
 }
 
 #[derive(Clone)]
 pub struct Outgoing {
     peers: Peers,
-    channel: Channel,
-    pub last_sent: Watch<Option<Bytes>>,
-    /// On the channel of votes: [`crate::Setup::last_vote`].
-    pub last_vote: Option<Watch<Option<Signed>>>,
+    send: Arc<dyn Fn(To, Bytes) + Send + Sync>,
 }
 
 pub struct Addressed<'a> {
@@ -57,19 +62,13 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-        let Outgoing { peers, channel, last_sent, last_vote } = self.outgoing;
+        let Outgoing { peers, send } = self.outgoing;
         let known = |key: &PublicKey| peers.directory().peer(key);
         let to = match self.recipients {
             Recipients::All => To::All,
             _ => To::Some(self.recipients().iter().filter_map(known).collect()),
         };
-        let bytes = Bytes::from(message.into().coalesce());
-        last_sent.set(Some(bytes.clone()));
-        peers.send(to, *channel, bytes.clone());
-        if let Some(last_vote) = last_vote {
-            let sent = Evidence::leading_vote(bytes).map(|vote| vote.signed);
-            last_vote.update(|last| *last = sent.max(*last));
-        }
+        send(to, Bytes::from(message.into().coalesce()));
         Unreliable::new(Feedback::Ok)
     }
 }

@@ -8,6 +8,7 @@ use tollway_core::{
     lanes::{Event, Stance},
     leaders::{Cause, Credence, Delay, Delays, Ending, Facts, Patience, Rest, Watchdog},
     proposer::first_block_wait,
+    sync::{Kind, VoteGuard},
     term::Term,
 };
 
@@ -61,6 +62,12 @@ impl Oversight {
                 delay.record(now.duration_since(since).unwrap_or_default());
             }
         });
+    }
+
+    /// Returns once the engine's timer may fire. The engine sets it anew in each view.
+    pub async fn until_may_nullify(self, guard: Watch<VoteGuard>) {
+        let view = self.view();
+        guard.until(|guard| guard.may_sign(Kind::Nullify, view)).await;
     }
 
     /// Returns once in each view of a term whose leader is to be evicted.

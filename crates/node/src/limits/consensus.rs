@@ -50,9 +50,6 @@ pub const JOURNAL_OPEN_FILES_MAX: usize = 64;
 
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
-/// How much is read of the copy of the last vote. Any vote is far shorter.
-pub const LAST_VOTE_BYTES_MAX: usize = 1024;
-
 /// Updates of the commit stream that wait for one subscriber.
 pub const UPDATES_QUEUED: usize = 64;
 

@@ -52,7 +52,7 @@ pub const FETCH_TIMEOUT: Duration = tollway_core::sync::fetch::limits::ANSWER_TI
 /// starts on a request within [`FETCH_TIMEOUT`] or drops it, and the rest is for a full link.
 pub const UNANSWERED_MEMORY: Duration = Duration::from_secs(30);
 
-/// The longest answer that holds no blocks, state or long proof. A vote report has six votes or
+/// The longest answer that holds no blocks, state or long proof. A vote report has three
 /// certificates, and the proof of block 1 is at most [`super::FIRST_BLOCK_BYTES_MAX`].
 pub const ROUTINE_ANSWER_BYTES_MAX: usize = 16 << 10;
 

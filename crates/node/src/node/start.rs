@@ -12,7 +12,7 @@ use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
 
 use super::{Node, ordered_height};
 use crate::{
-    Debut, Host, Leaders, Runtime, Watch,
+    Host, Leaders, Runtime, Watch,
     chain::ChainHandle,
     consensus::{Consensus, Deriver, ENGINE_START, Oversight, Proposer, Standing, Voter},
     disk,
@@ -24,9 +24,8 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Committer, Conflicts, Debuts, Finalizations, Freshness, Joiner, Journal,
-        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
-        stop_if_abandoned,
+        BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal, Proofs,
+        Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness, stop_if_abandoned,
     },
 };
 
@@ -83,11 +82,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let mut journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
     let lost_vote =
         journal.compare_with(setup.last_vote.get()).filter(|_| !journal.is_unreadable());
-    let folder = disk::partition(context.child("debuts"), Debut::PARTITION);
-    let debuts = Debuts::open(&host, &spec, &peers, folder).await;
-    if journal.is_marked_unused() {
-        debuts.make_own(&identity).await;
-    }
 
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(spec.clone(), live_ids.clone());
@@ -211,7 +205,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         resumer: resumer.clone(),
         deriver,
         surveys,
-        debuts: debuts.clone(),
     };
     let (retention, refill) = (node.retention.clone(), Watch::default());
     let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
@@ -241,7 +234,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     };
     let engine = context.child("engine");
     let start_engine = signer.map(|signer| {
-        move |floor, certificates| consensus.start_engine(engine, signer, floor, certificates)
+        move |floor, guard, certificates| {
+            consensus.start_engine(engine, signer, floor, guard, certificates)
+        }
     });
     let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
     let earlier_view = node.earlier_view.clone();
@@ -250,7 +245,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         finalized,
         freshness,
         witness,
-        debuts,
         resumer,
         upkeep,
         may_begin,

@@ -44,10 +44,12 @@ pub enum Channel {
     Forwards,
     Requests,
     Responses,
+    /// The view that a validator has entered. Votes to finalize wait for a quorum of these.
+    Entered,
 }
 
 impl Channel {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Votes,
         Self::Certificates,
         Self::Repairs,
@@ -57,13 +59,16 @@ impl Channel {
         Self::Forwards,
         Self::Requests,
         Self::Responses,
+        Self::Entered,
     ];
 
     /// Messages from one peer. Far above honest need: a sender drops what is over, and a receiver stops
     /// reading the whole connection until the quota allows more. The transport sizes its queues by the burst.
     pub fn quota(self) -> Quota {
         let (per_second, burst) = match self {
-            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts => (512, 64),
+            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts | Self::Entered => {
+                (512, 64)
+            }
             Self::Gaps | Self::Forwards => (1024, 64),
             Self::Frames | Self::Requests | Self::Responses => (4096, 256),
         };
@@ -75,6 +80,7 @@ impl Channel {
     pub fn message_bytes_max(self) -> usize {
         match self {
             Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
+            Self::Entered => size_of::<u64>(),
             Self::Cuts => limits::CUT_BYTES_MAX,
             Self::Frames | Self::Forwards => limits::FRAME_BYTES_MAX,
             Self::Requests => limits::REQUEST_BYTES_MAX,
@@ -92,7 +98,12 @@ impl Channel {
         match self {
             Self::Frames | Self::Forwards => false,
             Self::Gaps | Self::Responses => bytes <= limits::URGENT_BYTES_MAX,
-            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts | Self::Requests => true,
+            Self::Votes
+            | Self::Certificates
+            | Self::Repairs
+            | Self::Cuts
+            | Self::Requests
+            | Self::Entered => true,
         }
     }
 }

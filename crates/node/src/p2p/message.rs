@@ -7,13 +7,10 @@ use bytes::Bytes;
 use tollway_core::{lanes::Cut, sync::Progress};
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
-    limits::VALIDATORS_MAX, stream::FRAME_BYTES_MAX,
+    stream::FRAME_BYTES_MAX,
 };
 
-use crate::{
-    Debut,
-    limits::{self, FETCH_BATCHES_MAX},
-};
+use crate::limits::{self, FETCH_BATCHES_MAX};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -37,7 +34,7 @@ pub enum Request {
         top: Height,
         count: u16,
     },
-    /// The highest certificates that the peer knows, and the asker's latest votes.
+    /// The highest certificates that the peer knows, and the latest that the asker signed.
     VoteReport,
     /// How far the peer has voted and committed.
     Progress,
@@ -60,8 +57,8 @@ pub enum Request {
         top: Height,
         count: u16,
     },
-    /// Which debuts the peer keeps, once it has stored the asker's.
-    Debut(Option<Debut>),
+    /// The highest view that the peer has entered.
+    EnteredView,
 }
 
 impl Request {
@@ -89,8 +86,8 @@ impl Request {
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
-            Self::Debut(_) => (VALIDATORS_MAX + 1) * size_of::<Debut>(),
             Self::VoteReport
+            | Self::EnteredView
             | Self::Progress
             | Self::SignedHeight(_)
             | Self::FirstBlock
@@ -126,7 +123,7 @@ pub enum Response {
     },
     Cut(Box<Cut>),
     SignedHeight(SignedHeight),
-    Debuts(Vec<Debut>),
+    EnteredView(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -8,12 +8,10 @@ use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{FutureExt, StreamExt, future::join_all};
-use tollway_core::sync::{Floor, Join};
+use tollway_core::sync::{Floor, Join, VoteGuard};
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
-use super::{
-    BlockSource, Debuts, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence,
-};
+use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
     consensus::ENGINE_START,
@@ -26,7 +24,6 @@ pub struct Joiner {
     pub finalized: Finalizations,
     pub freshness: Freshness,
     pub witness: Witness,
-    pub debuts: Debuts,
     pub resumer: Resumer,
     pub upkeep: Upkeep,
     pub may_begin: Watch<bool>,
@@ -43,20 +40,15 @@ impl Joiner {
         self,
         context: impl Runtime,
         mut journal: Journal,
-        start_engine: Option<impl FnOnce(Option<EngineFinalization>, Inbox) -> Handle<()>>,
+        start_engine: Option<
+            impl FnOnce(Option<EngineFinalization>, Watch<VoteGuard>, Inbox) -> Handle<()>,
+        >,
     ) {
         let BlockSource { host, peers, conflicts, .. } = &self.source;
-        if start_engine.is_some() {
-            host.spawn("debuts", self.debuts.clone().exchange());
-        }
         let mut certificates = peers.take_inbox(Channel::Certificates);
         let ready = async {
             if journal.is_unreadable() && start_engine.is_some() {
                 journal = self.read_or_give_up(&context, journal).await;
-            }
-            if journal.is_marked_unused() && self.debuts.has_run_elsewhere().await {
-                tracing::warn!("this key has run from another folder: its votes count as lost");
-                journal.drop_mark(&context, host).await;
             }
             if let Some(choice) = conflicts.choice {
                 // The vote that passes a choice is cast outside the engine, so no journal has it.
@@ -68,8 +60,9 @@ impl Joiner {
                 self.stage.set(Join::Following);
                 return pending().await;
             };
+            let guard = fence::start_guard(host, peers, &self.witness);
             self.prepare_to_vote(context, &journal).await;
-            start_engine
+            (start_engine, guard)
         };
         let start_engine = select! {
             () = conflicts.until_halted() => None,
@@ -78,9 +71,9 @@ impl Joiner {
         };
         // Halting can set the latest finalization back below the fence, so it is checked afterwards.
         let floor = self.finalized.latest.get();
-        if let Some(start_engine) = start_engine.filter(|_| !conflicts.is_halted()) {
+        if let Some((start_engine, guard)) = start_engine.filter(|_| !conflicts.is_halted()) {
             tracing::info!(after_view = self.finalized.view(), "voting");
-            let mut engine = start_engine(floor, certificates);
+            let mut engine = start_engine(floor, guard, certificates);
             self.stage.set(Join::Voting);
             select! {
                 () = conflicts.until_halted() => engine.abort(),
@@ -113,7 +106,6 @@ impl Joiner {
         let mut ordered = self.catch_up(Join::Fenced(floor)).await;
         if floor != Floor::GENESIS || self.upkeep.has_lost_history() {
             self.stage.set(Join::Refilling);
-            self.debuts.until_exchanged().await;
             self.upkeep.until_refilled().await;
             self.hear_what_was_missed().await;
             ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;

@@ -23,7 +23,7 @@ pub use catch_up::Syncer;
 pub use choice::{Resumer, stop_if_abandoned};
 pub use commit::Committer;
 pub use conflict::Conflicts;
-pub use fence::{Debut, Debuts, Evidence, Journal, UnusedKey, Witness};
+pub use fence::{Journal, UnusedKey, Witness};
 pub use finalized::Finalizations;
 pub use freshness::Freshness;
 pub use join::Joiner;

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Debuts, Freshness, Resumer, Snapshots, Surveys, Witness};
+use super::{BlockSource, Freshness, Resumer, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
@@ -28,7 +28,6 @@ pub struct Server {
     pub resumer: Resumer,
     pub deriver: Deriver,
     pub surveys: Surveys,
-    pub debuts: Debuts,
 }
 
 impl Server {
@@ -55,6 +54,7 @@ impl Server {
                     let is_voting = freshness.voted.get().get().is_some();
                     Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
                 }
+                Request::EnteredView => witness.answer_entered_view(),
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
@@ -126,9 +126,9 @@ impl Server {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Kept { from } => Some(kept(store, from)),
-            Request::Debut(theirs) => Some(self.debuts.answer(theirs).await),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
+            | Request::EnteredView
             | Request::Progress
             | Request::SignedHeight(_)
             | Request::Cut(_) => None,

@@ -89,7 +89,8 @@ impl Tactic for Collusion {
         remember(liar, channel, &bytes);
         // The node counts its own vote, so a certificate from it could stand in for that vote.
         let is_withheld = match channel {
-            Channel::Votes | Channel::Certificates if is_silent(liar) => true,
+            Channel::Votes | Channel::Certificates | Channel::Entered if is_silent(liar) => true,
+            Channel::Entered => liar.lies.contains(&Lie::NoFinalize),
             Channel::Votes => match Vote::decode(bytes.clone()) {
                 Ok(Vote::Notarize(vote)) => vote.view().get() == tactic.bought_view.load(Relaxed),
                 Ok(Vote::Nullify(vote)) => clings_to(liar, vote.view()),

@@ -27,7 +27,9 @@ impl Tactic for Lure {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
         let has_victim = tactic.chunks_asked.load(Relaxed) > 0;
-        if has_victim && matches!(channel, Channel::Votes | Channel::Certificates) {
+        if has_victim
+            && matches!(channel, Channel::Votes | Channel::Certificates | Channel::Entered)
+        {
             return;
         }
         if channel != Channel::Responses || !liar.lies.contains(&Lie::Lure) {

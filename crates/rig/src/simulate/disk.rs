@@ -46,6 +46,11 @@ impl Image {
     }
 
     /// That of each file.
+    /// How many files of vote journals have been set aside.
+    pub fn journals_set_aside(&self) -> usize {
+        self.partitions().filter(|partition| partition.starts_with("votes-set-aside")).count()
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = &str> {
         self.0.keys().map(|path| &path.0[..])
     }

@@ -1,14 +1,13 @@
 //! Carries out a plan's faults, and keeps to the budget: at most f validators lie or lack data.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tollway_node::Leaders;
+use tollway_node::{Journal, Leaders};
 
 use super::{
-    blind_spot::BlindSpot,
     disk::Image,
     machine::{Machine, view_of},
     plan::{Aim, Episode, Fate, Fault},
@@ -20,9 +19,6 @@ use crate::check::{Cut, Moment};
 
 /// How long a crash waits for its moment, in block intervals.
 const FUSE_BLOCKS: u32 = 3;
-
-/// Faults this close together overlap, as far as the witnesses to a forgotten vote go.
-const OVERLAP: Duration = Duration::from_secs(3);
 
 pub struct Saboteur {
     world: Arc<World>,
@@ -80,7 +76,7 @@ impl Saboteur {
                 world.sleep_until(during.end).await;
                 self.note_cut(&[machine.number].into(), &everyone, since);
                 let old = old_disks.into_iter().nth(machine.number).flatten();
-                self.restart(machine, self.spoil(machine, image, disk, old, during));
+                self.restart(machine, self.spoil(machine, image, disk, old));
             }
             Fault::CrashAll { fuse, loses_power } => {
                 let crash = async |machine| {
@@ -225,14 +221,7 @@ impl Saboteur {
     }
 
     /// Leaves the disk intact if the budget has no room.
-    fn spoil(
-        &self,
-        machine: &Machine,
-        image: Image,
-        fate: Fate,
-        old: Option<Image>,
-        during: &Range<Duration>,
-    ) -> Image {
+    fn spoil(&self, machine: &Machine, image: Image, fate: Fate, old: Option<Image>) -> Image {
         if fate == Fate::Intact || !self.impair(machine) {
             return image;
         }
@@ -246,18 +235,11 @@ impl Saboteur {
             _ => ("disk_wiped", Image::default()),
         };
         self.world.count(event, 1);
-        if event != "disk_wiped" && self.is_crowded(during) {
-            *machine.blind_spot.lock() =
-                BlindSpot::of(&self.world, machine.number, &image, &spoilt);
+        let journal = |disk: &Image| disk.clone().only(Journal::PARTITION);
+        if event != "disk_wiped" && journal(&image) != journal(&spoilt) {
+            *machine.journals_set_aside.lock() = Some(spoilt.journals_set_aside());
         }
         spoilt
-    }
-
-    fn is_crowded(&self, during: &Range<Duration>) -> bool {
-        let overlaps = |other: &&Episode| {
-            other.during.start < during.end + OVERLAP && during.start < other.during.end + OVERLAP
-        };
-        self.world.plan.episodes.iter().filter(overlaps).count() > 1
     }
 
     /// Takes a place among the f for the machine, if there is one, until it has voted again and

@@ -11,14 +11,13 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollway_core::sync::Signed;
 use tollway_node::{
-    Debut, Host, Setup, UnusedKey, Watch, Workers,
+    Host, Setup, UnusedKey, Watch, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
     rpc::Gateway,
 };
 use tollway_protocol::{Timestamp, ValidatorSecret};
 
 use super::{
-    blind_spot::BlindSpot,
     disk::Image,
     plan::Plan,
     process::{Ailments, Process},
@@ -44,8 +43,8 @@ pub struct Machine {
     pub keeps_all: Mutex<bool>,
     /// A note of its last vote that outlasts restarts and other disks. Without one, each start has none.
     pub last_vote: Mutex<Option<Watch<Option<Signed>>>>,
-    /// Of the process that runs, or that starts next.
-    pub blind_spot: Mutex<Option<BlindSpot>>,
+    /// If the process that runs was given a journal that lacks votes, how many had been set aside before.
+    pub journals_set_aside: Mutex<Option<usize>>,
     running: Mutex<Option<Running>>,
 }
 
@@ -76,7 +75,7 @@ impl Machine {
             room_wanted_bytes: Arc::default(),
             keeps_all: Mutex::default(),
             last_vote: Mutex::default(),
-            blind_spot: Mutex::default(),
+            journals_set_aside: Mutex::default(),
             running: Mutex::default(),
         }
     }
@@ -112,14 +111,7 @@ impl Machine {
             return self.start(world, Image::default());
         }
         let mark = UnusedKey::new(&world.spec, self.peer.index());
-        let mut files = vec![(UnusedKey::PARTITION.into(), mark.name())];
-        if world.plan.twins.contains(&self.peer.index()) {
-            // With two debuts, the second twin would be found out, and would sit out the first views.
-            let identity = ValidatorSecret::from_seed(world.seed.node_seed(self.peer.0)).identity;
-            let debut = Debut::sign(&world.spec, self.peer.0, &identity, 0);
-            files.push((Debut::PARTITION.into(), debut.name(self.peer.0)));
-        }
-        self.start(world, Image::with_empty_files(files));
+        self.start(world, Image::with_empty_files([(UnusedKey::PARTITION.into(), mark.name())]));
     }
 
     pub fn start(&self, world: &Arc<World>, image: Image) {
@@ -154,8 +146,9 @@ impl Machine {
             world.count(&event, times);
         }
         let disk = process.disk.lock();
-        if let Some(blind_spot) = self.blind_spot.lock().take() {
-            blind_spot.settle(world, self.number, &disk.image());
+        if let Some(before) = self.journals_set_aside.lock().take() {
+            let is_noticed = disk.image().journals_set_aside() > before;
+            world.count(if is_noticed { "lost_votes_noticed" } else { "lost_votes_unnoticed" }, 1);
         }
         match process.died_at.get().filter(|_| loses_power) {
             Some(died_at) => disk.image_after_power_loss(died_at, &mut world.rng()),

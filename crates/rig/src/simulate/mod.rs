@@ -3,7 +3,6 @@
 //! A seed draws a [`Plan`]. Its run fills a [`History`](crate::check::History), which the same
 //! checker judges as judges real processes. A seed repeats exactly, for as long as the code does.
 
-mod blind_spot;
 mod client;
 mod disk;
 mod faults;

@@ -267,6 +267,7 @@ impl Plan {
             plan.lies_from = Some(draw.up_to(plan.storm / 2));
         }
         plan.episodes.extend(plan.late_starts(&mut draw));
+        plan.episodes.extend(plan.unheard_votes_forgotten(&mut draw));
         plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
     }
@@ -387,6 +388,34 @@ impl Plan {
         let fault =
             Fault::Crash { victim: draw.aim(), fuse: None, loses_power: true, disk: Fate::Wiped };
         draw.rng.random_bool(0.7).then_some(Episode { during: end - draw.interval..end, fault })
+    }
+
+    /// While no view is finalized, a validator casts votes that nobody hears, and is put back on a disk
+    /// from before them. It then learns nothing from the engines for long enough to time out.
+    fn unheard_votes_forgotten(&self, draw: &mut Draw) -> Vec<Episode> {
+        let age = draw.interval + draw.up_to(draw.interval);
+        let deafness = draw.up_to(draw.interval * 2 + Duration::from_secs(4));
+        let room = self.storm.checked_sub(WARM_UP + age + deafness);
+        let Some(room) = room.filter(|_| draw.rng.random_bool(0.25)) else { return Vec::new() };
+        let copied_at = WARM_UP + draw.up_to(room);
+        let (lost_at, end) = (copied_at + age, copied_at + age + deafness);
+        let number = draw.rng.random_range(0..self.validators);
+        let (victim, everyone) = (Group::from([number]), Group::from_iter(0..draw.machines));
+        let lose = |during, from: &Group, to: &Group, traffic| {
+            let (from, to, delay) = (from.clone(), to.clone(), Duration::ZERO);
+            Episode { during, fault: Fault::Hinder { from, to, traffic, loss: 1.0, delay } }
+        };
+        let (aim, disk) = (Aim::Machine(number), Fate::Old(age));
+        let fault = Fault::Crash { victim: aim, fuse: None, loses_power: false, disk };
+        let mut episodes = vec![
+            lose(copied_at..end, &everyone, &everyone, Traffic::FinalizeVotes),
+            Episode { during: lost_at..lost_at, fault },
+        ];
+        for traffic in [Channel::Votes, Channel::Certificates, Channel::Repairs].map(Traffic::On) {
+            episodes.push(lose(copied_at..lost_at, &victim, &everyone, traffic));
+            episodes.push(lose(lost_at..end, &everyone, &victim, traffic));
+        }
+        episodes
     }
 
     /// Twins do their worst when each has half of the honest validators to itself.

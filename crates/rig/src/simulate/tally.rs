@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 25] = [
+pub const RARE_PATHS: [&str; 26] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -17,6 +17,7 @@ pub const RARE_PATHS: [&str; 25] = [
     "withdrawal_seen_between_votes",
     "loss_before_a_first_vote",
     "lost_votes_noticed",
+    "lost_votes_unnoticed",
     "first_start_after_a_block",
     "lane_repaired",
     "lane_expired_and_written_again",

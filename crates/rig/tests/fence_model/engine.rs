@@ -79,6 +79,12 @@ impl Engine {
         }
     }
 
+    /// Whether this vote's certificate is new, and the engine's own safety allows it.
+    pub fn may_form(self, vote: Signed, formed: Certificates) -> bool {
+        let mut earlier = self.votes().filter(|it| formed.has(it.view, it.kind));
+        !earlier.any(|it| it == vote || self.is_conflict(it, vote))
+    }
+
     /// Whether one validator must not sign both. Blocks are not modelled, so a second *notarize*
     /// is taken to be for another block. A *nullify* stands for the rest of its term.
     pub fn is_conflict(self, one: Signed, other: Signed) -> bool {

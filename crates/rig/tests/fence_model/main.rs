@@ -1,14 +1,18 @@
 //! Searches every state of a small network for a validator that signs two conflicting votes across
 //! a restart. `docs/recovery.md` has the rule and its proof, and says what the model leaves out.
 //!
+//! This file's searches are of the fence alone, which acts only on a loss that it has noticed. Those
+//! in `guard` are of the rule that covers the rest.
+//!
 //! `--no-capture` shows the size of each search, and the steps of each counterexample.
 
 mod engine;
+mod guard;
 mod network;
 mod properties;
 mod validator;
 
-use std::time::Instant;
+use std::{fmt::Debug, hash::Hash, time::Instant};
 
 use stateright::{Checker, HasDiscoveries, Model};
 use tollway_core::sync::BLANK_TERMS;
@@ -48,7 +52,14 @@ fn weakened(weakening: Weakening, network: Network) -> Network {
 }
 
 /// Visits every state, so the result does not depend on how the threads share them.
-fn assert_sound(network: Network) {
+fn assert_sound<M>(network: M)
+where
+    M: Model<
+            State: Clone + Debug + Hash + PartialEq + Send + Sync,
+            Action: Clone + Debug + PartialEq,
+        >,
+    M: Copy + Debug + Send + Sync + 'static,
+{
     let started = Instant::now();
     let checker = network.checker().threads(2).finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.spawn_bfs().join();
@@ -58,7 +69,14 @@ fn assert_sound(network: Network) {
 }
 
 /// Finds a shortest run that breaks the property.
-fn assert_broken(property: &'static str, network: Network) {
+fn assert_broken<M>(property: &'static str, network: M)
+where
+    M: Model<
+            State: Clone + Debug + Hash + PartialEq + Send + Sync,
+            Action: Clone + Debug + PartialEq,
+        >,
+    M: Send + Sync + 'static,
+{
     let wanted = HasDiscoveries::AnyOf([property].into());
     let checker = network.checker().finish_when(wanted).spawn_bfs().join();
     for step in checker.assert_any_discovery(property).into_actions() {

@@ -449,12 +449,12 @@ fn certified_view(event: &FenceEvent) -> Option<u64> {
     }
 }
 
-fn members(set: u8) -> impl Iterator<Item = usize> {
+pub fn members(set: u8) -> impl Iterator<Item = usize> {
     (0..8).filter(move |index| set >> index & 1 == 1)
 }
 
 /// Every set of validators, except that of two in the same state the first is always taken first.
-fn distinct_sets(validators: &[Validator]) -> Vec<u8> {
+pub fn distinct_sets<V: PartialEq>(validators: &[V]) -> Vec<u8> {
     let mut sets = vec![0];
     for (index, validator) in validators.iter().enumerate() {
         let twin = validators[..index].iter().rposition(|it| it == validator);

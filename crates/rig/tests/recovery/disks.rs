@@ -47,7 +47,7 @@ async fn a_validator_on_an_old_copy_signs_nothing_in_views_that_are_still_open()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_validator_sees_for_itself_that_its_journal_has_lost_its_end() -> Result<()> {
+async fn a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again() -> Result<()> {
     let mut trial = Trial::begin(3, &[]).await?;
     trial.certifies(15).await?;
     trial.crash(0).await?;
@@ -55,7 +55,7 @@ async fn a_validator_sees_for_itself_that_its_journal_has_lost_its_end() -> Resu
     views.sort();
     views.iter().rev().take(4).try_for_each(fs::remove_file)?;
     trial.network.start(0)?;
-    trial.logs(0, "it lacks the last vote that was sent").await?;
+    trial.logs(0, FENCED).await?;
     trial.is_needed(0).await?;
     trial.audit().await
 }

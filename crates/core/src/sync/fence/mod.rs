@@ -1,21 +1,24 @@
-//! The vote fence, which keeps a validator from signing twice in a view after losing its journal.
+//! What keeps a validator from signing twice after it has forgotten votes. `docs/recovery.md` has the proofs.
 //!
-//! Before its engine starts, a validator asks every other node for a report. If its journal is empty,
-//! or lacks a vote that anyone can show, it signs nothing in any view in which it may have voted.
-//! `docs/recovery.md` numbers the steps and proves the bound.
+//! [`VoteGuard`] and [`HeldVotes`] do so for up to f such validators, whether or not they notice.
+//!
+//! The [`Fence`] is for a loss that shows. Before its engine starts, a validator asks every other node for
+//! a report. If its journal is empty, or lacks a vote that anyone can show, it signs nothing until the others
+//! have gone on without it. So with over f such validators the network waits for its operators.
 
+mod guard;
+mod held;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
+pub use self::{guard::VoteGuard, held::HeldVotes};
 use super::{Floor, Signed, VoteLog, limits};
 use crate::{PeerId, term::TermLength};
 
-/// A validator may have voted this many terms beyond the highest certificate that others report.
-///
-/// So on a new network each must assume that it voted in this many first terms. No block is proposed
-/// or accepted in them. The only vote there is *nullify*, which is safe to repeat.
+/// The [`VoteGuard`] lets no validator vote for a block in this many first terms of a network. The only
+/// vote there is *nullify*, which is safe to repeat.
 pub const BLANK_TERMS: u64 = 2;
 
 /// What a node says of itself in its report. Nothing proves it.

@@ -48,11 +48,9 @@ impl Evidence {
         })
     }
 
+    /// `None` unless it is a certificate.
     pub fn reported(activity: &Activity) -> Option<Self> {
         Self::new(match activity.clone() {
-            Activity::Notarize(vote) => Artifact::Notarize(vote),
-            Activity::Nullify(vote) => Artifact::Nullify(vote),
-            Activity::Finalize(vote) => Artifact::Finalize(vote),
             Activity::Notarization(certificate) => Artifact::Notarization(certificate),
             Activity::Nullification(certificate) => Artifact::Nullification(certificate),
             Activity::Finalization(certificate) => Artifact::Finalization(certificate),

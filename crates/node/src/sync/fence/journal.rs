@@ -4,18 +4,15 @@
 
 use std::{
     collections::BTreeSet,
-    convert::Infallible,
     future::pending,
     num::{NonZeroU16, NonZeroUsize},
 };
 
-use bytes::Bytes;
 use commonware_consensus::{Viewable, types::Participant};
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::{
-    leaders::Delay,
     sync::{Kind, Signed, VoteLog},
     term::TermLength,
 };
@@ -28,9 +25,9 @@ use super::{
 use crate::{
     Host, Runtime, Watch,
     consensus::ENGINE_START,
-    disk::{Cache, DiskError, File, is_damage, names, partition, read_small, remove, stop},
+    disk::{Cache, DiskError, File, is_damage, names, remove, stop},
     disk_waits::DiskWaits,
-    limits::{JOURNAL_BUFFER_BYTES, LAST_VOTE_BYTES_MAX, SYNC_RETIMED_AFTER, SYNC_RETIMED_FROM},
+    limits::JOURNAL_BUFFER_BYTES,
     p2p::PeerId,
     reclocked::Reclocked,
 };
@@ -38,8 +35,6 @@ use crate::{
 /// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
 pub(super) const REMOVAL_MARK: &str = "votes-condemned";
 const REMOVAL_MARK_NAME: &[u8] = b"mark";
-pub(super) const LAST_VOTE_PARTITION: &str = "last-vote";
-pub(super) const LAST_VOTE_NAME: &[u8] = b"vote";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -55,7 +50,6 @@ pub struct Journal {
     artifacts: Vec<Artifact>,
     pub(super) evidence: Vec<Evidence>,
     pub(super) votes: VoteLog,
-    last_vote: Option<Evidence>,
     mark: Option<UnusedKey>,
     /// A vote that this validator is known to have sent, and that the journal lacks.
     pub(super) lost_vote: Option<Signed>,
@@ -118,14 +112,12 @@ impl Journal {
     /// The blocks above the highest finalization that this node voted to finalize, or that the
     /// engine may vote to finalize without asking again.
     pub fn open_votes(&self) -> Vec<Hash> {
-        let certified = |artifact: &Artifact| match artifact {
-            Artifact::Certification(round, true) => Some(round.view()),
-            _ => None,
-        };
-        let certified: BTreeSet<_> = self.artifacts.iter().filter_map(certified).collect();
+        let certified = self.certified_views();
         let proposals = self.artifacts.iter().filter_map(|artifact| match artifact {
             Artifact::Finalize(vote) => Some(&vote.proposal),
-            Artifact::Notarization(notarization) if certified.contains(&notarization.view()) => {
+            Artifact::Notarization(notarization)
+                if certified.contains(&notarization.view().get()) =>
+            {
                 Some(&notarization.proposal)
             }
             _ => None,
@@ -152,18 +144,13 @@ impl Journal {
         self.lost_vote
     }
 
-    /// Whether a mark says that the key has never voted.
-    pub fn is_marked_unused(&self) -> bool {
-        self.mark.is_some_and(|mark| mark.above_view == 0)
-    }
-
-    /// For good. Unless it holds votes, the journal is then a lost one.
-    pub async fn drop_mark(&mut self, context: &impl Runtime, host: &Host) {
-        if let Err(error) = UnusedKey::remove(context).await {
-            stop(host, "remove data/not-voted", error).await
-        }
-        self.mark = None;
-        self.votes.0.remove(&Signed::GENESIS);
+    /// The views whose notarized blocks this node has saved.
+    pub(super) fn certified_views(&self) -> BTreeSet<u64> {
+        let certified = |artifact: &Artifact| match artifact {
+            Artifact::Certification(round, true) => Some(round.view().get()),
+            _ => None,
+        };
+        self.artifacts.iter().filter_map(certified).collect()
     }
 
     /// Notes that the engine will start from a finalization in `view` or later, so that no vote up to
@@ -175,51 +162,12 @@ impl Journal {
         }
     }
 
-    /// Copies each vote that is put in `sent`, unless a later one comes first.
-    ///
-    /// A journal that has lost its end looks whole, and no peer can tell if none heard those votes. The
-    /// copy is written after the journal is synced, so it is never ahead of a sound one. It is not synced
-    /// itself: one that is old or torn proves nothing, and does no harm.
-    ///
-    /// The first vote also removes the mark of an unused key.
-    ///
-    /// While `syncs` has a slow one and gets no more, the copy is written again and synced, to time the disk.
-    /// Otherwise a chain that stands still would keep the long timeouts of a slow spell that is over.
-    pub async fn keep_last_vote(
-        context: impl Runtime,
-        host: Host,
-        sent: Watch<Option<Bytes>>,
-        syncs: Watch<Delay>,
-    ) {
-        let disk = partition(context.child("copy"), LAST_VOTE_PARTITION);
-        let copy = async {
-            let (file, _) = disk.open(LAST_VOTE_NAME).await?;
-            let copy_next = async || {
-                sent.until(Option::is_some).await;
-                let vote = Vec::from_iter(sent.update(Option::take));
-                file.write(0, vote.clone(), Cache::Keep).await.map(|()| vote)
-            };
-            let mut vote = copy_next().await?;
-            UnusedKey::remove(&context).await?;
-            loop {
-                while syncs.read(Delay::longest) >= SYNC_RETIMED_FROM {
-                    let (timed, since) = (syncs.get(), host.clock());
-                    while let Some(left) = SYNC_RETIMED_AFTER.checked_sub(host.since(since))
-                        && host.timeout(left, sent.until(Option::is_some)).await.is_some()
-                    {
-                        vote = copy_next().await?;
-                    }
-                    if syncs.get() == timed {
-                        let started = host.clock();
-                        file.write_durably(0, vote.concat().into()).await?;
-                        syncs.update(|syncs| syncs.record(host.since(started)));
-                    }
-                }
-                vote = copy_next().await?;
-            }
-        };
-        let Err::<Infallible, DiskError>(error) = copy.await;
-        stop(&host, "copy a vote", error).await
+    /// The mark of an unused key is false from the first vote on.
+    pub async fn drop_mark_after(first_vote: impl Future, context: impl Runtime, host: Host) {
+        first_vote.await;
+        if let Err(error) = UnusedKey::remove(&context).await {
+            stop(&host, "remove data/not-voted", error).await
+        }
     }
 
     /// Leaves an empty journal, with `mark` or with none.
@@ -258,7 +206,6 @@ impl Journal {
             copy.write_durably(0, bytes).await?;
         }
         remove(context, Self::PARTITION, None).await?;
-        remove(context, LAST_VOTE_PARTITION, None).await?;
         remove(context, REMOVAL_MARK, None).await
     }
 
@@ -321,18 +268,7 @@ impl Journal {
         if mark.is_some_and(|mark| mark.above_view == 0) {
             votes.0.insert(Signed::GENESIS);
         }
-        let disk = partition(context.child("last_vote"), LAST_VOTE_PARTITION);
-        let last_vote = read_small(&*disk, LAST_VOTE_NAME, LAST_VOTE_BYTES_MAX).await?;
-        let last_vote = Evidence::leading_vote(last_vote);
-        Ok(Self {
-            artifacts,
-            evidence,
-            votes,
-            last_vote,
-            mark,
-            lost_vote: None,
-            is_unreadable: false,
-        })
+        Ok(Self { artifacts, evidence, votes, mark, lost_vote: None, is_unreadable: false })
     }
 
     fn has_votes_of_another(&self, me: Option<Participant>) -> bool {
@@ -343,13 +279,10 @@ impl Journal {
     /// What shows that this node's engine did not leave the journal as it is. A bad page is cut off
     /// silently as a torn write, so damage may show only by what is missing.
     fn flaw(&self, spec: &ChainSpec, rng: &mut impl rand::CryptoRng) -> Option<&'static str> {
-        let lost = self.last_vote.as_ref().filter(|vote| self.votes.lacks(vote.signed));
         if self.evidence.last().is_some_and(|last| !last.is_genuine(spec, rng)) {
             Some("it is another network's")
         } else if self.votes.has_gap(TermLength::NODE) {
             Some("it lacks the certificate behind one of its votes")
-        } else if lost.is_some_and(|vote| vote.is_genuine(spec, rng)) {
-            Some("it lacks the last vote that was sent")
         } else {
             None
         }

@@ -1,7 +1,7 @@
 //! A mark that tells a journal which is empty because nothing was signed from one that was lost.
 //!
 //! Without it, a validator that first starts late would wait for a finalization that may need its own
-//! vote. It counts only in the first folder that starts with one (`debut.rs`).
+//! vote. A false one, as in a restored folder, makes an old disk like any other.
 //!
 //! A journal that is set aside as old leaves a mark too, for the views above the operators' next choice
 //! of a chain. The vote that it lacked may be another chain's, and no vote below a choice counts as lost.

@@ -1,9 +1,9 @@
 //! Runs the vote fence: asks peers for reports, and verifies the evidence in them.
 
-mod debut;
 mod evidence;
 #[cfg(test)]
 mod fuzz;
+mod guard;
 mod journal;
 mod mark;
 #[cfg(test)]
@@ -20,8 +20,8 @@ use tollway_core::{
 };
 
 pub use self::{
-    debut::{Debut, Debuts},
     evidence::{Activity, Evidence},
+    guard::start_guard,
     journal::Journal,
     mark::UnusedKey,
     witness::Witness,

@@ -2,15 +2,14 @@ use std::{future::ready, num::NonZeroUsize, time::Duration};
 
 use bytes::Bytes;
 use commonware_codec::Encode;
-use commonware_consensus::{Viewable, simplex::types::Vote};
-use commonware_cryptography::{certificate::Verifier, sha256};
+use commonware_consensus::Viewable;
+use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
-use tollway_protocol::{Height, ValidatorSecret};
+use tollway_protocol::Height;
 
 use super::{
     evidence::{Activity, Artifact},
-    journal::{LAST_VOTE_NAME, LAST_VOTE_PARTITION},
     *,
 };
 use crate::{
@@ -249,82 +248,8 @@ fn the_first_vote_ends_the_mark_of_an_unused_key() {
         let mark = UnusedKey::new(&bed.spec, 0);
         bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
         assert!(!bed.journal().await.votes.0.is_empty());
-        let sent = Watch::new(Some(Vote::<_, sha256::Digest>::Nullify(bed.nullify(0, 1)).encode()));
-        let copying =
-            Journal::keep_last_vote(bed.context(), bed.host.clone(), sent, Watch::default());
-        bed.host.timeout(Duration::from_secs(1), copying).await;
+        Journal::drop_mark_after(ready(()), bed.context(), bed.host.clone()).await;
         assert!(bed.journal().await.votes.0.is_empty());
-    });
-}
-
-fn debut(bed: &Testbed, validator: u8, number: u64) -> Debut {
-    let identity = ValidatorSecret::from_seed([validator; 32]).identity;
-    Debut::sign(&bed.spec, validator.into(), &identity, number)
-}
-
-/// This node's debuts, among validators 1 to 3 that show these, or are silent. They also keep its own.
-async fn debuts_among(bed: &Testbed, shown: [Option<Vec<Debut>>; 3]) -> Debuts {
-    let peers = bed.peers(move |peer, request| {
-        let Request::Debut(asker) = request else { panic!("{request:?}") };
-        let shown = shown[peer.index() - 1].clone();
-        ready(shown.map(|shown| Response::Debuts(shown.into_iter().chain(asker).collect())))
-    });
-    Debuts::open(&bed.host, &bed.spec, &peers, disk::partition(bed.context(), Debut::PARTITION))
-        .await
-}
-
-#[test]
-fn a_mark_counts_once_a_quorum_has_shown_no_other_debut_of_its_key() {
-    Testbed::run(4, 3, async |bed| {
-        let shows = |debut| Some(vec![debut]);
-        let (none, earlier) = (Some(vec![]), shows(debut(&bed, 0, 7)));
-        let (anothers, forged) = (shows(debut(&bed, 1, 7)), shows(debut(&bed.other_spec(), 0, 7)));
-        for (case, shown, expected) in [
-            ("too few answer", [none.clone(), None, None], None),
-            ("it is the first", [none.clone(), None, anothers], Some(false)),
-            ("a liar forges one", [none.clone(), forged, None], Some(false)),
-            ("a copy has run", [none, None, earlier], Some(true)),
-        ] {
-            let debuts = debuts_among(&bed, shown).await;
-            debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
-            bed.host.spawn("exchange", debuts.clone().exchange());
-            let outcome = bed.host.timeout(Duration::from_secs(10), debuts.has_run_elsewhere());
-            assert_eq!(outcome.await, expected, "{case}");
-        }
-    });
-}
-
-#[test]
-fn a_node_keeps_each_validators_first_debut_through_a_restart_and_copies_those_that_it_lacks() {
-    Testbed::run(4, 3, async |bed| {
-        let kept = async |debuts: &Debuts, shown| match debuts.answer(shown).await {
-            Response::Debuts(kept) => kept,
-            other => panic!("{other:?}"),
-        };
-        let debuts = debuts_among(&bed, [None, None, None]).await;
-        assert_eq!(kept(&debuts, Some(debut(&bed.other_spec(), 1, 6))).await, []);
-        assert_eq!(kept(&debuts, Some(debut(&bed, 1, 7))).await, [debut(&bed, 1, 7)]);
-        debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
-        let mut expected = kept(&debuts, None).await;
-
-        let shown = Some(vec![debut(&bed, 1, 8), debut(&bed, 2, 9)]);
-        let restarted = debuts_among(&bed, [shown.clone(), shown, None]).await;
-        restarted.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
-        restarted.clone().exchange().await;
-        expected.push(debut(&bed, 2, 9));
-        assert_eq!(kept(&restarted, Some(debut(&bed, 1, 8))).await, expected);
-    });
-}
-
-#[test]
-fn a_folder_that_is_given_a_peers_debuts_does_not_pass_for_the_first() {
-    Testbed::run(4, 3, async |bed| {
-        let earlier = debut(&bed, 0, 7);
-        bed.context().open(Debut::PARTITION, &earlier.name(1)).await.unwrap();
-        let debuts = debuts_among(&bed, [Some(vec![earlier]), Some(vec![earlier]), None]).await;
-        debuts.make_own(&ValidatorSecret::from_seed([0; 32]).identity).await;
-        debuts.clone().exchange().await;
-        assert!(debuts.has_run_elsewhere().await);
     });
 }
 
@@ -392,29 +317,6 @@ fn a_journal_that_skips_to_the_next_term_is_kept() {
 }
 
 #[test]
-fn a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote() {
-    Testbed::run(4, 3, async |bed| {
-        let disk = bed.context();
-        let reached = shows(&[Artifact::Notarization(bed.notarization(WITH_ME, 5011))]);
-        for (signer, loses_file, floor) in
-            [(&bed, false, 0), (&bed.other_spec(), true, 0), (&bed, true, 5013)]
-        {
-            disk.remove(Journal::PARTITION, None).await.ok();
-            bed.write_journal(&bed.history()).await;
-            let (copy, _) = disk.open(LAST_VOTE_PARTITION, LAST_VOTE_NAME).await.unwrap();
-            let sent = Vote::Notarize(signer.notarize(0, 5012)).encode();
-            copy.write_at(0, sent, WriteOptions::SYNC).await.unwrap();
-            drop(copy);
-            if loses_file {
-                disk.remove(Journal::PARTITION, Some(&5012_u64.to_be_bytes())).await.unwrap();
-            }
-            let said = [reached.clone(), reached.clone(), None, None];
-            assert_eq!(bed.floor(said).await, Some(floor));
-        }
-    });
-}
-
-#[test]
 fn a_journal_that_cannot_be_read_counts_as_empty() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
@@ -462,17 +364,14 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
 }
 
 #[test]
-fn a_witness_shows_each_asker_its_own_latest_signatures() {
+fn a_witness_shows_each_asker_the_latest_certificate_that_it_signed() {
     Testbed::run(4, 3, async |bed| {
         bed.write_journal(&bed.history()).await;
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.observe(&Activity::Nullify(bed.nullify(1, 5013)));
-        witness.observe(&Activity::Nullify(bed.nullify(1, 5012)));
-        witness.observe(&Activity::Nullify(bed.nullify(2, 5099)));
         witness.observe(&Activity::Nullification(bed.nullification(&[0, 2, 3], 5012)));
 
         let expected = shows(&[
-            Artifact::Nullify(bed.nullify(1, 5013)),
             Artifact::Notarization(bed.notarization(WITH_ME, 5011)),
             Artifact::Nullification(bed.nullification(&[0, 2, 3], 5012)),
         ]);
@@ -482,11 +381,31 @@ fn a_witness_shows_each_asker_its_own_latest_signatures() {
 }
 
 #[test]
+fn a_witness_has_entered_the_view_after_a_notarization_only_once_its_block_is_saved() {
+    Testbed::run(4, 3, async |bed| {
+        let mut history = bed.history();
+        history.push(Artifact::Notarization(bed.notarization(WITH_ME, 5012)));
+        history.push(Artifact::Nullification(bed.nullification(OTHERS, 5012)));
+        for (entries, expected) in [(1, 5011), (3, 5011), (4, 5012), (7, 5012), (8, 6001)] {
+            Journal::set_aside(&bed.context(), &bed.host, None).await;
+            bed.write_journal(&history[..entries]).await;
+            let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
+            assert_eq!(witness.entered_view(), expected, "{entries} entries");
+            witness.observe(&Activity::Notarization(bed.notarization(OTHERS, 7001)));
+            assert_eq!(witness.entered_view(), expected, "{entries} entries");
+            witness.observe(&Activity::Certification(bed.notarization(OTHERS, 7001)));
+            assert!(matches!(witness.answer_entered_view(), Response::EnteredView(7002)));
+        }
+    });
+}
+
+#[test]
 fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
     Testbed::run(4, 3, async |bed| {
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.saw(&(&bed.finalization(5041, block_in(5041))).into());
         assert!(witness.report(PeerId(1)).has_lost_votes);
+        assert!(matches!(witness.answer_entered_view(), Response::Nothing));
         witness.set_floor(Floor::above(5040, TermLength::NODE));
         assert!(witness.report(PeerId(1)).has_lost_votes);
         witness.saw(&(&bed.finalization(5042, block_in(5042))).into());

@@ -1,8 +1,12 @@
-//! Keeps the votes and certificates that this node sees, and reports them to starting validators.
+//! Keeps the certificates that this node sees, and reports them to starting validators.
 
 use std::sync::Arc;
 
-use tollway_core::sync::{Floor, SeenVotes};
+use commonware_consensus::Viewable;
+use tollway_core::{
+    sync::{Floor, SeenVotes},
+    term::TermLength,
+};
 use tollway_protocol::{ChainSpec, EngineFinalization, Finalization};
 
 use super::{
@@ -12,13 +16,14 @@ use super::{
 use crate::{
     Watch,
     consensus::ENGINE_START,
-    p2p::{PeerId, VoteReport},
+    p2p::{PeerId, Response, VoteReport},
 };
 
 #[derive(Clone)]
 pub struct Witness {
     pub(super) spec: Arc<ChainSpec>,
     seen: Watch<SeenVotes<Arc<Evidence>>>,
+    entered_view: Watch<u64>,
 }
 
 impl Witness {
@@ -26,21 +31,24 @@ impl Witness {
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
         let is_lost = journal.votes.0.is_empty() || journal.lost_vote.is_some();
         let floor = if is_lost { Floor::UNKNOWN } else { Floor::GENESIS };
-        let witness = Self {
-            seen: Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor)),
-            spec,
-        };
+        let seen =
+            Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor));
+        let witness = Self { spec, seen, entered_view: Watch::new(1) };
         witness.recall(journal);
         witness
     }
 
     pub fn recall(&self, journal: &Journal) {
+        journal.certified_views().into_iter().for_each(|view| self.enter(view + 1));
         journal.evidence.iter().for_each(|evidence| self.record(evidence.clone()));
     }
 
     /// Call it in the engine's reporter itself, not behind a queue: a certificate must be here
     /// before this node's vote in the next view can reach anyone.
     pub fn observe(&self, activity: &Activity) {
+        if let Activity::Certification(notarization) = activity {
+            self.enter(notarization.view().get() + 1);
+        }
         Evidence::reported(activity).into_iter().for_each(|evidence| self.record(evidence));
     }
 
@@ -60,6 +68,20 @@ impl Witness {
         })
     }
 
+    /// The highest view that a finalization, a nullification or a saved notarized block has taken this
+    /// node into. It has voted in no later one.
+    pub fn entered_view(&self) -> u64 {
+        self.entered_view.get()
+    }
+
+    /// One that knows that it has lost votes gives no answer, since it may once have said more.
+    pub fn answer_entered_view(&self) -> Response {
+        if self.has_lost_votes() {
+            return Response::Nothing;
+        }
+        Response::EnteredView(self.entered_view())
+    }
+
     /// Whether this node may have cast votes that it no longer has, in views still open.
     pub fn has_lost_votes(&self) -> bool {
         self.seen.read(SeenVotes::has_lost_votes)
@@ -75,13 +97,20 @@ impl Witness {
         self.seen.update(|seen| seen.set_floor(floor));
     }
 
-    pub(super) fn finalized_view(&self) -> u64 {
+    pub fn finalized_view(&self) -> u64 {
         self.seen.read(SeenVotes::finalized_view)
     }
 
     pub(super) fn record(&self, evidence: Evidence) {
+        if let Some(view) = evidence.signed.leads_to(TermLength::NODE) {
+            self.enter(view);
+        }
         let evidence = Arc::new(evidence);
         let signers = evidence.signers().map(usize::from);
         self.seen.update(|seen| seen.record(evidence.signed, signers, &evidence));
+    }
+
+    fn enter(&self, view: u64) {
+        self.entered_view.update(|entered_view| *entered_view = view.max(*entered_view));
     }
 }

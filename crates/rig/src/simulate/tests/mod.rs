@@ -7,6 +7,7 @@ mod leaders;
 mod old_disk;
 mod one_fault;
 mod power_cut;
+mod restarts;
 mod scene;
 mod slow_execution;
 mod slow_validators;

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use commonware_runtime::{Runner, deterministic};
+use tollway_core::term::Term;
 use tollway_node::p2p::Channel;
 use tollway_protocol::Rules;
 
-use super::calm_network;
+use super::{calm_network, scene::Scene};
 use crate::{
     check::Act,
     simulate::{
+        machine::view_of,
         start_time,
         wires::{Group, Obstacle, Traffic},
         world::World,
@@ -18,11 +20,8 @@ use crate::{
 
 const VICTIM: usize = 0;
 
-/// It cannot tell that start from one after a crash, in which it has to vote. So this has no fix while a
-/// vote is sent without a quorum first storing that it will be: `journal/bug-old-disk-signs-twice.md`.
 #[test]
-#[should_panic(expected = "it signed both to finalize and to nullify")]
-fn known_bug_a_validator_on_an_old_disk_never_signs_twice_though_nobody_heard_its_votes() {
+fn a_validator_on_an_old_disk_never_signs_twice_though_nobody_heard_its_votes() {
     assert_no_double_vote(Comeback::OldDisk);
 }
 
@@ -88,4 +87,68 @@ fn assert_no_double_vote(comeback: Comeback) {
             assert!(!has_nullified, "it signed both to finalize and to nullify view {view}");
         }
     }
+}
+
+/// The others are still in that view, so they need its vote to nullify, and cannot warn it.
+#[test]
+fn a_validator_that_alone_saw_a_view_notarized_may_nullify_it_from_an_old_disk() {
+    let acts = acts_around_an_old_disk(async |scene, [leader, victim, third, fourth]| {
+        scene.lose(0, [victim, third, fourth], [leader, third, fourth], Traffic::NotarizeVotes);
+        scene.0.sleep(scene.0.interval() + Duration::from_millis(50)).await;
+    });
+    let Some(&Act::Notarize { view, .. }) = acts.first() else { panic!("{acts:?}") };
+    assert!(acts.contains(&Act::Nullify { view }), "{acts:?}");
+    assert!(!acts.iter().any(|it| matches!(*it, Act::Finalize { view: v, .. } if v == view)));
+}
+
+/// Only it knew of that vote, and the others go on in the term without ever finalizing.
+#[test]
+fn a_validator_that_forgets_a_vote_to_nullify_finalizes_nothing_more_in_that_term() {
+    let acts = acts_around_an_old_disk(async |scene, turns @ [_, victim, ..]| {
+        scene.lose(0, [victim], turns, Traffic::On(Channel::Votes));
+        scene.lose(1, turns, turns, Traffic::FinalizeVotes);
+        // It doubts the next block, and so votes to end the term.
+        scene.0.machines[victim].ailments.lock().clock_ahead_ms = -60_000;
+        scene.0.sleep(scene.0.interval()).await;
+        scene.0.machines[victim].ailments.lock().clock_ahead_ms = 0;
+    });
+    let Some(&Act::Nullify { view }) = acts.first() else { panic!("{acts:?}") };
+    let is_in_term =
+        |act: &Act| matches!(*act, Act::Finalize { view: v, .. } if Term::of(v) == Term::of(view));
+    assert!(!acts.iter().any(is_in_term), "{acts:?}");
+}
+
+/// The votes of a validator that does not lead, from when its disk is copied. Nobody hears its certificates
+/// during `meanwhile`, after which it is put back on the copy and obstacle 0 is cleared. Obstacle 1
+/// lasts until the term is over.
+fn acts_around_an_old_disk(meanwhile: impl AsyncFnOnce(&Scene, [usize; 4])) -> Vec<Act> {
+    let mut acts = Vec::new();
+    // With k = 0 a term outlasts two blocks that do not commit.
+    Scene::play(
+        calm_network(0, Rules { k: 0, ..Rules::default() }),
+        async |scene @ Scene(world)| {
+            let turns @ [leader, victim, ..] = scene.by_turn();
+            let (machine, height) = (&world.machines[victim], scene.height(leader));
+            assert!(scene.within(Duration::from_secs(1), || scene.height(leader) > height).await);
+            world.sleep(Duration::from_millis(50)).await;
+            let (copy, since) =
+                (machine.process().expect("it runs").disk.lock().image(), world.moment());
+            for channel in [Channel::Certificates, Channel::Repairs, Channel::Responses] {
+                scene.lose(0, [victim], turns, Traffic::On(channel));
+            }
+            meanwhile(scene, turns).await;
+            machine.stop(world, false);
+            machine.start(world, copy);
+            world.sleep(Duration::from_millis(50)).await;
+            world.wires.clear(0);
+            world.sleep(Duration::from_secs(3)).await;
+            world.wires.clear(1);
+            let goal = scene.height(leader) + 3;
+            assert!(scene.within(Duration::from_secs(10), || scene.height(victim) >= goal).await);
+            let log = &world.record.lock().history.vote_logs[victim].acts;
+            let later = log.iter().filter(|(at, act)| *at > since && view_of(act).is_some());
+            acts.extend(later.map(|(_, act)| act.clone()));
+        },
+    );
+    acts
 }

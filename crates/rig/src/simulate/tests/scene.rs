@@ -13,7 +13,7 @@ use crate::simulate::{
     Plan,
     disk::Image,
     start_time,
-    wires::{Obstacle, Traffic},
+    wires::{Group, Obstacle, Traffic},
     world::World,
 };
 
@@ -72,11 +72,20 @@ impl Scene {
 
     /// From now on the node hears nobody.
     pub fn deafen(&self, node: usize) {
-        let (from, to) = ((0..self.0.machines.len()).collect(), [node].into());
-        let delay = Duration::ZERO..=Duration::ZERO;
-        let obstacle =
-            Obstacle { from, to, traffic: Traffic::All, loss: 1.0, delay, keeps_order: false };
-        self.0.wires.obstruct(node, obstacle);
+        self.lose(node, Group::from_iter(0..self.0.machines.len()), [node], Traffic::All);
+    }
+
+    /// Until the wires are cleared of the obstacles with this number.
+    pub fn lose(
+        &self,
+        number: usize,
+        from: impl Into<Group>,
+        to: impl Into<Group>,
+        traffic: Traffic,
+    ) {
+        let (from, to, delay) = (from.into(), to.into(), Duration::ZERO..=Duration::ZERO);
+        let obstacle = Obstacle { from, to, traffic, loss: 1.0, delay, keeps_order: false };
+        self.0.wires.obstruct(number, obstacle);
     }
 
     pub fn fare(&self) -> SignedTransfer {
