@@ -6,6 +6,9 @@
 //! *Invalid* is only for what every honest node would say of the cut at any time. Missing data, an
 //! unexecuted base and a time in the future are waited for. Where waiting does not help, or the fault
 //! may be this node's own, as with a root that differs, the voter abstains.
+//!
+//! The engine takes any answer but yes for a vote to end the term, which bars the voter from finalizing
+//! in it. So a voter with a [passing doubt](Objection::is_passing) gives no answer.
 
 mod derive;
 mod hindrance;
@@ -96,8 +99,6 @@ pub enum Doubt {
     Early,
     #[error("it is far larger than the validators can execute in time")]
     Overfull,
-    #[error("its leader did not supply its cut in time")]
-    Withheld,
     #[error("this node is not current, or the chain has moved on")]
     Stale,
     #[error(transparent)]
@@ -110,6 +111,13 @@ pub enum Objection {
     Invalid(#[from] Fault),
     #[error(transparent)]
     Abstain(#[from] Doubt),
+}
+
+impl Objection {
+    /// Whether it says nothing against the leader, and need not come up again in the term.
+    pub fn is_passing(&self) -> bool {
+        *self == Self::Abstain(Doubt::Stale)
+    }
 }
 
 impl Ballot {

@@ -74,7 +74,7 @@ impl Deriver {
                 let answer = self.peers.ask(
                     self.peers.peer_of(self.leaders.of(view)),
                     Request::Cut(view),
-                    limits::PROPOSAL_WAIT,
+                    limits::CUT_REQUEST_TIMEOUT,
                 );
                 if let Some(Response::Cut(cut)) = answer.await
                     && cut.view == view

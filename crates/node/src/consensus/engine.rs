@@ -1,6 +1,6 @@
 //! Starts the consensus engine, and turns its questions into ours.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
 use bytes::Bytes;
 use commonware_actor::Feedback;
@@ -141,19 +141,21 @@ impl Consensus {
             "disk_timer",
             retime_slow_disk(context.child("timer"), host.clone(), syncs.clone()),
         );
-        let (oversight, gate) = (self.oversight.clone(), self.oversight.clone());
+        let (oversight, gate, clock) =
+            (self.oversight.clone(), self.oversight.clone(), host.clone());
         let context = Reclocked::with_few_files(context, syncs, waits).with_alarm(
             host.clone(),
             VOTER_LABEL,
             SLOWED_LABELS,
             oversight.pace.clone(),
             move || gate.clone().until_may_nullify(guard.clone()),
-            move || oversight.clone().alarm(),
+            move || oversight.clone().alarm(clock.clone()),
         );
         Engine::new(context, config).start(votes, certificates, repairs)
     }
 
-    /// Works on an answer for as long as the engine wants one. `None` declines to give any.
+    /// Works on an answer for as long as the engine wants one. `None` declines to give any, which
+    /// the engine takes for a reason to end the term.
     fn answer<T: Send + 'static>(
         &self,
         label: &'static str,
@@ -176,9 +178,14 @@ impl Consensus {
 impl Adapter {
     fn send_vote(&self, to: To, bytes: Bytes) {
         let vote = Evidence::leading_vote(bytes.clone()).expect("the engine sends votes").signed;
+        let Consensus { voter, peers, oversight, .. } = &self.consensus;
         match vote.kind {
             Kind::Finalize => self.holder.hold(vote.view, bytes),
-            Kind::Notarize | Kind::Nullify => self.consensus.peers.send(to, Channel::Votes, bytes),
+            Kind::Notarize => peers.send(to, Channel::Votes, bytes),
+            Kind::Nullify => {
+                oversight.note_nullified(vote.view, voter.host.clock());
+                peers.send(to, Channel::Votes, bytes);
+            }
         }
         self.consensus.last_vote.update(|last| *last = Some(vote).max(*last));
     }
@@ -217,6 +224,7 @@ impl Automaton for Adapter {
                     voter.standing.vouch().await;
                     Some(true)
                 }
+                Err(objection) if objection.is_passing() => pending().await,
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
                     voter.metrics.event("proposal_refused");

@@ -6,7 +6,7 @@ use commonware_macros::select;
 use futures::future::join_all;
 use tollway_core::{
     chain::{Chain, Event, ValidBlock},
-    voter::{Ballot, Doubt, Objection, Proposal, Verdict, judge_repeat},
+    voter::{Ballot, Objection, Proposal, Verdict, judge_repeat},
 };
 use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
@@ -39,16 +39,13 @@ pub struct Voter {
 impl Voter {
     /// Whether to cast the *notarize* vote. The engine drops this when the view ends.
     pub async fn verify(&self, proposal: Proposal) -> Result<(), Objection> {
-        let Self { host, spec, deriver, standing, .. } = self;
-        if !self.chain.snapshot().is_current() {
-            return Err(Doubt::Stale.into());
-        }
+        let Self { spec, deriver, standing, .. } = self;
+        self.chain.until(Chain::is_current).await;
         self.lanes.enter(proposal.view);
         if proposal.block == proposal.parent {
             return self.verify_repeat(proposal).await;
         }
-        let cut = host.timeout(limits::PROPOSAL_WAIT, deriver.fetch_cut(proposal.view));
-        cut.await.ok_or(Doubt::Withheld)?;
+        deriver.fetch_cut(proposal.view).await;
         self.adopt(proposal.parent).await;
         let view_timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
         let vote = |ballot: &Ballot, chain: &Chain| {

@@ -13,7 +13,7 @@ use tollway_core::{
 };
 
 use super::{Consensus, ENGINE_START, view_timeout};
-use crate::{Leaders, Watch, reclocked::Pace};
+use crate::{Host, Leaders, Watch, limits::NULLIFY_RETRY, reclocked::Pace, watch::or_never};
 
 /// What passes between the engine and the watchdog.
 #[derive(Clone, Default)]
@@ -35,6 +35,8 @@ struct Alarm {
     evicted: Option<Term>,
     /// The last view in which it rang.
     rung_in: u64,
+    /// The last view that the engine has voted to nullify, and when it last sent that vote.
+    nullified: Option<(u64, SystemTime)>,
 }
 
 /// For operators.
@@ -50,6 +52,10 @@ pub struct Report {
 impl Oversight {
     pub fn note_view(&self, view: u64) {
         self.alarm.update(|alarm| alarm.view = alarm.view.max(view));
+    }
+
+    pub fn note_nullified(&self, view: u64, now: SystemTime) {
+        self.alarm.update(|alarm| alarm.nullified = Some((view, now)));
     }
 
     pub fn note_saved(&self, now: SystemTime) {
@@ -70,13 +76,18 @@ impl Oversight {
         guard.until(|guard| guard.may_sign(Kind::Nullify, view)).await;
     }
 
-    /// Returns once in each view of a term whose leader is to be evicted.
-    pub async fn alarm(self) {
+    /// Returns once in each view of a term whose leader is to be evicted, and whenever a vote to nullify is
+    /// due again. The engine would time that by its slowed clock.
+    pub async fn alarm(self, host: Host) {
         let is_due = |alarm: &Alarm| {
             alarm.evicted == Some(Term::of(alarm.view)) && alarm.rung_in < alarm.view
         };
-        self.alarm.until(is_due).await;
-        self.alarm.update(|alarm| alarm.rung_in = alarm.view);
+        let sent = self.alarm.read(|alarm| alarm.nullified.filter(|&(view, _)| view == alarm.view));
+        let retry = sent.map(|(_, at)| host.sleep(NULLIFY_RETRY.saturating_sub(host.since(at))));
+        select! {
+            () = self.alarm.until(is_due) => self.alarm.update(|alarm| alarm.rung_in = alarm.view),
+            () = or_never(retry) => {},
+        }
     }
 
     /// How late this validator lets a leader be.

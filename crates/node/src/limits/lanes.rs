@@ -8,8 +8,8 @@ pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 /// How long a cut gets to arrive unasked, and a notarized block to be derived here.
 pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 
-/// How long a voter tries to get the cut before it gives up on the view.
-pub const PROPOSAL_WAIT: Duration = Duration::from_millis(500);
+/// How long a voter waits for a cut that it has asked the leader for, before it asks again.
+pub const CUT_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// How long one peer has to supply something before a second is asked too.
 pub const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_millis(80);

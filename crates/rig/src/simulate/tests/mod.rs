@@ -4,6 +4,7 @@ mod clocks;
 mod far_nodes;
 mod full_disks;
 mod leaders;
+mod nullifying;
 mod old_disk;
 mod one_fault;
 mod power_cut;
