@@ -18,8 +18,10 @@ Four validators on a core each, on a machine that other work kept at a load of 5
 
 | Until it votes | 0.1.0 | With [one fetcher](one-fetcher.md) alone | With fresh states too |
 |---|---|---|---|
-| 12 million accounts, the default burn, 8,900 a second, down for 30 s | 57 s | Not in 120 s | 4.7 s |
-| 1.5 million accounts, a burn of 400 us, 4,000 a second offered, down for 20 s | | | 6.5 s |
+| 12 million accounts, the default burn, 8,900 a second, down for 30 s | 57 s | Not in 120 s | 4.7 and 4.7 s |
+| 1.5 million accounts, a burn of 400 us, 4,000 a second offered, down for 20 s | Not in 120 s | Not run | 6.5 and 6.9 s |
+
+The two changes were not measured apart.
 
 The memory was not measured, nor was a network of 100.
 

@@ -37,14 +37,26 @@ Three peers cannot fill 1 Gbit/s over a second with pieces of 512 KiB, since eac
 **Real processes.** A follower behind 10 Mbit/s missed 238,000 transfers, which are 27 MB and need 23 s of that link. It had them all after 24.4 s, and received 27.2 MB (one run).
 0.1.0 had received over 200 MB after 200 s, and still had the gap.
 
+**Each part alone,** in the simulations of `far_nodes.rs` with six seeds each. The times run from the restart until the validator has served for 5 s in a row, and the limit is 60 s.
+
+| | 800 ms away, down for 2 s | On 450 kbit/s, down for 20 s |
+|---|---|---|
+| 0.1.0, one seed | Never | Never |
+| The window alone | Never | Never |
+| With live batches | Never | 23 to 30 s, and once never |
+| With prefetching, and no live batches | 13.7 s | 30 to 33 s |
+| With both | 10.6 s | 19 to 20 s |
+
+With both, a pause of 9 s took 8 to 10 s far away, and 6 s on the thin link.
+
 ## What failed, and wrong guesses
 
 - **No pacing.** With 99 peers sharing the link equally, the requests of one window were all answered at the same moment, and the link then idled for a round trip: 0.64 to 0.81 was used. Sending at twice the measured speed gave 0.84 and more.
-- **One fixed penalty for a failure.** With long queues at the honest peers, a silent liar with none still looked cheap, and 0.61 was used. The penalty now doubles with each failure.
+- **One fixed penalty for a failure.** With long queues at the honest peers, a silent liar with none still looked cheap, and 0.61 was used. The penalty now doubles with each failure. That came with pacing, and was not measured alone.
 - **Prefetching only for nodes that are not current.** The test at 800 ms passed, and failed after an unrelated change of schedule. The node had become current, and then went round for good: two round trips for three blocks,
   always just too late to derive the next. A prefetched block now also serves a current node, and 8 seeds of 8 return.
 - **Ending a snapshot's turn at the first chunk that nobody supplies** let one refusal by a lone holder end the whole fetch. It takes three.
-- The model's first bounds on the slowest single answer were guesses, and were missed by up to 60 ms. They are now a second more than five round trips, and 2 s after a change of speed.
+- The model's first bounds on the slowest single answer were guesses, and were missed by up to 60 ms. They are now a second more than five round trips, and 2 s after a change of speed. Its bound with liars went from 0.67 to 0.6, since false answers take just their third.
 
 **Not tried.** A window for each peer, which needs no shared estimate. But one piece for each of 99 peers is 50 MB, or 40 s of a thin link.
 

@@ -179,6 +179,16 @@ fn slow_liars_that_offer_a_snapshot_first_do_not_get_every_request() {
 }
 
 #[test]
+fn a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down() {
+    Testbed::run(4, 3, async |bed| {
+        let peers =
+            bed.serving(&bed.save(&[20]).await, |peer, response| (peer.0 != 1).then_some(response));
+        let fetched = bed.host.timeout(limits::OFFERS_TIMEOUT, bed.fetch(&peers, 0)).await;
+        assert_eq!(fetched, Some(Some(20)), "it waited for the silent peer");
+    });
+}
+
+#[test]
 fn a_fetch_that_nobody_serves_gives_up() {
     Testbed::run(4, 3, async |bed| {
         let peers = bed.serving(&bed.save(&[20]).await, |_, response| {

@@ -1,4 +1,4 @@
-//! One node is a long way from the rest, or on a thin link. It keeps up, and is then restarted.
+//! One node is a long way from the rest, or on a thin link. It keeps up, and is then restarted or paused.
 
 use std::time::Duration;
 
@@ -41,12 +41,22 @@ impl Link {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    Restart,
+    Pause,
+}
+
 /// Payments go on throughout, so that every block has batches to fetch.
 fn restart_behind(link: Link, is_follower: bool, down_seconds: u64) {
     restart_under(Rules::default(), link, is_follower, down_seconds);
 }
 
 fn restart_under(rules: Rules, link: Link, is_follower: bool, down_seconds: u64) {
+    return_after(Absence::Restart, rules, link, is_follower, down_seconds);
+}
+
+fn return_after(absence: Absence, rules: Rules, link: Link, is_follower: bool, down_seconds: u64) {
     let plan = Plan { has_follower: is_follower, ..calm_network(0, rules) };
     Scene::play(plan, async |scene @ Scene(world)| {
         let [near, .., last] = scene.by_turn();
@@ -78,9 +88,20 @@ fn restart_under(rules: Rules, link: Link, is_follower: bool, down_seconds: u64)
         pay_for(5).await;
         assert!(serves_steadily().await, "it cannot keep up: {case}");
 
-        let disk = world.machines[far].stop(world, false);
-        pay_for(down_seconds).await;
-        world.machines[far].start(world, disk);
+        let machine = &world.machines[far];
+        match absence {
+            Absence::Restart => {
+                let disk = machine.stop(world, false);
+                pay_for(down_seconds).await;
+                machine.start(world, disk);
+            }
+            Absence::Pause => {
+                machine.ailments.lock().pauses += 1;
+                pay_for(down_seconds).await;
+                machine.ailments.lock().pauses -= 1;
+                machine.process().expect("it runs").thaw();
+            }
+        }
         assert!(serves_steadily().await, "it never returns: {case}");
     });
 }
@@ -112,4 +133,12 @@ fn a_validator_on_a_thin_link_returns_after_a_restart_while_payments_go_on() {
 fn with_short_blocks_a_validator_80_ms_away_returns_after_a_restart() {
     let rules = Rules { block_interval_ms: 50, ..Rules::default() };
     restart_under(rules, Link::RoundTripMs(80), false, 2);
+}
+
+/// It stays current, so it gets level by deriving blocks as well as by fetching them.
+#[test]
+fn a_far_or_thinly_linked_validator_returns_after_a_pause_while_payments_go_on() {
+    for link in [Link::RoundTripMs(800), Link::Thin] {
+        return_after(Absence::Pause, Rules::default(), link, false, 9);
+    }
 }
