@@ -17,7 +17,7 @@ PROGRAM = os.environ.get("TOLLWAY_PROGRAM", str(ROOT / "target/debug/tollway"))
 @contextmanager
 def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
     """Up to four, each with its `api` and its `pid`."""
-    where = ["--dir", str(folder), "--base-port", str(_free_ports(8))]
+    where = ["--dir", str(folder), "--base-port", str(free_ports(8))]
     command = [PROGRAM, "devnet", "--json", *where, *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
@@ -27,7 +27,7 @@ def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
             process.terminate()
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """The first of a run, below the ports that the system hands out by itself."""
     while True:
         first = random.randrange(10_000, 32_000)

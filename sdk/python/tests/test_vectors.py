@@ -19,6 +19,7 @@ from tollway import (
     Certified,
     ChainSpec,
     Code,
+    Credential,
     ForkProof,
     MalformedError,
     Position,
@@ -26,10 +27,12 @@ from tollway import (
     ReceiptProof,
     SecretKey,
     SignedTransfer,
+    Signer,
     TollwayError,
     limits,
     votes,
 )
+from tollway.attestation import Attestation
 from tollway.freshness import FreshnessProof
 from tollway.header import Header
 from tollway.keys import is_signed
@@ -213,3 +216,21 @@ def test_a_damaged_stream_never_certifies_another_position() -> None:
             for row, answer in AnswerReader(SPEC, transfers).feed(bytes(damaged)):
                 if isinstance(answer, Certified):
                     assert (row, answer.position) in [(2, (1, 1)), (1, (1, 3))]
+
+
+@cases("tokens")
+def test_a_token_names_the_origin_as_a_node_spells_it(case: Any) -> None:
+    credential = Credential.parse(case["credential"]) if case["credential"] else None
+    signer = Signer(SecretKey(bytes.fromhex(case["secret_key"])), credential)
+    assert signer.token(SPEC, case["name"], case["expires_at"]) == case["encoding"]
+
+
+@cases("attestations")
+def test_an_attestation_holds_only_for_its_account_and_its_signer(case: Any) -> None:
+    attestation = Attestation.decode(bytes.fromhex(case["encoding"]))
+    if case["result"] is None:
+        with pytest.raises(ProofError):
+            attestation.verify(SPEC, 7)
+    else:
+        attestation.verify(SPEC, 7)
+        assert [[at, str(held)] for at, held in attestation.balances] == case["result"]

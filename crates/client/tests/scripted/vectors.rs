@@ -3,10 +3,12 @@
 //! After a deliberate change of format, run this test with `TOLLWAY_WRITE_VECTORS=1`.
 
 use serde_json::{Value, json};
+use tollway_client::{Client, Signer};
 use tollway_protocol::{
-    AccountId, Amount, BalanceProof, Batch, BatchHeader, Certificate, Code, Finalization,
-    ForkProof, FreshnessProof, Height, Nonce, Payee, PublicKey, ReceiptProof, SignedTransfer,
-    Timestamp, Transfer, TransferId,
+    AccountId, Amount, Attestation, BalanceProof, Batch, BatchHeader, Certificate, Code,
+    Finalization, ForkProof, FreshnessProof, Height, Nonce, Payee, PublicKey, ReceiptProof,
+    SignedTransfer, Timestamp, Transfer, TransferId, ValidatorSecret,
+    access::{Credential, Grant},
     api::{self, Hex},
     encode,
     stream::{Event, Refusal, Submission},
@@ -78,6 +80,8 @@ fn vectors() -> Value {
         "receipts": receipts(&chain),
         "lanes": lanes(&chain),
         "forks": forks(&chain, &rows),
+        "tokens": tokens(&chain),
+        "attestations": attestations(&chain),
     })
 }
 
@@ -410,4 +414,52 @@ fn forks(chain: &Chain, rows: &[SignedTransfer]) -> Value {
     ];
     let case = |(name, pair)| case(name, Hex(ForkProof(pair)), ForkProof(pair).verify(spec).ok());
     cases.into_iter().map(case).collect()
+}
+
+/// Each address is spelled otherwise than its origin.
+fn tokens(chain: &Chain) -> Value {
+    let [key, issuer] = [1, 2].map(|account| SEED.account_key(AccountId(account)));
+    let scopes =
+        ["account:7", "account:100-199", "ledger", "metrics"].map(|it| it.parse().unwrap());
+    let (name, holder) = ("Café tills".into(), key.public());
+    let grant = Grant { name, holder, scopes: scopes.into(), expires_at: TIME };
+    let credential = grant.issue(&chain.spec, &issuer);
+    let token = |(url, credential): (&str, Option<&Credential>)| {
+        let signer = match credential.cloned() {
+            Some(credential) => Signer::holder(credential, key.clone()).unwrap(),
+            None => Signer::owner(key.clone()),
+        };
+        let client = Client::new(chain.spec.clone(), [url]).unwrap();
+        let origin = client.nodes()[0].origin();
+        json!({
+            "name": url,
+            "origin": origin,
+            "secret_key": hex::encode(key.seed()),
+            "credential": credential,
+            "credential_id": credential.map(|credential| credential.id()),
+            "expires_at": TIME,
+            "encoding": signer.token(&chain.spec, origin, TIME).to_text(),
+        })
+    };
+    let cases = [
+        ("http://Pay.Example:80/tollway/", None),
+        ("http://[::1]:9001/", None),
+        ("http://bücher.example:443", Some(&credential)),
+    ];
+    cases.into_iter().map(token).collect()
+}
+
+/// Each is checked as one of account 7.
+fn attestations(chain: &Chain) -> Value {
+    let identity = ValidatorSecret::from_seed(SEED.node_seed(3)).identity;
+    let balances = vec![(Height(5), Amount(900)), (Height(6), Amount(650))];
+    let sign = |validator, account| {
+        Attestation::sign(&chain.spec, validator, &identity, AccountId(account), balances.clone())
+    };
+    let cases = [("true", sign(3, 7)), ("false account", sign(3, 8)), ("false signer", sign(4, 7))];
+    let judge = |(name, attestation): (&str, Attestation)| {
+        let result = attestation.verify(&chain.spec, AccountId(7)).ok().map(|()| &balances);
+        case(name, Hex(attestation), result)
+    };
+    cases.into_iter().map(judge).collect()
 }
