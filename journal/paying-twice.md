@@ -22,8 +22,21 @@ holder that expires within one longest lifetime before its own transfer, or late
 I first wanted "the holder has not expired". That needs a clock, and a holder that expires between the refusal and the look-up would be paid twice.
 
 **What it does not cure.** The ledger forgets an id when its transfer expires. A copy that arrives after that, or that a liar keeps until then, is a second payment. Only signing the same
-bytes for one order cures that. Also, the search of old blocks covers those that could hold the transfer. A holder can be earlier only if the two lifetimes add up to more than the longest. Searching twice as
-far would double the disk work for every expired transfer, so there the node asks only the ids that it has in memory.
+bytes for one order cures that. On real processes a copy was paid when it was signed a second after the holder's expiry, or 0.4 s before it, or was delivered again after `Duplicate`.
+
+### A holder in an earlier block
+
+The search of old blocks at first covered only those that could hold the transfer. A holder is in an earlier one if the two lifetimes add up to more than the longest. With a longest of 20 s,
+lifetimes of 18 and 19 s and 3 s between the signers, a late `resolve` said `Expired` in both clients, and signing again would have paid twice.
+
+| Option | Verdict |
+|---|---|
+| Ask the ids in memory | The first attempt. They are dropped 2 s after they expire |
+| Keep them for another lifetime | It doubles their memory, and still misses a `resolve` after a restart or the next day |
+| Double the window of every search | Searches for receipts and for transfers that were paid would read twice as much for nothing |
+| **Search the lifetime before, for the rows that were not found** | Chosen. The last use of an id there has the latest expiry, so it alone decides |
+
+An absence now takes two searches in place of one, and two lifetimes of blocks. That cost has not been measured under load. A follower that prunes makes only the first, since it may keep no more than one lifetime.
 
 ## A command typed again
 
@@ -37,6 +50,8 @@ far would double the disk work for every expired transfer, so there the node ask
 
 A run that finds a live twin could pay as well, wait, or stop. Paying, and waiting too, pay twice for someone who suspends a hung command, or opens a second terminal during an outage.
 Sharing the twin's payment would tell two parallel jobs that both were paid. So it sends nothing and exits with 4, and scripts that mean two payments give `--save`.
+
+Removing a claim removes its drafts too. Otherwise a run that stalled in its first sync could wake after its twin had finished, and pay again.
 
 A claim has no age limit, since any limit pays twice just beyond it. So a command that was interrupted last week is finished by today's equal one, which says so.
 A run that is killed after it has removed its claim, and before it exits, has printed its result.

@@ -15,8 +15,8 @@ pub enum Outcome {
     Duplicate(Arc<Holder>),
     /// No block of any network can hold it, as is plain from its fields.
     Refused(Code),
-    /// It is in no block and never will be, and nor is another transfer with its id in a block that
-    /// could hold it, on the signed word of f + 1 validators. Signing the payment again is safe.
+    /// It is in no block and never will be, and no other transfer held its id while it could have been
+    /// ordered, on the signed word of f + 1 validators. Signing the payment again is safe.
     Expired {
         /// Why a node last turned it away before it expired.
         last_refusal: Option<Code>,

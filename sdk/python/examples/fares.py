@@ -296,7 +296,7 @@ class BackEnd:
 
 def may_be_elsewhere(database: Path, network: Folder) -> bool:
     """Whether it is missing, and the same words would name another file from another folder."""
-    is_fixed = database.is_absolute() or database.resolve().is_relative_to(network.path.resolve())
+    is_fixed = database.is_absolute() or database.is_relative_to(network.path)
     return not is_fixed and not database.exists()
 
 

@@ -220,6 +220,9 @@ async def test_fares_are_not_charged_again_from_another_folder(
         done = subprocess.run(words + more, cwd=tmp_path / "other", capture_output=True, text=True)
         assert done.returncode == 2 and "--database" in done.stderr
     assert subprocess.check_output(words + more, cwd=tmp_path, text=True) == "paid: 1\n"
+    # From within the network's folder, too, the same words would name other files.
+    done = subprocess.run(words + more, cwd=folder.path / "node-0", capture_output=True, text=True)
+    assert done.returncode == 2 and "--database" in done.stderr
     assert await final_balance(folder, 38) == BALANCE - 6
 
 

@@ -71,6 +71,8 @@ impl Claim {
     /// From now on the same command makes a new payment.
     pub fn release(self) -> Result<()> {
         let remove = || -> io::Result<()> {
+            // A run that stalled while it saved its claim would find the name free, and pay again.
+            durable::remove_drafts(&self.path)?;
             fs::remove_file(&self.path)?;
             durable::sync_name(&self.path)
         };
@@ -103,4 +105,22 @@ fn name(spec: &ChainSpec, record: &Record) -> String {
     let Transfer { from, to, amount, .. } = record.signed().transfer;
     let terms = (spec.id(), from, to, amount, record.signer());
     format!("{}.json", Hash::tagged("tollway/unfinished", &terms))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_node::process::durable::{NewFile, Readers};
+
+    use super::*;
+
+    #[test]
+    fn a_run_that_stalls_while_it_saves_its_claim_gets_none_once_its_twin_has_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("claim.json");
+        let stalled = NewFile::begin(&path, Readers::Owner).unwrap();
+        Claim { _lock: File::create(&path).unwrap(), path }.release().unwrap();
+
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 0, "a killed run's draft would stay");
+        assert!(stalled.finish().is_err(), "it would be sent, and pay a second time");
+    }
 }

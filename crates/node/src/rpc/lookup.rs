@@ -3,13 +3,13 @@
 //! It takes two steps, so that a request holds few certificates that its client has not read.
 //! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::mempool::check_each;
 use tollway_ledger::{Ordered, State};
 use tollway_protocol::{
-    Absence, Code, Height, Inclusion, Position, SignedTransfer, Transfer,
+    Absence, ChainSpec, Code, Height, Inclusion, Position, SignedTransfer, Transfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -180,29 +180,43 @@ impl Lookup {
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.
     async fn search(&self, expired: Vec<Asked>, findings: &mut Findings) {
-        let transfers: Vec<_> = expired.iter().map(|(_, signed)| signed.transfer).collect();
-        for (asked, found) in expired.into_iter().zip(self.history.search(&transfers).await) {
+        let mut absent = self.search_before(expired, Duration::ZERO, findings).await;
+        // A transfer that was ordered up to one lifetime before those blocks may have held the id. A
+        // follower that prunes need not have that block, and signs no absence for a client to count.
+        if !self.node.retention.prunes() {
+            absent = self.search_before(absent, self.node.spec.longest_lifetime(), findings).await;
+        }
+        findings.absent.extend(absent);
+    }
+
+    /// Searches the blocks that could hold each row if it expired `earlier`. Returns those whose id is in none.
+    async fn search_before(
+        &self,
+        rows: Vec<Asked>,
+        earlier: Duration,
+        findings: &mut Findings,
+    ) -> Vec<Asked> {
+        let sought = |(_, SignedTransfer { transfer, .. }): &Asked| Transfer {
+            expires_at: transfer.expires_at.minus(earlier),
+            ..*transfer
+        };
+        let transfers: Vec<_> = rows.iter().map(sought).collect();
+        let mut absent = Vec::new();
+        for (asked, found) in rows.into_iter().zip(self.history.search(&transfers).await) {
             match found {
                 Some(Search::Found(position)) => findings.locate(position, asked),
-                Some(Search::Absent) => {
-                    // One that was ordered before the blocks that were searched may have held the id.
-                    let transfer = &asked.1.transfer;
-                    let holder = self.live_holder(transfer);
-                    match holder.filter(|holder| holder.expires_at < transfer.expires_at) {
-                        Some(holder) => findings.locate(holder.position, asked),
-                        None => findings.absent.push(asked),
-                    }
-                }
+                Some(Search::Absent) => absent.push(asked),
                 Some(Search::Pruned) => findings.refuse(asked, Code::Pruned),
                 None => findings.unreadable.push(asked),
             }
         }
+        absent
     }
 
     async fn compare(&self, height: Height, candidates: &[Candidate]) -> Findings {
         let indexes: Vec<u32> = candidates.iter().map(|it| it.index).collect();
-        let owned = candidates.to_vec();
-        let compare = move |excerpts| Findings::of_candidates(&owned, excerpts);
+        let (spec, owned) = (self.node.spec.clone(), candidates.to_vec());
+        let compare = move |excerpts| Findings::of_candidates(&spec, &owned, excerpts);
         match self.history.excerpts(height, &indexes, compare).await {
             Ok(findings) => findings,
             Err(missing) if missing.code == Code::Pruned => {
@@ -210,7 +224,7 @@ impl Lookup {
                 candidates.iter().for_each(|it| findings.refuse(it.asked, Code::Pruned));
                 findings
             }
-            Err(_) => Findings::of_candidates(candidates, Vec::new()),
+            Err(_) => Findings::of_candidates(&self.node.spec, candidates, Vec::new()),
         }
     }
 
@@ -299,7 +313,7 @@ fn has_sender(state: &State, (_, signed): &Asked) -> bool {
 }
 
 impl Findings {
-    fn of_candidates(candidates: &[Candidate], excerpts: Vec<Excerpt>) -> Self {
+    fn of_candidates(spec: &ChainSpec, candidates: &[Candidate], excerpts: Vec<Excerpt>) -> Self {
         let mut findings = Self::default();
         let mut candidates = candidates.iter().copied().peekable();
         for excerpt in excerpts {
@@ -318,6 +332,9 @@ impl Findings {
                     // The payment was made, and this is a wrong copy of it. Calling it absent
                     // would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
+                } else if !signed.transfer.overlaps(found.transfer.expires_at, spec) {
+                    // Only the search of earlier blocks finds such a use, and it finds the last.
+                    findings.absent.push(asked);
                 } else {
                     let inclusion = excerpt.prove(vec![slot]);
                     findings.duplicates.push(Duplicate { asked, holder: *found, inclusion });

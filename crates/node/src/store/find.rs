@@ -43,7 +43,8 @@ use crate::{
 /// What the kept history says of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// A transfer with the same sender and id is there. Its other fields may differ.
+    /// A transfer with the same sender and id is there. Its other fields may differ. If none has
+    /// the same expiry, it is the last.
     Found(Position),
     /// It is in no block that could hold it, up to the highest one committed to the store.
     Absent,
@@ -222,7 +223,7 @@ impl Finder {
             match seen.clone().find(|(.., expires_at)| *expires_at == transfer.expires_at) {
                 Some(&(position, ..)) => Search::Found(position),
                 None if holes.iter().any(overlaps) => Search::Pruned,
-                None => seen.next().map_or(Search::Absent, |seen| Search::Found(seen.0)),
+                None => seen.next_back().map_or(Search::Absent, |seen| Search::Found(seen.0)),
             }
         };
         group.iter().map(answer).collect()

@@ -42,6 +42,10 @@ impl Retention {
         }
     }
 
+    pub fn prunes(&self) -> bool {
+        self.period.is_some()
+    }
+
     /// The lowest block that has not outlived the period. `None` keeps all.
     ///
     /// A block has to be that old by the chain's time and also by the number of blocks since, because

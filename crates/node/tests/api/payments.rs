@@ -1,8 +1,11 @@
 use futures::future::join_all;
-use tollway_protocol::{Absence, Code, Rules, Transfer, api::Outcome, stream::Event};
+use tollway_protocol::{
+    Absence, Code, Rules, Timestamp, Transfer, TransferId, api::Outcome, stream::Event,
+};
 
 use crate::served::{
-    ACCOUNTS, BALANCE, events, forge, from_now, refusal, rules, serve, serve_with, unsigned,
+    ACCOUNTS, BALANCE, events, eventually, forge, from_now, refusal, rules, serve, serve_with,
+    unsigned,
 };
 
 #[test]
@@ -148,6 +151,50 @@ fn only_a_transfer_that_expired_unordered_is_declared_absent() {
         let answer = served.look_up(&[paid, forge(paid)]).await;
         assert_eq!(served.proved(&answer, 0, &paid), position);
         assert_eq!(refusal(&answer.results[1]), Some(Code::Duplicate));
+    });
+}
+
+/// Both signers give nearly the longest lifetime, so the holder is in a block too early for the copy.
+#[test]
+fn a_holder_is_named_long_afterwards_but_an_earlier_use_of_the_id_is_not() {
+    const LIFETIME_MS: u64 = 6000;
+    serve_with(Rules { lifetime_max_ms: LIFETIME_MS, ..rules() }, 1, async |served| {
+        served.until_ready().await;
+        let expires_at = from_now(LIFETIME_MS - 500);
+        let paid = served.sign(Transfer { expires_at, ..unsigned(1, 2, 5) });
+        let position = served.pay(paid).await;
+        let later = |ms| Timestamp(expires_at.0 + ms);
+        let [copy, reuse] = [LIFETIME_MS, LIFETIME_MS + 1]
+            .map(|ms| served.sign(Transfer { expires_at: later(ms), ..paid.transfer }));
+        eventually(async || {
+            let answer = served.look_up(&[reuse]).await;
+            assert_eq!(refusal(&answer.results[0]), None);
+            (answer.results == [Outcome::Expired { absence: Some(0) }]).then_some(())
+        })
+        .await;
+
+        let answer = served.look_up(&[copy]).await;
+        let Outcome::Refused { certificate: Some(number), .. } = answer.results[0] else {
+            panic!("{answer:?}")
+        };
+        let holder = &answer.certificates[number].0;
+        assert_eq!(holder.transfers, [paid]);
+        assert_eq!(holder.verify(&served.spec).unwrap(), [position]);
+    });
+}
+
+/// `journal/paying-twice.md`
+#[test]
+#[should_panic(expected = "one id was paid twice")]
+fn known_bug_a_copy_that_outlives_the_holder_of_its_id_is_not_paid() {
+    serve(async |served| {
+        let first = Transfer { expires_at: from_now(5000), ..unsigned(1, 2, 5) };
+        let copy = served.sign(Transfer { expires_at: from_now(50_000), ..first });
+        served.pay(served.sign(first)).await;
+        // A look-up waits until the chain has passed the expiry.
+        served.look_up(&[served.sign(Transfer { id: TransferId::random(), ..first })]).await;
+        let answer = served.submit(&[copy]).await;
+        assert_eq!(refusal(&answer.results[0]), Some(Code::Duplicate), "one id was paid twice");
     });
 }
 
