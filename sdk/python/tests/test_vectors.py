@@ -20,6 +20,7 @@ from tollway import (
     ChainSpec,
     Code,
     Credential,
+    Duplicate,
     ForkProof,
     MalformedError,
     Position,
@@ -197,6 +198,8 @@ def test_a_stream_reads_the_same_however_it_is_cut() -> None:
     reader = AnswerReader(SPEC, list(map(signed, VECTORS["stream"]["transfers"])))
     body = bytes.fromhex(VECTORS["stream"]["body"])
     answers = [answer for byte in body for answer in reader.feed(bytes([byte]))]
+    row, duplicate = answers.pop()
+    assert isinstance(duplicate, Duplicate) and (row, duplicate.position) == (5, (1, 2))
     assert [(row, it.position if isinstance(it, Certified) else it) for row, it in answers] == [
         (0, Refusal(Code.OVERLOADED, 0.75)),
         (2, (1, 1)),
@@ -216,6 +219,8 @@ def test_a_damaged_stream_never_certifies_another_position() -> None:
             for row, answer in AnswerReader(SPEC, transfers).feed(bytes(damaged)):
                 if isinstance(answer, Certified):
                     assert (row, answer.position) in [(2, (1, 1)), (1, (1, 3))]
+                elif isinstance(answer, Duplicate):
+                    assert (row, answer.position) == (5, (1, 2))
 
 
 @cases("tokens")

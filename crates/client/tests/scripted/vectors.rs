@@ -116,9 +116,16 @@ fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {
         Event::Certified { rows: vec![2, 1], inclusion },
         Event::Expired { rows: vec![3], absence: Some(chain.absence(4, &rows[5..6])) },
         Event::Expired { rows: vec![4], absence: None },
+        Event::Duplicate {
+            row: 5,
+            holder: rows[2].into(),
+            inclusion: chain.certificate_of(Height(1), 0, vec![2]).inclusion.into(),
+        },
     ];
+    let copy = Transfer { expires_at: Timestamp(TIME.0 + 32_000), ..rows[2].transfer };
+    let copy = copy.sign(&chain.spec, &SEED.account_key(copy.from));
     json!({
-        "transfers": ([0, 3, 1, 5, 7].map(|row| Hex(rows[row]))),
+        "transfers": ([rows[0], rows[3], rows[1], rows[5], rows[7], copy].map(Hex)),
         "body": hex::encode(events.map(|event| event.frame()).concat()),
     })
 }

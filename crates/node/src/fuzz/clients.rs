@@ -104,6 +104,11 @@ fn streams_of_events() {
         Event::Refused(vec![Refusal { row: 0, code: Code::Overloaded, retry_after_ms: 9 }]),
         Event::Expired { rows: vec![0, 1], absence: Some(word.clone()) },
         Event::Certified { rows: vec![0, 1], inclusion: Box::new(samples.certificate().inclusion) },
+        Event::Duplicate {
+            row: 0,
+            holder: Box::new(transfers[0]),
+            inclusion: Box::new(samples.certificate().inclusion),
+        },
     ];
     let frames = events.map(|event| event.frame().to_vec());
     fuzz("streams of events", &[&frames[..], &[frames.concat()]].concat(), |bytes| {
