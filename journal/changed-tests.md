@@ -395,3 +395,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run` | The log must have the debut's warning | The quorum needs the copy for one payment, and the log must then say that the original is fenced | The debut is gone, and a certificate with the copy's vote shows the same | Pending |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | A plan of eleven faults, twelve seeds at a time | The same network and liar with one restart, four seeds at a time | With the vote guard the old plan no longer showed the bug. The new one does in six seeds of ten | Pending |
 | The planted bug `silent-peer-awaited` | Caught by the plan `dropped-snapshots` | Caught by `a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down` | An offered state is now [held for 10 s](fresh-states.md), so the wait no longer fails that plan. The plan still runs | Pending |
+| `exported_accounts_verify_against_genesis_and_changed_ones_do_not`, and the helper `export` | Took the balance to be the end of a row | Take the second column | An export now has a third column, `account` | Pending |

@@ -9,10 +9,12 @@ it misread the file in the same way. A header in another case, semicolons, a tit
 
 | Question | Chosen | Why not the other |
 |---|---|---|
-| Unknown columns | Passed over, but `id`, `number` and several spellings of `account` number the accounts | Refusing them all would refuse every list with the holders' names. A numbering column in another language is still passed over |
+| Unknown columns | Passed over, but `id`, `number` and several spellings of `account` number the accounts. Without those, a column of different whole numbers is refused unless it counts the rows from 0 | Refusing them all would refuse every list with the holders' names. No list of names covers `Konto` or `#`, and going by the numbers unasked would misread a spreadsheet's row index |
 | Rows above the header | A title, unless one looks like data | Sorting a sheet can move the header down, and the accounts above it would vanish |
 | `1,000`, `5.00`, `1E+11` | Refused, with the line | Amounts are in minor units, so `5.00` may mean 5 or 500, and a spreadsheet's exponent has lost digits |
 | More cells than the header has | Refused, unless they are empty and every column is read | `1,000` without quotes would be a balance of 1 |
+| `1,000` as the last number that is read, before a column that is not | Refused | A row that leaves out its note has as many cells as the header, and gave a balance of 1 |
+| An export's rows | Numbered, in a last column | A sorted export made a genesis with other numbers in silence. Its proof could catch that only where balances differ |
 | A line break in a quoted cell | Allowed, unless a separator follows it | One unclosed quote in a note swallows all later accounts |
 
 The crate's position of a record is one line short after CRLF, and does not count the empty lines before it. So the reader ends rows at the line feed alone, and counts back from the row's end.
@@ -30,6 +32,7 @@ The wall times are noise. Nine tenths of the work is outside the reading thread,
 
 It made `fares.sqlite` wherever it was run, so from another folder it charged every tap again. A default in the network's folder would do the same once to everyone who has an old database.
 Requiring `--database` is not enough, since `--database fares.sqlite` has the same fault. So it makes a new database only at a path that does not depend on the current folder.
+The words must show that: testing where the path leads let `fares.sqlite` be made once in the network's folder and again in each folder within it.
 
 A row of totals was charged when the sheet had summed the riders' numbers too. It is now known by its label or, in any language, by having the sum of the amounts above it with the sum or count of their riders.
 A last line without a line break is still held back, since it may be half written.
@@ -39,3 +42,4 @@ A last line without a line break is still held back, since it may be half writte
 A genesis made from an export had the default fee of 1, and `join` expected that default, so nobody was told. The other rules were reset in the same way.
 `proof.json` now records the rules, and both commands start from them. Each operator has its own export, so the assembler is still not trusted. For an export without rules I considered
 a warning, but a fee cannot be changed later, so both fees must be given. The burn is never inherited: it is for benchmarks, and a real network of 0.1.0 most likely has it by accident.
+Dropping the burn at first counted as a change of pace, so block sizes that the operators had chosen were reset too. A size now stays if it is not the one that the old pace gives.

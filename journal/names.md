@@ -22,4 +22,5 @@ Both clients had the same two faults within their 3 s to connect, and a program 
 
 **Result,** under a stand-in for `getaddrinfo`. With 24 names that each took 20 s to fail, a follower was never a block behind. A validator whose look-ups took 5 s voted again after a restart, and `pay`, `balance` and `export` worked.
 
-**Left.** Names with an underscore or a final dot are refused as peers' addresses, with the reason, since the transport's type cannot hold them. Python's `Unknown` carries no reason, so a name that fails is only logged.
+**Left.** Addresses are not kept across a restart, and only one of two validators dials. With every look-up failing, one restarted validator of four stayed out and logged why, and two stopped the chain until names worked again.
+Names with an underscore or a final dot are refused as peers' addresses, with the reason, since the transport's type cannot hold them. Python's `Unknown` carries no reason, so a name that fails is only logged.

@@ -100,12 +100,23 @@ impl<'a, const N: usize> CsvFile<'a, N> {
     }
 
     /// Gives `take` each row's cells, in the order of the columns. Those of an absent one are empty.
-    pub fn for_each(mut self, mut take: impl FnMut([Cell<'_>; N]) -> Result<()>) -> Result<()> {
+    pub fn for_each(self, mut take: impl FnMut([Cell<'_>; N]) -> Result<()>) -> Result<()> {
+        self.for_each_with_others(|cells, _| take(cells))
+    }
+
+    /// Gives it the cells that are in none of the columns too, each with its place in the row from 0.
+    pub fn for_each_with_others(
+        mut self,
+        mut take: impl FnMut([Cell<'_>; N], &mut dyn Iterator<Item = (usize, &[u8])>) -> Result<()>,
+    ) -> Result<()> {
         let mut has_rows = false;
         while self.reader.read_byte_record(&mut self.record)? {
             if !self.record.iter().all(is_blank) {
                 has_rows = true;
-                let taken = self.check_shape().and_then(|()| take(self.cells()));
+                let is_read = |place| self.header.places.iter().flatten().any(|it| it.0 == place);
+                let cells = self.record.iter().map(<[u8]>::trim_ascii).enumerate();
+                let mut others = cells.filter(|&(place, _)| !is_read(place));
+                let taken = self.check_shape().and_then(|()| take(self.cells(), &mut others));
                 taken.with_context(|| format!("line {}", self.line()))?;
             }
         }
@@ -134,6 +145,9 @@ impl<'a, const N: usize> CsvFile<'a, N> {
              put quotes around text that has a {:?}",
             char::from(separator)
         );
+        if has_unread && separator == b',' {
+            self.check_last_number()?;
+        }
         if self.record.as_slice().contains(&line_end) {
             let has_rows = |cell: &[u8]| {
                 cell.iter().skip_while(|&&byte| byte != line_end).any(|&byte| byte == separator)
@@ -141,6 +155,26 @@ impl<'a, const N: usize> CsvFile<'a, N> {
             ensure!(
                 !self.record.iter().any(has_rows),
                 "a quoted value runs on into lines that may be rows. Close its quote on this line"
+            );
+        }
+        Ok(())
+    }
+
+    /// In a row that leaves out a later value, the end of `1,000` would pass for that value.
+    fn check_last_number(&self) -> Result<()> {
+        let Some(&(place, column)) = self.header.places.iter().flatten().max() else {
+            return Ok(());
+        };
+        let digits = |place| self.record.get(place).filter(|it| it.iter().all(u8::is_ascii_digit));
+        if let Some(start @ [b'1'..=b'9', ..]) = digits(place)
+            && let Some(end @ [_, _, _]) = digits(place + 1)
+            && start.len() <= 3
+        {
+            bail!(
+                "`{column}` may be {start} or {start},{end}. Write numbers without separators. If \
+                 {end} is the next column's, move that column before `{column}`",
+                start = shown(start),
+                end = shown(end)
             );
         }
         Ok(())
@@ -295,6 +329,8 @@ mod tests {
             b"amount\tname\n 1 \t a\n20\tb\n",
             b"name|amount\na|1\nb|20\n",
             b"Fares, by name\n,\nMarch,\n\nname,amount\n\na,1\n,\nb,20\n , \n",
+            b"name,amount,zone\na,1,12\nb,20,1200\n",
+            b"name;amount;zone\na;1;100\nb;20;200\n",
             b"name,amount,,\na,1,,\nb,20\n",
             b"name,amount\na,1,\nb,20,\n",
             b",name,amount,note\n0,a,1,\"caf\xe9, or\ntea\"\n1,b,20\n",
@@ -321,6 +357,7 @@ mod tests {
             (b"name,amount\na,1,000\n", "line 2: it has more values"),
             (b"name,amount,\na,1,000\n", "line 2: it has more values"),
             (b"name,amount,note\na,1,000,\n", "line 2: it has more values"),
+            (b"name,amount,note\na,1,000\n", "line 2: `amount` may be 1 or 1,000"),
             (b"name,amount,note\na,1,\"x\nb,2,y\n", "line 2: a quoted value runs on"),
             (b"name,amount,note\na,1,\"x\nb,2,y\"\nc,3,z\n", "line 2: a quoted value runs on"),
         ];

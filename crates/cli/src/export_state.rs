@@ -63,12 +63,14 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     } = last_state::read(&dir, through.map(Height))?;
 
     create_folder(&out)?;
-    let mut accounts = Table::create(&out, ACCOUNTS_FILE, &format!("key,{EXPORTED_BALANCE}"))?;
+    // Without their numbers, sorting the rows would give the accounts new ones.
+    let header = format!("key,{EXPORTED_BALANCE},account");
+    let mut accounts = Table::create(&out, ACCOUNTS_FILE, &header)?;
     let bar = progress("writing accounts", state.accounts().into());
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
         let row = state.key(account)?.zip(state.balance(account));
         let (key, balance) = row.expect("every account has a key and a balance");
-        writeln!(accounts.rows, "{key},{balance}")?;
+        writeln!(accounts.rows, "{key},{balance},{account}")?;
     }
     let (carrier, block) = (carrier.map(Hex), block.map(Hex));
     let held = later_blocks.last().map_or(state.height(), |(height, _)| *height);

@@ -1,6 +1,6 @@
 //! A list of accounts: those that a network starts with, or that it ended with.
 
-use std::{io::Read, mem::replace, path::Path};
+use std::{collections::BTreeMap, io::Read, mem::replace, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -15,7 +15,6 @@ use crate::csv_file::{self, Column, CsvFile};
 /// Tells an export from any other list, even when it is parted from its proof.
 pub const EXPORTED_BALANCE: &str = "exported_balance";
 
-/// A column of numbers that went unread would leave money under other numbers, so it has many names.
 const NUMBER_NAMES: &[&str] = &[
     "account",
     "account_id",
@@ -53,15 +52,26 @@ impl Accounts {
         let file = CsvFile::new(file, &COLUMNS)?;
         let [number_column, _, balance_column] = file.names();
         let (mut numbers, mut keys, mut balances) = (Vec::new(), Vec::new(), Vec::new());
-        file.for_each(|[number, key, balance]| {
+        let mut others = OtherColumns::default();
+        file.for_each_with_others(|[number, key, balance], cells| {
             ensure!(keys.len() < ACCOUNTS_MAX as usize, "there can be {ACCOUNTS_MAX} accounts");
             if number_column.is_some() {
                 numbers.push(number.number()?);
+            } else {
+                cells.for_each(|(place, cell)| others.note(place, keys.len(), cell));
             }
             keys.push(key.parse::<PublicKey>("a public key of 64 hexadecimal digits")?.0);
             balances.push(Amount(balance.number()?));
             Ok(())
         })?;
+        if let Some(place) = others.first_numbering() {
+            bail!(
+                "column {} has a different number in each row, and they do not count the rows from 0. \
+                 If they are the accounts' numbers, name it `account`. If not, remove it, or add a \
+                 column `account` that numbers the accounts from 0",
+                place + 1
+            );
+        }
         if let Some(column) = number_column {
             let rows = rows_by_number(&numbers).with_context(|| {
                 format!("`{column}` must number the accounts from 0, which collects the fees")
@@ -96,6 +106,47 @@ impl Accounts {
         (listed.accounts, listed.balances_root) == (state.accounts, state.balances_root)
             && Hash::of(&[first]) == genesis.account_keys
             && State::keys_root(opened) == state.keys_root
+    }
+}
+
+/// The columns that are not read, by their place. If one of them numbers the accounts, under whatever
+/// name, going by the rows' order would leave money under other numbers.
+#[derive(Default)]
+struct OtherColumns(BTreeMap<usize, OtherColumn>);
+
+#[derive(Default)]
+struct OtherColumn {
+    numbers: Vec<u64>,
+    has_text: bool,
+    differs_from_order: bool,
+}
+
+impl OtherColumns {
+    fn note(&mut self, place: usize, row: usize, cell: &[u8]) {
+        let column = self.0.entry(place).or_default();
+        if cell.is_empty() || column.has_text {
+            return;
+        }
+        match str::from_utf8(cell).ok().and_then(|text| text.parse().ok()) {
+            Some(number) => {
+                column.numbers.push(number);
+                column.differs_from_order |= number != row as u64;
+            }
+            None => column.has_text = true,
+        }
+    }
+
+    /// The place of one that has only whole numbers, all different, which are not those of its rows.
+    fn first_numbering(self) -> Option<usize> {
+        for (place, OtherColumn { mut numbers, has_text, differs_from_order }) in self.0 {
+            if differs_from_order && !has_text {
+                numbers.par_sort_unstable();
+                if numbers.is_sorted_by(|one, next| one < next) {
+                    return Some(place);
+                }
+            }
+        }
+        None
     }
 }
 
@@ -139,7 +190,21 @@ mod tests {
             assert_eq!(accounts.balances, [11, 12, 10].map(Amount));
             assert_eq!(accounts.keys, [11, 12, 10].map(|balance| key(balance).0).concat());
         }
-        assert_eq!(numbered("note", &["2", "0", "1"]).unwrap().balances, [10, 11, 12].map(Amount));
+    }
+
+    #[test]
+    fn a_column_of_another_name_is_passed_over_unless_it_could_number_the_accounts_otherwise() {
+        for cells in [["0", "1", "2"], ["2", "2", "1"], ["2", "x", "1"], ["", "", ""]] {
+            assert_eq!(numbered("Konto", &cells).unwrap().balances, [10, 11, 12].map(Amount));
+        }
+        for column in ["Konto", "#", "a,b"] {
+            for cells in [["2", "0", "1"], ["1", "2", "3"], ["", "2", "1"]] {
+                let message = format!("{:#}", numbered(column, &cells).err().unwrap());
+                assert!(message.contains("column 3"), "{cells:?} gave {message:?}");
+            }
+        }
+        let both = format!("phone,account,key,balance\n5550100,0,{},10\n", key(10));
+        assert!(Accounts::parse(both.as_bytes()).is_ok());
     }
 
     #[test]

@@ -60,12 +60,18 @@ impl RuleOptions {
     /// What is not given is as it was in `old`, but for the burn, which is left out.
     pub fn after(&self, old: Rules) -> Rules {
         let mut rules = self.over(old, 0);
-        // The sizes of blocks were chosen for that pace, and follow it if it changes.
-        if (rules.block_interval_ms, rules.burn_us) == (old.block_interval_ms, old.burn_us) {
-            rules.block_transfers_max = self.block_transfers_max.unwrap_or(old.block_transfers_max);
-            let old_floor = old.block_transfers_floor.min(rules.block_transfers_max);
-            rules.block_transfers_floor = self.block_transfers_floor.unwrap_or(old_floor);
+        // Sizes that the old network was given stay, unless they may be too large for the new pace.
+        if rules.block_interval_ms != old.block_interval_ms || rules.burn_us > old.burn_us {
+            return rules;
         }
+        if old.block_transfers_max != block_transfers_max(old.block_interval_ms, old.burn_us) {
+            rules.block_transfers_max = self.block_transfers_max.unwrap_or(old.block_transfers_max);
+        }
+        let floor = match old.block_transfers_floor == throttle::floor(&old) {
+            true => throttle::floor(&rules),
+            false => old.block_transfers_floor.min(rules.block_transfers_max),
+        };
+        rules.block_transfers_floor = self.block_transfers_floor.unwrap_or(floor);
         rules
     }
 
@@ -106,11 +112,34 @@ fn block_transfers_max(block_interval_ms: u64, burn_us: u64) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use clap::{Command, FromArgMatches};
+
     use super::*;
 
     #[test]
     fn a_heavier_burn_makes_a_smaller_block() {
         let sizes = [0, 25, 100, 1_000_000].map(|burn_us| block_transfers_max(500, burn_us));
         assert_eq!(sizes, [400_000, 240_000, 60_000, 1024]);
+    }
+
+    #[test]
+    fn block_sizes_that_were_chosen_outlast_the_burn_and_the_others_are_worked_out_anew() {
+        let options = |words: &str| {
+            let command = RuleOptions::augment_args(Command::new("").no_binary_name(true));
+            RuleOptions::from_arg_matches(&command.get_matches_from(words.split_whitespace()))
+        };
+        let sizes = |rules: Rules| (rules.block_transfers_max, rules.block_transfers_floor);
+        let after = |old: &str, new: &str| {
+            let old = options(&format!("--burn-us 25 --burn-rounds 1 {old}")).unwrap().first(0);
+            sizes(options(new).unwrap().after(old))
+        };
+        let fresh = |words: &str| sizes(options(words).unwrap().first(0));
+        let chosen = "--block-transfers-max 5000 --block-transfers-floor 2000";
+
+        assert_eq!(after(chosen, ""), (5000, 2000));
+        assert_eq!(after(chosen, "--block-transfers-max 1500"), (1500, 1500));
+        assert_eq!(after("--block-transfers-max 5000", ""), (5000, 5000));
+        assert_eq!(after("", ""), fresh(""));
+        assert_eq!(after(chosen, "--block-interval-ms 100"), fresh("--block-interval-ms 100"));
     }
 }

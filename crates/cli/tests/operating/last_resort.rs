@@ -47,7 +47,7 @@ fn export(network: &LocalNetwork, node: usize, out: &Path, more: &str) -> (Value
     let arguments = format!("export-state --dir . --out {} {more}", out.display());
     let said = succeed(&network.folder().node_path(node), &arguments);
     let rows = fs::read_to_string(out.join("accounts.csv")).unwrap();
-    let balance = |row: &str| row.split_once(',').unwrap().1.parse().unwrap();
+    let balance = |row: &str| row.split(',').nth(1).unwrap().parse().unwrap();
     let balances = rows.lines().skip(1).map(balance).collect();
     (said, read_json(&out.join("proof.json")).unwrap(), balances)
 }
@@ -248,7 +248,8 @@ async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
     let rows = fs::read_to_string(&path).unwrap();
     let key = |account: u32| &rows.lines().nth(account as usize + 1).unwrap()[..64];
     let thief = SecretKey::generate().public().to_string();
-    let richer = rows.trim_end().to_owned() + "1\n";
+    let (before, last_account) = rows.rsplit_once(',').unwrap();
+    let richer = format!("{before}1,{last_account}");
     for changed in [rows.replace(key(1), &thief), rows.replace(key(ACCOUNTS), &thief), richer] {
         fs::write(&path, changed).unwrap();
         exit_with(root, verify, UNPROVEN, "other keys or balances");
@@ -347,6 +348,12 @@ async fn a_new_genesis_keeps_the_old_rules_unless_it_is_given_others() {
         (&"1".into(), &40000.into())
     );
     fail(root, &join("cheap"), "genesis has other fees");
+    // Sorting the export, as in a spreadsheet, gives no account another number.
+    let path = root.join("last/accounts.csv");
+    let exported = fs::read_to_string(&path).unwrap();
+    let mut lines = Vec::from_iter(exported.lines());
+    lines[1..].reverse();
+    fs::write(path, lines.join("\n")).unwrap();
     succeed(root, &join("same"));
 
     // An older program recorded no rules.
