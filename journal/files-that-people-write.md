@@ -35,6 +35,7 @@ Requiring `--database` is not enough, since `--database fares.sqlite` has the sa
 The words must show that: testing where the path leads let `fares.sqlite` be made once in the network's folder and again in each folder within it.
 
 A row of totals was charged when the sheet had summed the riders' numbers too. It is now known by its label or, in any language, by having the sum of the amounts above it with the sum or count of their riders.
+So one with a label in another language still passes for a fare if it sums only one row, only some rows, or a faulty one, and has a number as its rider.
 A last line without a line break is still held back, since it may be half written.
 
 ## Rules

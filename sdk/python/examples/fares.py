@@ -61,7 +61,7 @@ COLUMNS = ("tap", "rider", "amount")
 HEAD_LINES = 100
 
 #: What a spreadsheet calls a row of sums.
-TOTAL = re.compile(r"(grand |sub-? ?)?totals?|sum", re.IGNORECASE)
+TOTAL = re.compile(r"((grand |sub-? ?)?totals?|sum)( .*)?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)

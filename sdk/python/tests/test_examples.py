@@ -187,7 +187,9 @@ def test_taps_that_are_saved_another_way_are_the_same_taps(tmp_path: Path, file:
     assert stored(tmp_path, file) == stored(tmp_path, TWO_TAPS, file) == (TWO_FARES, "")
 
 
-@pytest.mark.parametrize("row", [b"Total,40,11", b"Grand total:,7,7", b"Summe,81,11", b"n,2,11"])
+@pytest.mark.parametrize(
+    "row", [b"Total,40,11", b"Grand total:,7,7", b"Total fares,7,7", b"Summe,81,11", b"n,2,11"]
+)
 def test_a_row_of_totals_is_not_a_fare(tmp_path: Path, row: bytes) -> None:
     fares, faults = stored(tmp_path, TWO_TAPS + row + b"\n")
     assert fares == TWO_FARES and faults.startswith("line 4 is not charged")
