@@ -26,6 +26,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one, which terms replaced |
 | [leaders.md](leaders.md) | Long terms and one deadline, and how late an honest leader is when a third withhold their votes |
+| [abstaining.md](abstaining.md) | Why a voter with a passing doubt waits, and does not decline |
 | [attacks.md](attacks.md) | Giving each peer its own part of everything, and what attackers then found |
 | [attacks-through-honest-nodes.md](attacks-through-honest-nodes.md) | Unsigned openings, late answers and long proofs, with figures before and after |
 | [assumptions.md](assumptions.md) | What the node wrongly assumed of its libraries and its machine, and sockets of its own |

@@ -90,6 +90,12 @@ f + 1 faults, and an engine that votes ahead. Two more leave a quorum stuck: tak
 
 The model checks only that the rules allow a quorum to go on. That the engine then does is tested in the simulation, by power cuts at random writes in a bare quorum.
 
+## The simulation
+
+Seeds 7100000 to 7100499 and 7700000 to 7700499 pass with no excuse for double votes. In 233 of them a validator started on a journal that lacked its end, and never set it aside.
+The seeds are a weak net for this bug: with the rule switched off, one of seeds 0 to 59 signed twice. So `simulate::tests::old_disk` plays each case by hand. Without the holding one of its four tests fails,
+and without the guard the other three do.
+
 ## What it replaced
 
 The debut and `data/debuts`, since a false mark is now an old disk like any other. The copy of the last vote, and each validator's latest votes in every node's memory, which only made
