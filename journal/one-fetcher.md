@@ -55,6 +55,8 @@ With both, a pause of 9 s took 8 to 10 s far away, and 6 s on the thin link.
 - **One fixed penalty for a failure.** With long queues at the honest peers, a silent liar with none still looked cheap, and 0.61 was used. The penalty now doubles with each failure. That came with pacing, and was not measured alone.
 - **Prefetching only for nodes that are not current.** The test at 800 ms passed, and failed after an unrelated change of schedule. The node had become current, and then went round for good: two round trips for three blocks,
   always just too late to derive the next. A prefetched block now also serves a current node, and 8 seeds of 8 return.
+- **Always going to the latest finalization.** With round trips of three intervals (600 ms with blocks of 200, and 500 with 100) the node still never returned. It could derive the block after its last commit, but was waiting
+  for a later one. A current node now commits the highest that is here, and both cases return. This came after the table above.
 - **Ending a snapshot's turn at the first chunk that nobody supplies** let one refusal by a lone holder end the whole fetch. It takes three.
 - The model's first bounds on the slowest single answer were guesses, and were missed by up to 60 ms. They are now a second more than five round trips, and 2 s after a change of speed. Its bound with liars went from 0.67 to 0.6, since false answers take just their third.
 
@@ -62,6 +64,7 @@ With both, a pause of 9 s took 8 to 10 s far away, and 6 s on the thin link.
 
 ## Left
 
+- A node 1.2 s away is never ready, restarted or not. A read gives a quorum one second to answer.
 - Headers come one request after another, 128 at a time, since each is proved by its child.
 - If no peer supplies one piece of a block, that block's other pieces are dropped. Whole blocks are kept.
 - `upkeep.rs` still has its own rounds of offers, and its pace of 40 MB a second.

@@ -6,8 +6,8 @@ use commonware_macros::select;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tollway_core::{lanes::BatchCopy, sync::fetch::limits::PIECES_A_WINDOW};
 use tollway_protocol::{
-    Batch, Block, CompactBlock, Entry, Finalization, Hash, Header, Height, LaneTip,
-    limits::TRANSFER_BYTES_MAX,
+    Batch, Block, CompactBlock, EngineFinalization, Entry, Finalization, Hash, Header, Height,
+    LaneTip, limits::TRANSFER_BYTES_MAX,
 };
 
 use super::{Lanes, Shared};
@@ -27,7 +27,7 @@ pub struct Fetcher {
 /// A finalized block that the node has yet to get to.
 struct Prefetched {
     hash: Hash,
-    finalization: Finalization,
+    finalization: EngineFinalization,
     /// `None` while it is on its way.
     compact: Option<CompactBlock>,
 }
@@ -55,7 +55,8 @@ impl Fetcher {
 
     /// Starts on a block that has just been finalized, while the node is busy with earlier ones. So the
     /// round trips for new blocks overlap, and a node gains on the chain however long each takes.
-    pub fn prefetch(&self, hash: Hash, finalization: Finalization) {
+    pub fn prefetch(&self, finalization: EngineFinalization) {
+        let hash = finalization.proposal.payload.into();
         self.prefetched.update(|all| {
             all.push_back(Prefetched { hash, finalization, compact: None });
             all.drain(..all.len().saturating_sub(limits::PREFETCHED_MAX));
@@ -86,6 +87,18 @@ impl Fetcher {
         Some((compact.header, Some(finalization)))
     }
 
+    /// Waits until a block above `height` is prefetched. Gives the highest one's finalization, and how many
+    /// later ones are still on their way.
+    pub async fn prefetched_above(&self, height: Height) -> (EngineFinalization, usize) {
+        let is_here =
+            |it: &Prefetched| it.compact.as_ref().is_some_and(|it| it.header.height > height);
+        let highest = |all: &VecDeque<Prefetched>| {
+            let (later, it) = all.iter().rev().enumerate().find(|(_, it)| is_here(it))?;
+            Some((it.finalization.clone(), later))
+        };
+        self.prefetched.find(highest).await
+    }
+
     /// Frees what was prefetched of the blocks up to this height.
     pub fn release(&self, height: Height) {
         let is_passed =
@@ -97,7 +110,7 @@ impl Fetcher {
     async fn until_prefetched(&self, hash: Hash) -> Option<(CompactBlock, Finalization)> {
         let outcome = |all: &VecDeque<Prefetched>| match all.iter().find(|it| it.hash == hash) {
             None => Some(None),
-            Some(it) => Some(Some((it.compact.clone()?, it.finalization.clone()))),
+            Some(it) => Some(Some((it.compact.clone()?, (&it.finalization).into()))),
         };
         self.prefetched.find(outcome).await
     }

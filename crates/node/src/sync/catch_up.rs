@@ -68,11 +68,9 @@ impl Syncer {
     }
 
     async fn advance(&mut self, target: EngineFinalization) -> Result<(), Missing> {
-        let is_level = self.source.chain.snapshot().is_current() && !self.is_behind.get();
-        let urgency = if is_level { Urgency::Recent } else { Urgency::CatchUp };
-        let (view, mut ancestry) = (target.view().get(), self.source.top(&target, urgency).await?);
+        let (view, mut ancestry, later) = self.next_top(target).await?;
         let (from, top) = (self.committer.height(), ancestry[0].0.clone());
-        self.is_behind.set(top.height.above(from) > limits::CATCH_UP_BLOCKS_AHEAD as u64);
+        self.is_behind.set(top.height.above(from) as usize + later > limits::CATCH_UP_BLOCKS_AHEAD);
         // A healthy node is one block behind, and skips nothing. One that is far behind tries a
         // snapshot before it fetches any headers, and again once they show how much there is to execute.
         if self.skip_ahead(from, &top, 0).await {
@@ -109,6 +107,26 @@ impl Syncer {
             self.is_behind.set(false);
         }
         Ok(())
+    }
+
+    /// The view and header of the block to go to, and how many later ones are known to be finalized.
+    ///
+    /// A current node does not wait for the latest if an earlier one is here. Each commit lets it derive the
+    /// next block, which takes no round trip, and that is how a far node gets level.
+    async fn next_top(
+        &self,
+        latest: EngineFinalization,
+    ) -> Result<(u64, Ancestry, usize), Missing> {
+        let source = &self.source;
+        let is_current = source.chain.snapshot().is_current();
+        let is_level = is_current && !self.is_behind.get();
+        let urgency = if is_level { Urgency::Recent } else { Urgency::CatchUp };
+        let earlier = is_current.then(|| source.fetcher.prefetched_above(self.committer.height()));
+        let (earlier, later) = select! {
+            top = source.top(&latest, urgency) => return Ok((latest.view().get(), top?, 0)),
+            earlier = or_never(earlier) => earlier,
+        };
+        Ok((earlier.view().get(), source.top(&earlier, urgency).await?, later))
     }
 
     /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or

@@ -44,7 +44,7 @@ impl BlockSource {
             let (next, chain) = (finalized.after(view).await, self.chain.snapshot());
             let hash = next.proposal.payload.into();
             if chain.ordered_view() < Some(view) && chain.get(hash).is_none() {
-                self.fetcher.prefetch(hash, (&next).into());
+                self.fetcher.prefetch(next.clone());
             }
             self.fetcher.release(chain.ordered().map_or(Height::GENESIS, |header| header.height));
             view = next.view().get();

@@ -142,3 +142,11 @@ fn a_far_or_thinly_linked_validator_returns_after_a_pause_while_payments_go_on()
         return_after(Absence::Pause, Rules::default(), link, false, 9);
     }
 }
+
+#[test]
+fn a_validator_returns_though_each_round_trip_takes_several_blocks() {
+    for (block_interval_ms, round_trip_ms) in [(200, 600), (100, 500)] {
+        let rules = Rules { block_interval_ms, ..Rules::default() };
+        restart_under(rules, Link::RoundTripMs(round_trip_ms), false, 2);
+    }
+}
