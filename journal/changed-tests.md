@@ -16,7 +16,7 @@ Each reason is the one that the history gives.
 | One idle gateway among 100 (aa6a626) | It takes 12,500 of a budget of 100,000 at once | Deleted | It went with the gateway that it tested | **Put back,** on 100 gateways. With forwarding, all 12,500 are in lanes within 50 ms, and in the next block |
 | Equal shares in `load::fairness` (d564b14) | Judged over the first 10 s, it had failed twice | Those 10 s are not judged | The client that begins first has the lanes to itself | **Back.** Shares are judged from the moment that the backlog has built up, and again later |
 | Racing gateways, in `crates/rig/tests/load/waste.rs` | Blocks may leave out 1.5 transfers for each that they order | Unchanged then, but [see below](#accepted-in-part-or-rejected) | | So loose that a rise from 0 to 0.49 passed. **Bounded.** Beside a racer, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half of full blocks |
-| One address with many connections (aa6a626) | It holds under 2,000 places in the queue | It may hold 263,144, under another workload | The fair queue gives each new connection a share, and evicts nothing | **Open.** The old bound and workload come back, for one caller, when callers have credentials |
+| One address with many connections (aa6a626) | It holds under 2,000 places in the queue | It may hold 263,144, under another workload | The fair queue gives each new connection a share, and evicts nothing | **Open.** The old bound and workload come back, for one caller, when callers have credentials. In 0.2.0 those only decide who may read, and the queue still shares by address and connection |
 
 ## When the lanes were rebuilt
 
@@ -32,7 +32,7 @@ differences themselves as well as the authors' lists. Only the mempool's tests w
 | `a_till_waits_only_a_few_blocks…`, second case | A fare that an attacker brought first is queued a second time, and still goes in the till's turn | The same steps, but the fare is never queued again | Copies no longer hold up their batch | **Rejected.** The code that serves a repeat after a retry remains, and has lost this test. **Closed** by two more cases, in which the fare's batch expires, with the same two blocks. One fails if a repeat is not served after a retry, and the other if it is served only once |
 | `bury` under the verdict on waiting | The liars crowd honest batches out of reports | The same plan, but the lie now drops or buries what is forwarded | There are no reports | **Rejected.** The plan has no follower and too little load for a gateway to forward, so what is left of the lie is a flood of junk. **Closed.** The plan has a follower, which takes payments like any node, and the test demands that the follower took some back. A count over all nodes would not do: with 16 validators and no follower it is 38. The test on real nodes now counts only those taken back, not all that were queued again |
 | `a_client_that_sends_only_copies…`, and `a_copy_puts_its_address_in_debt…` | 401 to 600 copies are spread in 48 blocks, and their address is in debt | 150 in every block, which is half of the lane, and nobody is blamed | [A lying lane can make a copy of anyone's transfer](forwarding.md), and the debt cost honest clients their shares | Ending the blame is **accepted.** The new number is about 14 times the old, and is a real loss that [the threats](../docs/threats.md) admit. **Open,** with the next row |
-| `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them. `--junk-kinds copies,overspends` makes that load, and the run needs separate machines |
+| `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them. `--junk-kinds copies,overspends` makes that load, and the run needs separate machines. In 0.2.0 junk still takes its part of the cut, so it cannot pass |
 | Racing gateways, in `load/waste.rs` | Blocks store at most 1.5 left-out transfers for each ordered | Cuts name at most 3 refused for each ordered. With 1.5 it failed, at 1.9 to 2.7. Also, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half | Blocks store none, and the review asked for a bound on the cost to honest clients | The two bounds on that cost are **accepted.** The 3 is **rejected as a defence:** four gateways allow no more, so it passes if every copy is spread. It shows only that none is spread twice. **Closed:** their names now say that, and not "take little space" |
 | `batches_scattered_over_different_quorums…` | Blocks of the default size, and 5,000 batches of one transfer | Blocks of 4,000, and 200 longer batches. The load and the 5 s are the same | The lie now fills blocks, and 31 nodes on one machine cannot check them at the default size | **Accepted** for one machine. It does not show T4, since repair is hardest with large blocks. That takes a run on separate machines |
 
@@ -102,8 +102,8 @@ A leader used to change with every view, and now stays for longer than any test 
 | `a_proof_that_is_about_to_lapse…` | Three proofs, each dated a block later, close a lane once | The proofs are a millisecond apart, and two nodes must open the lane at the same block | The old rule let a liar close a lane at the leader alone | The new rule is **accepted.** The dates are **rejected:** a rule that allowed one closing for each block would have passed. **Put back** to a block apart |
 | `a_leader_whose_blocks_would_take_too_long…`, which is new | A block of over ten floors is committed | Some proposal is refused. The largest block is only printed | Voters now abstain on such a block | **Accepted in part.** A refusal for any reason would do, and no size was judged. **Closed:** the refusal must be for its size, and no block may be over ten floors |
 | `a_lone_trusted_node_cannot_keep_all_the_traffic` | With three of four gateways down, the fourth gets every request until the others are due a trial | That is not asserted. All four take turns | The better half are always in use, so that liars cannot become the only trusted ones | **Not as strict.** A client that can reach under half of its gateways sends most first attempts to the others, and loses a hedge's delay on each if they are silent. It was open until a test in `pacing` bounded the waits with three of four paused. **Closed** by `a_client_that_reaches_one_node_of_four…`: the longest is 8.1 s, and the bound 10 s |
-| `onset`: a node that stops while all have queues | The request is hedged within 1 s | After twice the median of the stated queues, or half of the transfer's life | Guessing queues from drips of certificates left transfers to expire | **Not as strict.** In an overload a censor may hold a transfer for seconds longer. The only bound is the unchanged `a_censor_cannot_hide_behind_a_backlog`, at 12 s against 8 s with no censor. The other cases are as exact as before. **Open** until a case bounds how long a node that stops keeps a request |
-| How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term. `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open |
+| `onset`: a node that stops while all have queues | The request is hedged within 1 s | After twice the median of the stated queues, or half of the transfer's life | Guessing queues from drips of certificates left transfers to expire | **Not as strict.** In an overload a censor may hold a transfer for seconds longer. The only bound is the unchanged `a_censor_cannot_hide_behind_a_backlog`, at 12 s against 8 s with no censor. The other cases are as exact as before. **Open** until a case bounds how long a node that stops keeps a request. One was tried in 0.2.0, with a bound of 1 s and twice the stated queues. It held with queues of 0 and 200 ms. With 2 s the request was kept for 5.9 s, which was not traced |
+| How long the verdict on waiting runs | One round of leaders, which was all that a liar could use | 34 s, where a liar that stays inside the deadline leads for 500 s | Nobody chose this | **Not as strict** for harm that builds up. Before 1d93ae6, `backdate` passed its test of 25 s, and in 240 s left half of the payments uncertified. It now keeps them for 240 s, with waits under 0.8 s. `lapse` and a test in `core` guard that fix. **Open** until a test runs the lies that keep their term for a whole term. `backdate,pad` and `lapse` now run for 240 s, which guards that fault. `just-in-time` and `bide` do not, so this stays open. In 0.2.0 each was run for over 500 s with two liars of seven: every verdict held, and the longest waits were 0.96 and 0.86 s. But neither liar kept its first term, so such a test needs better liars |
 | `a_sender_whose_transfers_expired_in_an_outage_is_served_after_it` | Blocks of 500 ms, transfers that live 3 s, and an outage of 4 s, which is a batch's lifetime | Blocks of 1 s, transfers that live 4 s, and an outage of 5 s, inside a batch's 8 s. The assertions are the same | A new leader proposes at once. In half of the runs its block dropped the batch before a cut named it, and nobody is blamed for a dropped batch | **Accepted, as strict.** The sender must still be throttled and then served, in half as many blocks. The checker asked for a wait until the lane is open, and for a second test with the old timing and no throttle. Both were then added |
 
 ### As strict, or obsolete
@@ -358,41 +358,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The simulation's seeds | Excused double votes after some unnoticed losses | Excuse none, and a quarter of those with room draw unheard votes and an old disk. Liars that withhold votes also withhold their word, and `false-testimony` lies about its view | [The bug is fixed](vote-guard.md) | Accepted as stricter |
 | `the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run` | The log must have the debut's warning | The quorum needs the copy for one payment, and the log must then say that the original is fenced | The debut is gone, and a certificate with the copy's vote shows the same | Accepted, though a copy that is in no kept certificate now goes unnoticed. The vote guard covers that, as for any old disk |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | A plan of eleven faults, twelve seeds at a time | The same network and liar with one restart, four seeds at a time | With the vote guard the old plan no longer showed the bug. The new one does in six seeds of ten | Accepted. The failure is the same, with fewer faults |
-| `scripts/test-api` | A random seed. A request that breaks the schema must get one of schemathesis's usual refusals | The seed that failed, fixed. A POST may also get 413 | The node rightly refuses a body over 4 MB as `oversized` before it counts the transfers. With seed 134585301150383973669353471460958739958 the old check failed on 0.1.0 | Pending |
-| `light_clients_are_served_promptly_under_overload_with_k_0` | 24 seeds, every verdict | The same plan, seeds and bounds, but a light fare offered in the flood's first two blocks is not timed | That wait is an open bug, which shows in one seed of 200, so one harmless change of schedule in nine failed this test. The fixed bug has two forced scenes | Pending |
-| `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` | Seed 124 must fail | With 150 riders a block in place of 6, one of up to 144 seeds must fail, and only at the flood's beginning | Any change of schedule hid the bug from that seed | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, two in `operating/last_resort.rs`, and `no_restart_begins_a_real_network_again` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending |
-| The test of saved proofs in `crates/cli/tests/operating/misbehaviour.rs`, and `halts` and the test of the abandoned chain in `crates/rig/tests/recovery/second_chain.rs` | A line is in the log once its metric shows | They wait for the line | [Lines are written by a thread of their own](log-and-signals.md) | Pending |
-| That test of saved proofs, `an_accusation_that_does_not_hold_is_neither_saved_nor_counted`, and the simulation's tally of events | An event's series is there, or is not | Its count is above zero, or is zero | [Three counters start at zero](assumptions.md#the-rest) | Pending |
-| `Diverged` and `ForgedBatch` in `alerts.test.yml` | A series that first appears at 1 fires | The node also has the uptime of one that has just started. Failed scrapes and restarts are added | The same | Pending |
-| `nodes_are_dealt_over_the_hosts_with_ports_that_count_up` | A node at a name listens on `0.0.0.0` | On `[::]` | [A name may have only an IPv6 address](names.md) | Pending |
-| The mock transports of `test_liars.py` and `test_links.py` | Replace `httpx.AsyncHTTPTransport` | Replace `connections.transport` | The client makes its transport there | Pending |
-| `only_a_transfer_that_expired_unordered_is_declared_absent` | An expired transfer with the id of a paid one got an absence | It gets the paid one's certificate, and its forgery gets neither. The other row's assertions are the same | [That absence invited a second payment](paying-twice.md) | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | One of seeds 1, 5 and 7 must fail | One of up to 240 must | The same | Pending || Every test in `recovery/second_chain.rs` that wipes or restores, and two in `operating/last_resort.rs` | Removed `data` | Also remove `progress` | [With their notes](restored-backups.md), validators make no second chain, which these tests need. Their assertions are the same | Pending |
-| `known_bug_a_wiped_validator_wants_unarchived_blocks_from_those_that_keep_all`, `known_bug_a_validator_does_not_fetch_again_what_a_longer_retention_keeps` and `validators_keep_what_their_only_follower_misses_even_if_one_is_wiped` | What pruning validators keep and fetch for a follower | `no_setting_and_no_series_of_wipes_loses_a_block`, on real processes | [No validator prunes](validators-keep-history.md) | Pending |
-| `a_validator_holds_nothing_for_a_follower_on_account_of_blocks_that_it_lacks_itself`, `a_wiped_validator_wants_the_unarchived_blocks_that_others_have_not_yet_expired`, `a_follower_that_falls_silent_has_no_validator_fetch_what_it_held`, `a_follower_of_another_chain_releases_no_block`, `a_follower_that_has_pruned_its_way_past_this_chain_releases_no_block`, `a_block_is_kept_until_a_follower_holds_it_or_all_do_without_it` and `liars_alone_make_no_validator_fetch_old_blocks` | When a follower lets a validator prune | Deleted | The same. Their code is gone | Pending |
-| `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Pending |
-| Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Pending |
-| `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Pending |
-| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bug-unreadable-journal-stops-every-start.md) | Pending |
-| `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Pending |
-| `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Pending |
-| `a_validator_800_ms_away_returns…`, `a_validator_on_a_thin_link_returns…`, `with_short_blocks_a_validator_80_ms_away…`, `large_blocks_are_fetched_over_a_thin_link` | `known_bug_`, expected to fail | Must pass. The last names its 24 requests as a number | [Fixed](one-fetcher.md). The constant that gave the 24 is gone | Pending |
-| `a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot`, and `a_snapshot_is_wanted_only_if_it_can_exist…` | The first was `known_bug_`. Neither gave a burn | The first must pass, and gives the 400 us that its comment named. It also checks that light blocks are replayed. The second gives no burn | [The choice goes by time](fresh-states.md), which it cannot know without the burn | Pending |
-| `liars_that_answer_just_in_time_do_not_set_the_pace_of_fetching_history`, the test of slow liars in `sync/lineage/tests.rs`, and the lie `slow-answers` | Delays and bounds in terms of `HISTORY_HEDGE_DELAY` | The same 700, 800 and 3,200 ms, as numbers | The constant is gone | Pending |
-| The lie `lure`, in `a_validator_lured_into_a_slow_snapshot…` | Refuses two chunks, and then serves slowly | Serves slowly from the first | The refusals used up a peer's credits, which are gone. The victim now has two slow chunks on their way, not one | Pending |
-| `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing` | Slows the disk at once | First waits until no commit is unpublished | A new schedule began the scene during a quick sync. The block was then published in time, and the fare rightly admitted | Pending |
-| The planted bugs `stallers-asked-again`, `ancestors-by-height` and `live-ids-forgotten` | Patched the old fetch and commit | The same faults in the new code. The first also never asks a second peer before the timeout | The code moved. A random choice of peers is no longer the only defence | Pending |
-| `operators_who_share_no_secret_run_a_network_that_certifies_a_payment` and the others in `operating/ceremony.rs` that read a balance, and the new network's balance in `operating/last_resort.rs` | Read it with no token, and with a proof | Read it as the account's owner, on the word of f + 1 validators. A waiting node must still answer that owner 503 | A real network is now private. A new test reads a proved balance there with a credential | Pending |
-| `known_bug_a_validator_on_an_old_disk_never_signs_twice_though_nobody_heard_its_votes` | Expected to fail | Must pass, without its prefix. Its body is the same | [The bug is fixed](vote-guard.md) | Pending |
-| `a_mark_counts_once_a_quorum_has_shown_no_other_debut_of_its_key`, `a_node_keeps_each_validators_first_debut_through_a_restart_and_copies_those_that_it_lacks`, `a_folder_that_is_given_a_peers_debuts_does_not_pass_for_the_first` | Tested the debut | Deleted | The debut is gone. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` still tests what it was for, unchanged | Pending |
-| `a_journal_that_lost_its_last_file_is_noticed_though_no_peer_heard_that_vote` | Tested `data/last-vote` | Deleted | That copy is gone. Such a journal is an old disk, which `simulate::tests::old_disk` covers | Pending |
-| `a_validator_sees_for_itself_that_its_journal_has_lost_its_end` | The log must say that the copy of the last vote showed the loss | Now `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again`: the log must say that it is fenced | The same | Pending |
-| `a_witness_shows_each_asker_its_own_latest_signatures` | A report has the asker's latest votes | Now `a_witness_shows_each_asker_the_latest_certificate_that_it_signed`: it has none | Single votes are no longer kept | Pending |
-| `stray_names_do_not_cost_a_validator_its_vote_journal`, `the_first_vote_ends_the_mark_of_an_unused_key` | A stray name in `data/last-vote`. Called `keep_last_vote` | One in `data/sync-probe`. Calls `drop_mark_after` | They follow the code that took over | Pending |
-| The simulation's seeds | Excused double votes after some unnoticed losses | Excuse none, and a quarter of those with room draw unheard votes and an old disk. Liars that withhold votes also withhold their word, and `false-testimony` lies about its view | [The bug is fixed](vote-guard.md) | Pending |
-| `the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_run` | The log must have the debut's warning | The quorum needs the copy for one payment, and the log must then say that the original is fenced | The debut is gone, and a certificate with the copy's vote shows the same | Pending |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | A plan of eleven faults, twelve seeds at a time | The same network and liar with one restart, four seeds at a time | With the vote guard the old plan no longer showed the bug. The new one does in six seeds of ten | Pending |
-| The planted bug `silent-peer-awaited` | Caught by the plan `dropped-snapshots` | Caught by `a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down` | An offered state is now [held for 10 s](fresh-states.md), so the wait no longer fails that plan. The plan still runs | Pending |
-| `exported_accounts_verify_against_genesis_and_changed_ones_do_not`, and the helper `export` | Took the balance to be the end of a row | Take the second column | An export now has a third column, `account` | Pending |
+| The planted bug `silent-peer-awaited` | Caught by the plan `dropped-snapshots` | Caught by `a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down` | An offered state is now [held for 10 s](fresh-states.md), so the wait no longer fails that plan. The plan still runs | Accepted, by reading. The fault is the same, and that test fails if the fetch waits for the silent peer |
+| `exported_accounts_verify_against_genesis_and_changed_ones_do_not`, and the helper `export` | Took the balance to be the end of a row | Take the second column | An export now has a third column, `account` | Accepted. It still changes the last balance |
+| `a_column_of_numbers_decides_whose_money_each_row_is` | A column `note` of 2, 0 and 1 is passed over | It is refused, in a new test | It could be the accounts' numbers under another name | Accepted as stricter |
