@@ -111,7 +111,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
-| [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator may vote for no block, and says `voting` |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-partly-slow-syncs-stop-the-chain.md](bug-partly-slow-syncs-stop-the-chain.md) | Disks that were slow only at making files stopped the chain |
@@ -209,6 +208,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that failed could hold the chain for minutes |
 | [bug-low-choice-with-unreadable-blocks.md](bug-low-choice-with-unreadable-blocks.md) | Validators signed too low a `choice` while their newest blocks could not be read |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
+| [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator could vote for no block, and said `voting` |
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk could sign twice if nobody that reported had its later votes |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |
 | [bug-one-gateway-starves-on-an-idle-network.md](bug-one-gateway-starves-on-an-idle-network.md) | On an idle network, half of a backlog that was sent through one gateway expired |

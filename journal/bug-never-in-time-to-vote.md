@@ -1,6 +1,6 @@
 # With blocks of 50 ms and a liar, one validator may vote for no block, and says `voting`
 
-**Open.** Found by seeds 9401630 and 9403187 of the simulation. The chain goes on, and the validator keeps level with it.
+**Fixed,** as the last paragraph but one says. Found by seeds 9401630 and 9403187 of the simulation. The chain goes on, and the validator keeps level with it.
 
 **How it shows.** Links take 15 ms, and a liar shows its batches to only some validators. For over a minute one honest validator sends no vote to notarize. With the first plan 4 seeds of 80 fail, and 5 did at 197c563.
 
@@ -15,4 +15,7 @@ With [the vote guard](vote-guard.md) that plan showed it in none of 48 seeds, an
 
 **Tried.** Asking one more holder every 5 ms in place of 20, and repairing lanes while the node is a commit behind. With each, a validator still missed over 700 blocks in a row in two seeds of four. Neither was kept.
 
-**Test.** `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar`.
+**Fixed** along with the slow returns, where a node began to keep live batches while it catches up, and to fetch under one window. Which of those did it was not isolated. The plan then passed 240 seeds, and the first plan 80.
+So did twelve seeds each of eight variants: another victim, links of 20 to 35 ms, and a pause, a cut or a wipe in place of the restart.
+
+**Test.** `every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar`.

@@ -137,13 +137,10 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
-/// It shows in about half of the seeds. A change of schedule cannot hide it from them all.
+/// About half of the seeds once failed: `journal/bug-never-in-time-to-vote.md`.
 #[test]
-#[should_panic(expected = "did not vouch for a new block")]
-fn known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
-    for first in (0..240).step_by(4) {
-        run_known_bug("never-in-time-to-vote", first..first + 4);
-    }
+fn every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
+    run_known_bug("never-in-time-to-vote", 0..12);
 }
 
 #[test]
