@@ -106,6 +106,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |

@@ -11,6 +11,7 @@ their times. Closing those paths is the easy part. Reading the gateway for what 
 | The same forgery got `duplicate`, with a position, or `id_pending` or `sender_throttled` | That a guessed id was paid, and when | The same |
 | A look-up of guessed fields with a junk signature got `duplicate` | That exactly this payment was made | Look-ups check signatures first |
 | A signed transfer near its expiry was judged against the reserve before the margin | Whether the sender could pay, with no risk of paying | The margin comes first |
+| After that fix, an expired forgery was still refused early only if its sender had a payment pending, and otherwise filled the queue of checks | When an account was paying. A review found it: `overloaded` in 12 of 12 tries while idle, and 0 of 12 while paying | A private gateway judges nothing of the sender before the checks |
 | A balance proof | 15 neighbours' balances, and hashes over balances that can be guessed | Proofs need the scope `ledger`. Owners get attestations |
 | The receipt by sender and id | A stranger's whole transfer, given its id | A token, or the signed transfer itself |
 | `/v1/activity`, and `peers` in the status | The busiest senders' balances, and which validators are weak | Scopes |
@@ -62,6 +63,8 @@ The metrics listener needed a default port. One derived from the API's would tak
 a fixed one would stop the second node from starting. So it is 9990, or any free port if that is taken.
 
 ## Left open
+
+The list above missed the headers themselves: [their roots can be guessed](bug-roots-can-be-guessed.md).
 
 Whether a gateway takes a sender for hot decides which queue a row is measured against, before its signature is checked.
 That tells a stranger who fills its own share that an account is busy. It should go when shares go by caller.

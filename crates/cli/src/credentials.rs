@@ -45,7 +45,7 @@ pub enum Command {
         /// The node's folder.
         #[arg(long)]
         dir: PathBuf,
-        /// The credential's file or its id. Or a holder's public key, for all of its credentials.
+        /// The credential's file or its id. Or a holder's or an issuer's public key, for all of its credentials.
         credential: String,
     },
 }
@@ -215,7 +215,7 @@ fn show(file: &Path, genesis: Option<&Path>) -> Result<Shown> {
 
 fn revoke(dir: PathBuf, credential: &str) -> Result<Revoked> {
     let (id, note) = match credential.parse() {
-        Ok(id) => (id, "given by its id or its holder's key".into()),
+        Ok(id) => (id, "given as an id or a key".into()),
         Err(_) => {
             let read = read_json::<Credential>(Path::new(credential));
             let credential =

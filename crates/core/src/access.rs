@@ -29,7 +29,7 @@ pub struct Policy {
     /// Where clients dial this node.
     pub origins: BTreeSet<String>,
     pub issuers: BTreeSet<PublicKey>,
-    /// The ids of credentials, and the keys of holders.
+    /// The ids of credentials, and the keys of holders and issuers.
     pub revoked: BTreeSet<[u8; 32]>,
 }
 
@@ -117,7 +117,7 @@ impl Policy {
         if credential.grant.expires_at < now {
             return Err(Denial::CredentialExpired);
         }
-        if self.revoked.contains(&id.0) || self.revoked.contains(&key.0) {
+        if [id.0, key.0, credential.issuer.0].iter().any(|named| self.revoked.contains(named)) {
             return Err(Denial::Revoked);
         }
         Ok(())

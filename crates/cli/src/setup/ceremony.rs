@@ -51,7 +51,8 @@ pub struct KeygenOptions {
 
 #[derive(Args)]
 pub struct GenesisOptions {
-    /// The folder to write, which holds no secret. Every node needs a copy.
+    /// The folder to write, which holds no secret key. Every node needs a copy, and nobody else: it has
+    /// every opening balance. Clients need only its genesis.json.
     #[arg(long)]
     dir: PathBuf,
     /// The network's name.

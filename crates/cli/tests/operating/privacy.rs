@@ -118,6 +118,10 @@ async fn a_running_node_takes_up_a_new_issuer_and_a_revocation_which_outlasts_it
     config.write(&folder).unwrap();
     until_exit(root, &audit, 0).await;
 
+    let as_devnet_does = fs::File::open(root.join("network")).unwrap();
+    as_devnet_does.lock().unwrap();
+    fail(root, "credential revoke --dir network audit.json", "must be a node's folder");
+
     let revoke = "credential revoke --dir network/node-0 audit.json";
     assert_eq!(
         [succeed(root, revoke)["added"].take(), succeed(root, revoke)["added"].take()],

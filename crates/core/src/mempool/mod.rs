@@ -56,6 +56,7 @@ pub use self::{
 };
 use crate::{
     Caller, Roster,
+    access::Privacy,
     chain::Tip,
     lanes::{LaneLimits, Load, Offer, Queued, Writer},
 };
@@ -141,10 +142,9 @@ impl<R: Clone> Mempool<R> {
                     self.backlog.note_refusal(*caller, &signed, load, now);
                     Err(Code::Overloaded)
                 }
-                Some(tip) => match self.judge_new(tip, &signed, now, true) {
-                    Err(code) if privacy.withholds(code) => Ok(()),
-                    judged => judged,
-                },
+                // Even whether a row takes room among the checks must not depend on its sender.
+                Some(_) if *privacy == Privacy::Private => Ok(()),
+                Some(tip) => self.judge_new(tip, &signed, now, true),
                 None => Err(Code::NotReady),
             };
             *ahead += u64::from(judged.is_ok());

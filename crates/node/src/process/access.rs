@@ -119,11 +119,12 @@ fn read_policy(dir: &Path, me: PublicKey) -> Result<Policy> {
 
 /// Adds a credential's id or a holder's key to the list of the node in `dir`. Returns whether it is new.
 pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
+    // The node takes no new list while this has a mistake. It is read before the lock is taken, since
+    // `devnet` holds that of a network's folder, which is easily given for a node's.
+    Config::read(dir).context("--dir must be a node's folder")?;
     // Two commands at once would each write the list without the other's line.
     let lock = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
     let _lock = lock.with_context(|| format!("cannot open {}", dir.display()))?;
-    // The node takes no new list while this has a mistake.
-    Config::read(dir)?;
     let (text, revoked) = read_revoked(dir)?;
     if revoked.contains(&id.0) {
         return Ok(false);

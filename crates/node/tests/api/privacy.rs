@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use reqwest::RequestBuilder;
 use serde_json::Value;
 use tollway_core::access::Policy;
+use tollway_ledger::State;
 use tollway_node::{
     Watch,
     rpc::{Privacy, http::Server},
@@ -12,7 +13,7 @@ use tollway_node::{
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
     access::{Credential, Grant, SHOWN_TRANSFER_HEADER, Token},
-    api::{Answer, AttestedAccount, Stage, Status, TransferReport},
+    api::{Answer, AttestedAccount, Block, Stage, Status, TransferReport},
     encode,
 };
 
@@ -198,7 +199,7 @@ fn a_token_with_anything_wrong_is_refused_with_the_reason() {
 
         // The node has seen this token's signatures, and must still judge it anew.
         let token = held(good.clone());
-        for revoked in [good.id().0, holder.public().0] {
+        for revoked in [good.id().0, holder.public().0, issuer.public().0] {
             let policy = node.policy.get();
             assert_eq!(node.status_of("/v1/accounts/1", &token).await, 200);
             node.policy.set(Policy { revoked: [revoked].into(), ..(*policy).clone() }.into());
@@ -288,5 +289,29 @@ fn the_operators_listener_serves_the_metrics_and_the_peers_and_no_account() {
         assert!(metrics.contains("tollway_gateway_pending"));
         assert_eq!(operators.read::<Status>("/v1/status").await.peers.len(), 1);
         assert_eq!(problem(operators.get("/v1/accounts/1")).await.code, Code::NotFound);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the public root gave the payment away")]
+fn known_bug_a_stranger_who_knows_the_opening_balances_finds_a_payment_from_the_root() {
+    serve_private(async |node| {
+        let paid_at = node.served.pay(node.served.sign(unsigned(5, 6, 10))).await.height;
+        let path = format!("/v1/blocks/{}", paid_at.plus(rules().k));
+        let read = async || node.served.get(&path).send().await.ok()?.json::<Block>().await.ok();
+        let root = eventually(read).await.finality.unwrap().0.header.carried.balances_root;
+
+        let keys = bytes::Bytes::from(vec![0; 32 * ACCOUNTS as usize]);
+        let fits = |&(from, to, amount): &(usize, usize, u64)| {
+            let mut balances = [Amount(BALANCE); ACCOUNTS as usize];
+            balances[from].0 -= amount + rules().fee.0;
+            balances[to].0 += amount;
+            balances[0].0 += rules().fee.0;
+            State::genesis(&balances, keys.clone().into()).summary().balances_root == root
+        };
+        let pairs = (1..10).flat_map(|from| (1..10).map(move |to| (from, to)));
+        let mut guesses =
+            pairs.flat_map(|(from, to)| (1..20).map(move |amount| (from, to, amount)));
+        assert_eq!(guesses.find(fits), None, "the public root gave the payment away");
     });
 }

@@ -1,7 +1,6 @@
 //! What a private gateway's verdicts tell of a sender.
 
 use super::*;
-use crate::access::Privacy;
 
 impl Network {
     /// The row's refusal, and whether it got as far as the check of signatures.
@@ -55,6 +54,17 @@ fn a_forgery_does_not_learn_that_its_sender_is_throttled() {
     assert_eq!([network.pay(1, 10), network.pay(2, 10)], [None, Some(Code::SenderThrottled)]);
     let forged = forge(network.payment(PAYER, 2, 10));
     assert_eq!(network.verdict(Privacy::Private, forged).0, Some(Code::BadSignature));
+}
+
+/// Rows that skip the queue of checks leave room in it, which their submitter can see.
+#[test]
+fn a_forgery_takes_the_same_way_whether_or_not_its_sender_has_a_payment_pending() {
+    let mut network = Network::new(1);
+    let expired = Transfer { expires_at: Timestamp(1), ..network.payment(PAYER, 1, 10).transfer };
+    let forged = forge(network.node.sign(expired));
+    let while_idle = network.verdict(Privacy::Private, forged);
+    assert_eq!(network.pay(2, 10), None);
+    assert_eq!(network.verdict(Privacy::Private, forged), while_idle);
 }
 
 /// It could otherwise be sent again and again to watch the balance, with no risk of being paid.

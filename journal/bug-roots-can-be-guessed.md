@@ -1,0 +1,31 @@
+# A quiet network's payments can be guessed from its roots
+
+**Open.** A review of the private network found it.
+
+## How it shows
+
+With no token, and with the network's folder, a short script recovered the payer, payee, amount and time of 3 payments
+of 3, in 1 to 3 s each.
+
+## The cause
+
+Every header carries `balances_root`, a hash of the balances with no salt. Headers must be public, since every certificate
+holds one. Whoever knows all balances after one block can apply each likely payment and compare roots. The search grows with the
+power of the number of transfers, so it ends at the first busy block, for good. It cannot begin if one balance is beyond guessing.
+
+The ceremony also told operators to publish the folder with the opening balances. It now says to keep it among them.
+
+## What would fix it
+
+| Option | |
+|---|---|
+| Hide `state_root` in `/v1/blocks` | No use: the header has the root k blocks later |
+| `tollway genesis` adds accounts with random balances | It changes the supply and the accounts' numbers, which each operator checks against its own list. It does nothing for a running network |
+| Nodes make random payments by themselves | They have no accounts |
+| Hash the root with a secret that only nodes and the scope `ledger` have | The right one. It changes headers, balance proofs and genesis, and a running network needs an epoch to turn it on |
+
+Until then [access.md](../docs/access.md#guessing-from-roots) says how operators can put unguessable balances in the state. That advice was reasoned, and not tried.
+
+## Its test
+
+`known_bug_a_stranger_who_knows_the_opening_balances_finds_a_payment_from_the_root`, in `crates/node/tests/api/privacy.rs`.
