@@ -338,10 +338,10 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Accepted. The old case would have let a node take another's folder. Every start writes the copy |
 | `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Accepted. It is as exact |
 | `mistakes_are_named`, for the funding file | A negative balance is reported with `line: 2` | With ``line 2: `balance` ``, in the message with its causes | The reader of CSV files is new | Accepted as stricter. The program prints those causes |
-| `blackbox/`: a transfer whose id is taken | Was sent until f + 1 validators called it expired | Ends once its holder is proved, and may never be called expired. Twins are still sent until they expire | [The nodes now prove the holder](paying-twice.md) | Pending |
-| `blackbox/`: a wiped or old disk | Only `data` went | `progress` goes with it, two times in three. The cases that need an unnoticed loss always take it | [The note is new](restored-backups.md) | Pending |
-| `rot` in `blackbox/` | Read every block and transfer after each fault, one request at a time | Does so after each fault in `blocks`, four at a time. After another fault it reads what is new. Every node is still read in full at the end | Each sweep made the next longer, until the run timed out | Pending |
-| `--spoil` in `blackbox/check.py` | Halved the shares of callers 0 and 3 | Halves that of the judged caller whose share was least | `proxy` has callers 5 and 6, so nothing was doctored | Pending |
+| `blackbox/`: a transfer whose id is taken | Was sent until f + 1 validators called it expired | Ends once its holder is proved, and may never be called expired. Twins are still sent until they expire | [The nodes now prove the holder](paying-twice.md) | Accepted as stricter. The holder's certificate is checked against the ledger, an absence beside a holder now fails, and every other kind of transfer is still judged for starving |
+| `blackbox/`: a wiped or old disk | Only `data` went | `progress` goes with it, two times in three. The cases that need an unnoticed loss always take it | [The note is new](restored-backups.md) | Accepted. Each scripted case with a validator's old disk loses the note, as it in effect did before. Only `chaos` leaves that to the seed, and a case with the note kept is added |
+| `rot` in `blackbox/` | Read every block and transfer after each fault, one request at a time | Does so after each fault in `blocks`, four at a time. After another fault it reads what is new. Every node is still read in full at the end | Each sweep made the next longer, until the run timed out | Accepted, though it reads less. What it no longer reads again comes from files that the fault did not touch, and a lasting loss of them fails the next full sweep. A wrong answer about an old block that lasts only from such a fault to the next is left to the random readers |
+| `--spoil` in `blackbox/check.py` | Halved the shares of callers 0 and 3 | Halves that of the judged caller whose share was least | `proxy` has callers 5 and 6, so nothing was doctored | Accepted. It tests the checker, not the node, and the doctored run must still fail P6 |
 | `a_validator_800_ms_away_returns…`, `a_validator_on_a_thin_link_returns…`, `with_short_blocks_a_validator_80_ms_away…`, `large_blocks_are_fetched_over_a_thin_link` | `known_bug_`, expected to fail | Must pass. The last names its 24 requests as a number | [Fixed](one-fetcher.md). The constant that gave the 24 is gone | Accepted. Only the names and the marks changed |
 | `a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot`, and `a_snapshot_is_wanted_only_if_it_can_exist…` | The first was `known_bug_`. Neither gave a burn | The first must pass, and gives the 400 us that its comment named. It also checks that light blocks are replayed. The second gives no burn | [The choice goes by time](fresh-states.md), which it cannot know without the burn | Accepted. The case is the same, and a new one bounds it from the other side |
 | `liars_that_answer_just_in_time_do_not_set_the_pace_of_fetching_history`, the test of slow liars in `sync/lineage/tests.rs`, and the lie `slow-answers` | Delays and bounds in terms of `HISTORY_HEDGE_DELAY` | The same 700, 800 and 3,200 ms, as numbers | The constant is gone | Accepted, since the numbers are the same. But they were just inside the old timeout, and are not aimed at the new one. Slow and fickle liars meet that only in the model in `core/sync/fetch/tests.rs` |

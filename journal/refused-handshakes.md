@@ -9,6 +9,9 @@ that remembered the chain, though a listed one of the old version was running. T
 2. `begin` needs proof that the key is unused: the mark from `join`, or a journal. Without either, the operator has to add `--first-time`. A test network has no `begin`.
 3. A validator without that proof listens for 3 s, and does not begin once a listed peer has failed four handshakes in a row.
 
+At first a validator with that proof did not listen. But a copy of `data` from just after `join` has the mark too. With three of four put back on such copies, and the fourth still running 0.1.0,
+a plain `begin` made a second chain. So on a real network such a validator listens as well, and after a refusal `begin` names the peer and needs `--first-time`.
+
 A wrapper around the library's handshake sees both directions. That matters, because only one of two validators dials, and none dials a follower.
 
 | Option | Why not |
@@ -18,6 +21,6 @@ A wrapper around the library's handshake sees both directions. That matters, bec
 | Forget a refusal once the peer falls silent | Stopping the old node in order to upgrade it would begin the second chain |
 
 **Limits.** A caller's key is only claimed, so a stranger who reaches the peer port can cause a false report, and hold back a validator that has no journal. A wiped test network with no notes
-still begins again if the old node is down throughout.
+still begins again if the old node is down throughout. One that `init` wrote again from the same seed does so even if it is up: to listen would add 3 s to the first start of every test network.
 
-**Tests.** `no_restart_begins_a_real_network_again`, `wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshake_has_connected` and `a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_handshake`.
+**Tests.** `no_restart_begins_a_real_network_again`, `validators_that_look_unused_begin_beside_a_refusing_peer_only_if_the_operator_insists`, `wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshake_has_connected` and `a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_handshake`.

@@ -120,7 +120,7 @@ pub struct BeginOptions {
     /// The folder of the validator, which must be running.
     #[arg(long)]
     dir: PathBuf,
-    /// Say that this genesis has never had a chain, where the validator's data cannot show that its key is unused.
+    /// Say that this genesis has never had a chain, where the validator's data cannot show that, or a peer refuses its handshake.
     //
     // It lets a copied key, or one whose data was removed before the first block, begin. It is off because
     // every disk may have been lost instead. There is no gain to measure. See `journal/refused-handshakes.md`.

@@ -5,7 +5,7 @@ use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome, Signer};
 use tollway_node::{
     UnusedKey,
-    process::{Config, Folder},
+    process::{Config, Folder, credential_file},
 };
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
@@ -128,6 +128,19 @@ impl Operators {
         }
     }
 
+    async fn reports_a_refusal(&self, operator: usize) {
+        let (root, file) = (self.root.path(), format!("monitor-{operator}.json"));
+        let issue = "credential issue --name monitor --scope metrics";
+        succeed(root, &format!("{issue} --dir {operator} --out {file}"));
+        let (credential, key) = credential_file::read(&root.join(file)).unwrap();
+        let (spec, signer) =
+            (Folder::new(root.join("public")).spec().unwrap(), Signer::holder(credential, key));
+        let probe = Probe::new(&self.apis[operator]).with_signer(spec, signer.unwrap()).unwrap();
+        let is_reported =
+            async || probe.count("tollway_peers_refusing").await.ok().filter(|&n| n == 1);
+        eventually("the refusal is reported", is_reported).await;
+    }
+
     fn each_data_folder(&self, script: &str) {
         for operator in 0..4 {
             shell(&self.root.path().join(operator.to_string()), script);
@@ -234,6 +247,10 @@ async fn no_restart_begins_a_real_network_again() {
     let mut operators = Operators::join();
     operators.start();
     operators.all_wait_to_begin().await;
+    for operator in 0..4 {
+        let question = operators.root.path().join(format!("{operator}/data/waiting-to-begin"));
+        eventually("the validator asks", async || question.exists().then_some(())).await;
+    }
     // The worst moment for a copy: the operator's consent is in the folder, and not yet taken.
     operators.each_data_folder("cp -a data early; mv early/waiting-to-begin early/begin");
     operators.begin(0..4);
@@ -276,10 +293,7 @@ async fn wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshak
     shell(&root, "sed -i 's|/public\"|/other\"|' 3/node.toml");
     operators.start();
     for operator in 0..3 {
-        let probe = Probe::new(&operators.apis[operator]);
-        let is_reported =
-            async || probe.count("tollway_peers_refusing").await.ok().filter(|&n| n == 1);
-        eventually("the refusal is reported", is_reported).await;
+        operators.reports_a_refusal(operator).await;
         fail(&root, &format!("begin --dir {operator} --first-time"), "has refused its handshake");
     }
     operators.nodes.truncate(3);
@@ -293,6 +307,27 @@ async fn wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshak
         let is_told =
             async || tollway(&root, &begin).output().ok().filter(|it| it.status.success());
         eventually("the validator is told", is_told).await;
+    }
+    assert_eq!(operators.pay().await, Amount(400));
+}
+
+/// Their `data` could be a copy from before the first block. But the peer could be a liar, so it has no veto.
+#[tokio::test]
+async fn validators_that_look_unused_begin_beside_a_refusing_peer_only_if_the_operator_insists() {
+    let mut operators = Operators::join();
+    let root = operators.root.path().to_owned();
+    succeed(&root, &GENESIS.replace("--dir public --name trial", "--dir other --name other"));
+    shell(&root, "sed -i 's|/public\"|/other\"|' 3/node.toml; rm -r 3/data");
+    operators.start();
+    for operator in 0..3 {
+        operators.reports_a_refusal(operator).await;
+        let notice = root.join(format!("{operator}/data/doubts-beginning"));
+        eventually("the validator has taken note", async || notice.exists().then_some(())).await;
+        fail(&root, &format!("begin --dir {operator}"), "has refused its handshake");
+    }
+    operators.nodes.truncate(3);
+    for operator in 0..3 {
+        succeed(&root, &format!("begin --dir {operator} --first-time"));
     }
     assert_eq!(operators.pay().await, Amount(400));
 }

@@ -119,7 +119,8 @@ pub const REFUSED_HANDSHAKES: u32 = 4;
 /// For so long after its last failed handshake, a peer counts in the metric of those that refuse.
 pub const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(30);
 
-/// A validator that may have lost its votes gives peers this long to refuse it before it may begin a chain.
+/// A validator gives peers this long to refuse it before it may begin a chain, unless it is a test network's
+/// and has its journal.
 pub const REFUSALS_AWAITED: Duration = Duration::from_secs(3);
 
 /// Where a private node serves its metrics unless `metrics` is set, and the files allowed for that.

@@ -7,7 +7,8 @@
 //! says nothing.
 //!
 //! A test network needs no consent. On either kind, a validator that may have lost its votes does not begin
-//! while a listed peer refuses its handshake, since that peer may have the chain.
+//! while a listed peer refuses its handshake, since that peer may have the chain. One whose `data` looks unused may be
+//! on an old copy, so its operator is told of such a peer, and decides. Otherwise one liar could stop a launch.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -31,6 +32,8 @@ const TOLD_NOTICE: &str = "told-to-begin";
 const BEGUN_NOTICE: &str = "chain-has-begun";
 /// It holds the reason.
 const OBJECTION_NOTICE: &str = "will-not-begin";
+/// It holds a reason that the operator may overrule.
+const DOUBT_NOTICE: &str = "doubts-beginning";
 
 /// In each of these the operator has nothing more to do.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -52,7 +55,7 @@ pub(super) struct Beginning {
 impl Beginning {
     /// Removes what an earlier process, or a copy of its folder, has left. Call it with `data` locked.
     pub fn prepare(data: &Path, config: &Config) -> Result<Self> {
-        for name in [QUESTION, ANSWER, TOLD_NOTICE, BEGUN_NOTICE, OBJECTION_NOTICE] {
+        for name in [QUESTION, ANSWER, TOLD_NOTICE, BEGUN_NOTICE, OBJECTION_NOTICE, DOUBT_NOTICE] {
             remove(&data.join(name))?;
         }
         let (is_test_network, has_journal) = (config.test_network, has_journal(data));
@@ -80,16 +83,13 @@ impl Beginning {
     async fn wait_for_a_block(&self, node: &Node, refusals: &Refusals) -> Result<Vec<File>> {
         let path = |name| self.data.join(name);
         let (started, mut notices) = (Instant::now(), Vec::new());
-        let (mut objecting, mut has_asked) = (None, false);
+        let (mut objecting, mut doubting, mut has_asked) = (None, None, false);
         while !node.knows_a_block() || node.lost_view().is_some() {
             let objection = self.objection(node, refusals);
-            if node.objection_to_begin.replace(objection.clone()) != objection {
-                drop(objecting.take());
-                if let Some(reason) = &objection {
-                    objecting = Some(post(&path(OBJECTION_NOTICE), reason)?);
-                }
-            }
-            let has_listened = self.has_journal || started.elapsed() >= limits::REFUSALS_AWAITED;
+            node.objection_to_begin.replace(objection.clone());
+            revise(&mut objecting, &path(OBJECTION_NOTICE), objection.clone())?;
+            revise(&mut doubting, &path(DOUBT_NOTICE), self.doubt(refusals))?;
+            let has_listened = started.elapsed() >= limits::REFUSALS_AWAITED;
             if node.waits_to_begin() && objection.is_none() && has_listened {
                 if self.is_test_network {
                     node.consent_to_begin();
@@ -107,6 +107,7 @@ impl Beginning {
         remove(&path(QUESTION))?;
         remove(&path(ANSWER))?;
         remove(&path(OBJECTION_NOTICE))?;
+        remove(&path(DOUBT_NOTICE))?;
         notices.push(post(&path(BEGUN_NOTICE), "")?);
         Ok(notices)
     }
@@ -118,12 +119,26 @@ impl Beginning {
                  or make a genesis with another name"
             ));
         }
-        let peer = refusals.unresolved().filter(|_| !self.has_journal && node.waits_to_begin())?;
-        Some(format!(
-            "peer {peer} has refused its handshake, and may have the chain. Start that node with this \
-             version and genesis"
-        ))
+        refusal(refusals).filter(|_| !self.has_journal && node.waits_to_begin())
     }
+
+    fn doubt(&self, refusals: &Refusals) -> Option<String> {
+        if self.has_journal {
+            return refusal(refusals);
+        }
+        Some(
+            "its key may have run on this network, since its data has no record of it. Put back its disk"
+                .into(),
+        )
+    }
+}
+
+fn refusal(refusals: &Refusals) -> Option<String> {
+    let peer = refusals.unresolved()?;
+    Some(format!(
+        "peer {peer} has refused its handshake, and may have the chain. Start that node with this \
+         version and genesis"
+    ))
 }
 
 /// Whether `data` has votes, or the mark that stands for them until the first. If not, it may have been wiped.
@@ -135,7 +150,7 @@ fn has_journal(data: &Path) -> bool {
     has_file(Journal::PARTITION) || has_file(UnusedKey::PARTITION)
 }
 
-/// What the operator says of a key whose `data` does not show whether it has run.
+/// What the operator says of a key that may have run.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum KeyHistory {
     Unknown,
@@ -161,19 +176,20 @@ pub fn consent_to_begin(dir: &Path, key: KeyHistory) -> Result<BeginOutcome> {
             objection = fs::read_to_string(data.join(OBJECTION_NOTICE)).ok();
             break;
         }
-        if key == KeyHistory::NeverRun || has_journal(&data) {
+        // The node posts its doubt before its question, so they are read in the other order.
+        let is_asked = data.join(QUESTION).exists();
+        if is_asked && key == KeyHistory::Unknown && is_locked(&data.join(DOUBT_NOTICE))? {
+            let doubt = fs::read_to_string(data.join(DOUBT_NOTICE)).unwrap_or_default();
+            objection = Some(format!(
+                "{doubt}. Only if this genesis has never had a chain, add --first-time"
+            ));
+            break;
+        } else if is_asked {
             match fs::rename(data.join(QUESTION), data.join(ANSWER)) {
                 Ok(()) => has_answered = true,
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 Err(error) => bail!("cannot write in {}: {error}", data.display()),
             }
-        } else if data.join(QUESTION).exists() && is_locked(&data)? {
-            objection = Some(
-                "its key may have run on this network, since its data has no record of it. Put back its \
-                 disk. Only if this genesis has never had a chain, add --first-time"
-                    .into(),
-            );
-            break;
         }
         sleep(limits::BEGIN_POLL);
     }
@@ -203,6 +219,18 @@ fn post(path: &Path, text: &str) -> Result<File> {
     let notice = fs::write(path, text).and_then(|()| File::open(path));
     let notice = notice.and_then(|file| file.lock().map(|()| file));
     notice.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Keeps a notice posted for as long as there is a reason.
+fn revise(posted: &mut Option<(String, File)>, path: &Path, reason: Option<String>) -> Result<()> {
+    if posted.as_ref().map(|(reason, _)| reason) != reason.as_ref() {
+        drop(posted.take());
+        if let Some(reason) = reason {
+            let notice = post(path, &reason)?;
+            *posted = Some((reason, notice));
+        }
+    }
+    Ok(())
 }
 
 /// Whether a living process holds the file or folder.
