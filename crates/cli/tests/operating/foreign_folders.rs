@@ -4,9 +4,12 @@ use std::{fs, path::Path, process::Command};
 
 use tempfile::tempdir;
 use tollway_protocol::Height;
-use tollway_rig::local::LocalNetwork;
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, Setup},
+};
 
-use crate::program::{exit_of, network, running_network};
+use crate::program::{exit_of, fail, network, running_network};
 
 const FOLLOWER: usize = 4;
 
@@ -101,4 +104,16 @@ async fn stray_names_do_not_cost_a_validator_its_vote_journal() {
     }
     let goal = network.wait_for(0, |_| true).await.unwrap().ordered_height.plus(5);
     network.wait_for(0, |status| status.voting && status.executed_height >= goal).await.unwrap();
+}
+
+/// The note that would show `data` to be old may be on the volume that is missing.
+#[test]
+fn a_validator_whose_progress_links_to_nothing_stops_before_it_votes() {
+    let root = tempdir().unwrap();
+    let (setup, funding) = (Setup { validators: 1, ..Setup::default() }, Funding::uniform(2, 1));
+    let network = LocalNetwork::init(root.path(), &setup, &funding).unwrap();
+    let link = network.folder().node_path(0).join("progress");
+    std::os::unix::fs::symlink(root.path().join("unmounted/progress"), link).unwrap();
+    fail(root.path(), "node --dir network/node-0", "mount its volume");
+    assert!(!network.data_path(0).join("votes").exists());
 }

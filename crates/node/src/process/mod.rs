@@ -117,6 +117,7 @@ fn run_until_stopped(
     setup.may_begin = beginning.needs_nothing();
     // Read under the lock, since a process that is still stopping may write it.
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
+    progress.ensure_in_reach()?;
     last_vote.set(progress.last_vote());
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;

@@ -44,6 +44,17 @@ impl Progress {
         &self.path
     }
 
+    /// A link to a volume that is not mounted would otherwise pass for a missing note.
+    pub(super) fn ensure_in_reach(&self) -> anyhow::Result<()> {
+        let folder = durable::folder_of(&self.path);
+        anyhow::ensure!(
+            !(folder.is_symlink() && folder.try_exists().is_ok_and(|exists| !exists)),
+            "{} links to a folder that does not exist: mount its volume, or create the folder",
+            folder.display()
+        );
+        Ok(())
+    }
+
     /// A file that is damaged or unreadable says nothing. Stopping for it would make one bad sector
     /// cost a validator.
     pub fn last_vote(&self) -> Option<Signed> {
