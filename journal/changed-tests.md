@@ -361,4 +361,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The planted bug `silent-peer-awaited` | Caught by the plan `dropped-snapshots` | Caught by `a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down` | An offered state is now [held for 10 s](fresh-states.md), so the wait no longer fails that plan. The plan still runs | Accepted, by reading. The fault is the same, and that test fails if the fetch waits for the silent peer |
 | `exported_accounts_verify_against_genesis_and_changed_ones_do_not`, and the helper `export` | Took the balance to be the end of a row | Take the second column | An export now has a third column, `account` | Accepted. It still changes the last balance |
 | `a_column_of_numbers_decides_whose_money_each_row_is` | A column `note` of 2, 0 and 1 is passed over | It is refused, in a new test | It could be the accounts' numbers under another name | Accepted as stricter |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bug-never-in-time-to-vote.md). Half of those seeds showed it | Pending |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bug-never-in-time-to-vote.md). Half of those seeds showed it | Accepted. The plan is the same. Which change cured it is not known, so the bug may only be rarer |
