@@ -235,6 +235,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-python-sockets-and-read-copies.md](bug-python-sockets-and-read-copies.md) | The Python client leaked sockets, and copied a slow read until none finished |
 | [bug-python-threads-share-a-spec.md](bug-python-threads-share-a-spec.md) | Python threads that shared a `ChainSpec` could fail to verify a true proof |
 | [bug-refused-but-paid.md](bug-refused-but-paid.md) | The clients called a paid transfer `Refused` |
+| [bug-load-calls-an-ordered-row-refused.md](bug-load-calls-an-ordered-row-refused.md) | `load` called ordered fares refused when the chain stood still |
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
 | [bug-rerun-calls-a-paid-fare-failed.md](bug-rerun-calls-a-paid-fare-failed.md) | A rerun of `pay` said "failed" of a payment that had been made |

@@ -244,7 +244,7 @@ impl<T: Ticket> Submitter<T> {
         let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
         let keys = Vec::from_iter(request.keys().filter(leaves));
         if !keys.is_empty() {
-            keys.iter().for_each(|&key| self.pending[key].forget_copy());
+            keys.iter().for_each(|&key| self.pending[key].note_repeat());
             self.open(now, (request.node, Kind::Submit, Purpose::Retry), &keys);
             self.requests.get_mut(&self.last_request).expect("it was just opened").follow(request);
         }

@@ -35,6 +35,8 @@ pub(super) struct Pending<T> {
     last_node: Option<usize>,
     /// Submissions that may have reached a node which has not refused them.
     pub copies: u32,
+    /// A node kept it queued through a whole wait, and may still have it, whatever it says of a repeat.
+    was_kept: bool,
     last_refusal: Option<Code>,
     /// So many nodes have said so that it is the reason to give, whatever the others say.
     agreed_refusal: Option<Code>,
@@ -77,6 +79,7 @@ impl<T> Pending<T> {
             look_ups: 0,
             last_node: None,
             copies: 0,
+            was_kept: false,
             last_refusal: None,
             agreed_refusal: None,
             denials: Vec::new(),
@@ -169,6 +172,12 @@ impl<T> Pending<T> {
         self.copies = self.copies.saturating_sub(1);
     }
 
+    /// It is submitted again to the node that has it queued, which makes no further copy.
+    pub fn note_repeat(&mut self) {
+        self.was_kept = true;
+        self.forget_copy();
+    }
+
     /// A node refused a submission of it.
     pub fn note_refusal(&mut self, code: Code) {
         self.is_turned_away = true;
@@ -234,8 +243,10 @@ impl<T> Pending<T> {
 
     /// The outcome if the submitter gives up now.
     pub fn unknown(&self) -> Outcome {
-        let always_refused =
-            self.order.kind == Kind::Submit && self.copies == 0 && self.last_refusal.is_some();
+        let always_refused = self.order.kind == Kind::Submit
+            && self.copies == 0
+            && !self.was_kept
+            && self.last_refusal.is_some();
         Outcome::Unknown { last_refusal: self.agreed_refusal.or(self.last_refusal), always_refused }
     }
 

@@ -17,6 +17,8 @@ pub struct ByHand {
     pub ms: u64,
     /// The fares that are known to have expired.
     pub expired: Vec<u32>,
+    /// The fares that it gave up on, and whether it said that each was always refused.
+    pub unknown: Vec<(u32, bool)>,
     /// The submitter checks no proof, so one serves for all.
     proof: (Position, Arc<Certificate>),
     absence: Absence,
@@ -47,7 +49,14 @@ impl ByHand {
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
         let submitter = Submitter::new(spec, nodes, &Policy::default(), seed);
         let proof = (position, chain.certificate(position).into());
-        Self { submitter, ms: 0, expired: vec![], proof, absence: chain.absence(0, &[signed]) }
+        Self {
+            submitter,
+            ms: 0,
+            expired: vec![],
+            unknown: vec![],
+            proof,
+            absence: chain.absence(0, &[signed]),
+        }
     }
 
     /// Each fare has its own rider, and expires its number of milliseconds after `expiry_ms`.
@@ -78,6 +87,10 @@ impl ByHand {
             }
             Action::Done { ticket, outcome: Outcome::Expired { .. }, .. } => {
                 self.expired.push(ticket as u32);
+                None
+            }
+            Action::Done { ticket, outcome: Outcome::Unknown { always_refused, .. }, .. } => {
+                self.unknown.push((ticket as u32, always_refused));
                 None
             }
             _ => None,
@@ -116,6 +129,10 @@ impl ByHand {
 
     pub fn end(&mut self, id: RequestId, end: End) {
         self.submitter.on_end(self.now(), id, end);
+    }
+
+    pub fn abandon(&mut self) {
+        self.submitter.abandon(self.now());
     }
 
     fn now(&self) -> Now {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tollway_client::submitter::{End, Kind};
-use tollway_protocol::Code;
+use tollway_protocol::{Code, stream::Row};
 
 use crate::by_hand::{ByHand, Sent};
 
@@ -107,6 +107,31 @@ fn in_a_full_network_a_queue_that_is_draining_is_not_copied_to_other_nodes() {
     // One scout may leave in each 2.5 intervals.
     assert!(copies <= 20, "{copies} copies");
     assert_eq!(queued.fares.len(), 200, "nobody listened for the rest");
+}
+
+/// The first node still has 200 fares queued when its wait ends, and then every node turns requests away.
+#[test]
+fn a_fare_that_a_node_still_has_queued_is_not_said_to_be_always_refused() {
+    let mut client = ByHand::new(0);
+    client.hand_over(Kind::Submit, 0..1000, 2 * MINUTE_MS);
+    let queued = client.step().remove(0);
+    client.accept(queued.id);
+    while client.ms < 22_000 {
+        match client.ms {
+            100 => client.hand_over(Kind::Submit, 1001..6000, 2 * MINUTE_MS),
+            20_020 => client.end(queued.id, End::Finished),
+            21_000 => client.abandon(),
+            ms if ms <= 20_000 && ms.is_multiple_of(500) => {
+                let first_row = (ms / 500 - 1) as Row * 20;
+                (first_row..first_row + 20).for_each(|row| client.certify(queued.id, row));
+            }
+            _ => {}
+        }
+        client.step().into_iter().for_each(|sent| client.overload(sent.id));
+    }
+    client.unknown.retain(|&(fare, _)| fare < 1000);
+    client.unknown.sort_unstable();
+    assert_eq!(client.unknown, Vec::from_iter((800..1000).map(|fare| (fare, false))));
 }
 
 /// The first node certifies one fare in each block, and the others have queues and certify hundreds.

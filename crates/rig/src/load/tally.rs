@@ -95,6 +95,11 @@ impl Tally {
         self.signed_again.insert(slot);
     }
 
+    #[cfg(test)]
+    pub fn is_refused(&self, slot: Slot) -> bool {
+        matches!(self.fates[slot], Fate::Refused(_))
+    }
+
     /// Whether the row's first bytes expired, whatever became of later ones.
     pub fn has_expired(&self, slot: Slot) -> bool {
         self.signed_again.contains(&slot) || matches!(self.fates[slot], Fate::Expired(_))
