@@ -5,7 +5,7 @@ minutes old, and replayed everything since. A peer's snapshot was fetched only i
 
 **Chosen.** Two things.
 
-- Each node offers its settled state from memory every 8 blocks, with the default settings. States share their unchanged parts, so this costs what 8 blocks change. An older one stays while peers fetch it, two at most.
+- Each node offers its settled state from memory every 8 blocks, with the default settings. States share their unchanged parts, so this costs what 8 blocks change. An older one stays while peers fetch it, two at most. One of those is the last newest, or a peer that polled two old ones would crowd out every other.
 - A node also looks for a snapshot if the burn of the missing blocks would take longer than a second and 6 million accounts a second. That speed is [what was once measured](snapshots.md). Blocks are replayed meanwhile.
 
 A slow link might never finish a state that is dropped after seconds. So once its honest holders have dropped one, a fetch goes by the saved ones alone.
@@ -20,6 +20,8 @@ Four validators on a core each, on a machine that other work kept at a load of 5
 |---|---|---|---|
 | 12 million accounts, the default burn, 8,900 a second, down for 30 s | 57 s | Not in 120 s | 4.7 and 4.7 s |
 | 1.5 million accounts, a burn of 400 us, 4,000 a second offered, down for 20 s | Not in 120 s | Not run | 6.5 and 6.9 s |
+
+In the first setting, a wiped validator voted after 6.5 s, with two minutes of history (one run).
 
 The two changes were not measured apart.
 

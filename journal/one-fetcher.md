@@ -57,6 +57,7 @@ With both, a pause of 9 s took 8 to 10 s far away, and 6 s on the thin link.
   always just too late to derive the next. A prefetched block now also serves a current node, and 8 seeds of 8 return.
 - **Always going to the latest finalization.** With round trips of three intervals (600 ms with blocks of 200, and 500 with 100) the node still never returned. It could derive the block after its last commit, but was waiting
   for a later one. A current node now commits the highest that is here, and both cases return. This came after the table above.
+- **Letting any answer overtake.** A review found that a near peer which refuses at once made far honest ones late. Only true answers overtake now. The model's table is from before this.
 - **Ending a snapshot's turn at the first chunk that nobody supplies** let one refusal by a lone holder end the whole fetch. It takes three.
 - The model's first bounds on the slowest single answer were guesses, and were missed by up to 60 ms. They are now a second more than five round trips, and 2 s after a change of speed. Its bound with liars went from 0.67 to 0.6, since false answers take just their third.
 

@@ -14,10 +14,13 @@ use tollway_protocol::decode;
 use super::{PeerId, Peers, Request, Response};
 use crate::{Host, limits, watch::or_never};
 
+/// With how long it took.
+type Answer = (Ask, Bytes, Duration);
+
 pub(super) struct Downloads {
     machine: Fetcher,
     /// Each piece's request, and where its answers go. Dropping the sender gives the piece up.
-    waiting: BTreeMap<PieceId, (Request, mpsc::UnboundedSender<(Ask, Bytes)>)>,
+    waiting: BTreeMap<PieceId, (Request, mpsc::UnboundedSender<Answer>)>,
 }
 
 impl Downloads {
@@ -49,9 +52,12 @@ impl Peers {
         // The caller may stop waiting at any point.
         scopeguard::defer!(self.change_downloads(|downloads, _| downloads.remove(id)));
         loop {
-            let (ask, bytes) = answers.recv().await?;
+            let (ask, bytes, took) = answers.recv().await?;
             match accept(decode(&bytes).unwrap_or(Response::Nothing)).await {
-                Some(accepted) => return Some(accepted),
+                Some(accepted) => {
+                    self.change_downloads(|downloads, _| downloads.machine.supplied(ask, took));
+                    return Some(accepted);
+                }
                 None => self.change_downloads(|downloads, _| downloads.machine.failed(ask)),
             }
         }
@@ -104,12 +110,13 @@ impl Peers {
 
     /// It outlives the piece, since the machine has to learn when the answer has left the link.
     async fn carry(self, ask: Ask, request: Request) {
+        let began = self.0.host.clock();
         let answer = self.ask_unless_down(ask.peer, request).await;
         self.change_downloads(|Downloads { machine, waiting }, now| {
             let Some(bytes) = answer else { return machine.failed(ask) };
             machine.answered(ask, bytes.len(), now);
             if let Some((_, answers)) = waiting.get(&ask.piece) {
-                let _ = answers.send((ask, bytes));
+                let _ = answers.send((ask, bytes, self.0.host.since(began)));
             }
         });
     }

@@ -14,7 +14,7 @@ pub struct Link {
     delivered_bytes: u64,
     /// By node.
     round_trips: Vec<Option<Duration>>,
-    /// Who gave each of the last answers, and how long it took.
+    /// Who gave each of the last true answers, and how long it took.
     recent: VecDeque<(PeerId, Duration)>,
 }
 
@@ -78,6 +78,11 @@ impl Link {
         }
     }
 
+    pub fn note_true_answer(&mut self, peer: PeerId, took: Duration) {
+        self.recent.push_front((peer, took));
+        self.recent.truncate(RECENT_ANSWERS);
+    }
+
     /// `ahead` has the lengths of the answers that are expected already.
     pub fn depart(&self, ahead: &[usize], bytes: usize, now: SystemTime) -> Departure {
         Departure {
@@ -90,11 +95,9 @@ impl Link {
 
     /// The speed is what all peers together delivered while one request was on its way. So a liar can
     /// neither raise it above the link's, nor lower it by being slow while others answer.
-    pub fn arrive(&mut self, departure: Departure, peer: PeerId, bytes: usize, now: SystemTime) {
+    pub fn arrive(&mut self, departure: Departure, bytes: usize, now: SystemTime) {
         let (took, window) = (departure.age(now), self.window());
         self.delivered_bytes += bytes as u64;
-        self.recent.push_front((peer, took));
-        self.recent.truncate(RECENT_ANSWERS);
         // A short answer passes long ones, which would then seem to have crossed in its time.
         if 2 * bytes * departure.requests < departure.load_bytes {
             return;

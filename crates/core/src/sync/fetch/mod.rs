@@ -8,7 +8,7 @@
 //! |---|---|
 //! | Window | Keep as many bytes on their way as fill the link, shared equally among the purposes |
 //! | Choose | Prefer the holders that answer soonest, and that have least to answer |
-//! | Overtaken | Ask another holder only once a later request has been answered, and much sooner |
+//! | Overtaken | Ask another holder only once a later request has had a true answer, and much sooner |
 //! | Probe | While nobody answers, send one more request now and then, at growing intervals |
 //! | Give up | Only when every holder has refused, lied or timed out |
 //!
@@ -160,7 +160,7 @@ impl Fetcher {
         id
     }
 
-    /// The piece has been supplied, or is not needed any more.
+    /// The piece is not needed any more.
     pub fn remove(&mut self, id: PieceId) {
         if let Some(Wanted { piece, .. }) = self.pieces.remove(&id) {
             self.queue.remove(&(piece.purpose, piece.rank, id));
@@ -168,22 +168,27 @@ impl Fetcher {
     }
 
     /// An answer of this length has come. True or not, it tells of the link. Once it is checked,
-    /// [`Self::remove`] or [`Self::failed`] must follow.
+    /// [`Self::supplied`] or [`Self::failed`] must follow.
     pub fn answered(&mut self, ask: Ask, bytes: usize, now: SystemTime) {
         let Some(flight) = self.land(ask.request) else { return };
         let took = flight.departure.age(now);
-        self.link.arrive(flight.departure, ask.peer, bytes, now);
+        self.link.arrive(flight.departure, bytes, now);
         let source = &mut self.sources[ask.peer.index()];
         source.delay = took.max(source.delay / 2);
-        for (&request, other) in &mut self.flights {
-            if request < ask.request {
-                other.overtaken_in = Some(other.overtaken_in.map_or(took, |it| it.min(took)));
-            } else if other.overtaken_in.is_none() {
-                other.moved_at = now;
-            }
-        }
+        let behind = self.flights.range_mut(ask.request..).map(|(_, flight)| flight);
+        behind.filter(|flight| flight.overtaken_in.is_none()).for_each(|it| it.moved_at = now);
         (self.quiet_since, self.probes) = (now, 0);
         self.review(ask.piece);
+    }
+
+    /// The answer, which took this long, was true. Only such a one overtakes: a refusal or a lie can be
+    /// quicker than any honest answer.
+    pub fn supplied(&mut self, ask: Ask, took: Duration) {
+        self.link.note_true_answer(ask.peer, took);
+        for (_, earlier) in self.flights.range_mut(..ask.request) {
+            earlier.overtaken_in = Some(earlier.overtaken_in.map_or(took, |it| it.min(took)));
+        }
+        self.remove(ask.piece);
     }
 
     /// The answer was a refusal or was false, or none will come.

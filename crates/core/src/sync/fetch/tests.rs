@@ -14,6 +14,8 @@ enum Peer {
     Honest,
     Silent,
     Refusing,
+    /// It is next door, and refuses at once.
+    NearRefusing,
     /// Its answers have the right length.
     False,
     /// It answers truly, so many round trips and queues late.
@@ -71,7 +73,11 @@ impl Model {
     }
 
     fn round_trip_to(&self, peer: usize) -> Duration {
-        if self.peers[peer] == Peer::Fickle { STEP } else { self.round_trip }
+        if matches!(self.peers[peer], Peer::Fickle | Peer::NearRefusing) {
+            STEP
+        } else {
+            self.round_trip
+        }
     }
 
     /// Runs for 60 s, and measures the last 40. The reader always wants more, up to 8 windows ahead.
@@ -113,13 +119,13 @@ impl Model {
                 fetcher.answered(ask, bytes, now);
                 let peer = self.peers[ask.peer.index()];
                 match unread.get_mut(&ask.piece) {
-                    _ if matches!(peer, Peer::Refusing | Peer::False) => {
+                    _ if matches!(peer, Peer::Refusing | Peer::NearRefusing | Peer::False) => {
                         fetcher.failed(ask);
                         outcome.wasted += bytes as f64;
                     }
                     Some((_, is_here @ false)) => {
                         *is_here = true;
-                        fetcher.remove(ask.piece);
+                        fetcher.supplied(ask, now.duration_since(asked_at).unwrap());
                     }
                     _ => outcome.wasted += bytes as f64,
                 }
@@ -149,7 +155,7 @@ impl Model {
                 let (bytes, delay) = match self.peers[ask.peer.index()] {
                     Peer::Silent => continue,
                     Peer::Fickle if second % 2 == 1 => continue,
-                    Peer::Refusing => (9, round_trip),
+                    Peer::Refusing | Peer::NearRefusing => (9, round_trip),
                     Peer::Slow(times) => (bytes, (2 * round_trip + QUEUE_TIME) * times),
                     Peer::Honest | Peer::False | Peer::Fickle => (bytes, round_trip),
                 };
@@ -225,8 +231,15 @@ fn pieces_that_are_longer_than_the_window_fill_the_link_too() {
 
 #[test]
 fn a_third_of_the_peers_cost_no_more_than_their_share_however_they_lie() {
-    let lies =
-        [Peer::Silent, Peer::Refusing, Peer::False, Peer::Slow(1), Peer::Slow(5), Peer::Fickle];
+    let lies = [
+        Peer::Silent,
+        Peer::Refusing,
+        Peer::NearRefusing,
+        Peer::False,
+        Peer::Slow(1),
+        Peer::Slow(5),
+        Peer::Fickle,
+    ];
     let with_liars = |model: Model| {
         lies.map(|lie| {
             let mut model = model.clone();
@@ -273,6 +286,26 @@ fn a_piece_is_given_up_once_each_holder_has_failed_and_a_silent_one_is_asked_las
     let long_after = START + ANSWER_TIMEOUT + CROSSING_MAX;
     assert_eq!(fetcher.poll(long_after, |_| false), [Action::GiveUp(id)]);
     assert_eq!(fetcher.wake_at(), None);
+}
+
+#[test]
+fn a_quick_refusal_makes_no_other_request_late_but_a_quick_true_answer_does() {
+    for is_true in [false, true] {
+        let mut fetcher = Fetcher::new(4, 1, START);
+        (1..4).for_each(|peer| fetcher.note_round_trip(PeerId(peer), Duration::from_secs(1)));
+        let short = |holders| Piece { bytes: 100, ..piece(Purpose::NewBlocks, 0, holders) };
+        fetcher.add(short(&[1, 2]));
+        fetcher.add(short(&[3]));
+        let [_, near] = asks(&mut fetcher, START)[..] else { panic!("both fit the window") };
+        fetcher.answered(near, 100, START + STEP);
+        if is_true {
+            fetcher.supplied(near, STEP)
+        } else {
+            fetcher.failed(near)
+        }
+        let actions = fetcher.poll(START + Duration::from_millis(900), |_| false);
+        assert_eq!(actions.iter().any(|action| matches!(action, Action::Ask(_))), is_true);
+    }
 }
 
 #[test]

@@ -23,9 +23,13 @@ impl Recent {
     /// Older states stay only while peers use them. Returns those that go, which are slow to free.
     pub fn insert(&mut self, state: State, carrier: Finality, now: SystemTime) -> Vec<State> {
         let mut older = Vec::from_iter(std::mem::take(&mut self.0).into_values());
-        older.sort_by_key(|held| held.used_at);
         let is_in_use =
             |held: &mut Held| held.used_at.is_some_and(|at| now < at + RECENT_STATE_HOLD);
+        // The last newest goes first, so that a peer which keeps using old states cannot crowd it out.
+        if let Some(held) = older.pop_if(is_in_use) {
+            self.0.insert(held.state.height(), held);
+        }
+        older.sort_by_key(|held| held.used_at);
         while self.0.len() + 1 < RECENT_STATES_MAX
             && let Some(held) = older.pop_if(is_in_use)
         {

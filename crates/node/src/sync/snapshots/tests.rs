@@ -314,6 +314,12 @@ fn a_state_in_memory_is_preferred_to_an_older_one_on_disk_and_stays_only_while_i
             assert!(serves(height - 1, 0).await);
             remember(height);
         }
+        for height in [29, 28, 27] {
+            serves(height, 0).await;
+            bed.host.sleep(limits::SNAPSHOT_REST).await;
+        }
+        remember(30);
+        assert!(serves(29, 0).await, "a peer's use of older states crowded it out");
         let Response::Offers(offers) = snapshots.serve(SnapshotRequest::Offers).await else {
             panic!()
         };
