@@ -21,6 +21,9 @@ up to f such validators wait out three blocks, more than f wait for good, and a 
 - The file is named after the network and the key. A folder that is copied for another key or another genesis has no note that counts.
 - A folder that may not be written gives a warning. The first release wrote only to `data`, and such an installation has to keep running.
 
+**Tried by someone who wrote none of it,** on real processes. No second spend was certified after any of these, on all four validators: an old `data`, one from 0.1.0, only the old votes (also with no notes), all but the votes,
+and the backup copied into or over `data`. Nor with two of the four notes gone. Putting disks back and a `choice` both worked as written. One fault was found: a `progress` that linked to nothing passed for a missing note.
+
 **Not covered.** A restore of both folders, as from a snapshot of one volume. Only something outside the machine could notice that.
 
 **Tests.** `crates/rig/tests/recovery/backups.rs`, `a_power_cut_of_every_validator_as_it_votes_is_not_taken_for_a_restore` and `validators_that_know_their_data_is_old_go_on_only_after_a_choice`.

@@ -96,6 +96,11 @@ Seeds 7100000 to 7100499 and 7700000 to 7700499 pass with no excuse for double v
 The seeds are a weak net for this bug: with the rule switched off, one of seeds 0 to 59 signed twice. So `simulate::tests::old_disk` plays each case by hand. Without the holding one of its four tests fails,
 and without the guard the other three do.
 
+## On real processes
+
+Someone who wrote none of it ran 262 rounds with four and seven validators, 123 of them beside a liar that gave false answers and no votes. Each round killed some or all, mostly during a partition or loss, and some brought back only a quorum.
+In 80 a validator came back on an old disk with its old note. None of about 24,000 votes conflicted, and five new blocks never took over 4.1 s from the last restart. There was no load, and a kill loses no unsynced write.
+
 ## What it replaced
 
 The debut and `data/debuts`, since a false mark is now an old disk like any other. The copy of the last vote, and each validator's latest votes in every node's memory, which only made
