@@ -111,6 +111,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
+| [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |

@@ -137,6 +137,15 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
+/// It shows in about one seed of twenty. A change of schedule cannot hide it from them all.
+#[test]
+#[should_panic(expected = "a light client is served promptly")]
+fn known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage() {
+    for first in (7_302_950..7_303_190).step_by(12) {
+        run_known_bug("light-clients-after-an-outage", first..first + 12);
+    }
+}
+
 /// About half of the seeds once failed: `journal/bug-never-in-time-to-vote.md`.
 #[test]
 fn every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {

@@ -1,0 +1,16 @@
+# While an outage's backlog drains, a light client can wait just over three blocks
+
+**Open.** Found by seed 7302959, the only one to fail of the 5,000 from 7300000, at 581492a. No fare expired, and no other verdict broke.
+
+**How it shows.** No vote to finalize gets through for 10 s, a flood begins meanwhile, and a leader crashes and returns. Afterwards a light client waits just over the three blocks that are allowed.
+
+**It may be a regression.** With that plan and seeds 7302950 to 7302979, the worst wait of each run was, in blocks:
+
+| | Median | The six longest |
+|---|---|---|
+| 0.1.0 | 1.9 | 2.0, 2.0, 2.1, 2.2, 2.6, 2.7 |
+| 581492a | 2.0 | 2.4, 2.6, 2.9, 2.9, 3.0, 3.0 |
+
+**Cause.** Not traced. The links take 40 ms, so [the held vote to finalize](vote-guard.md) explains the median's tenth of a block. The long tail was there before, and that delay may be all that takes it past the bound.
+
+**Test.** `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage`.
