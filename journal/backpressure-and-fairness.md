@@ -47,7 +47,7 @@ evened out the bulk clients, one of which used to get up to 97% of all that was 
 One caller's refused transfers still take their chances among themselves. The client could send its oldest
 first, but after an outage as long as their lives those have expired anyway. That was too quick a dismissal: after a
 shorter outage they have not, and a later fault run (seed 9966) lost four fares that newer ones had overtaken.
-The Rust client now [sends its oldest first](client-retries.md#who-gets-a-place-after-an-outage).
+The Rust client now [sends its oldest first](client-retries.md#earlier-who-gets-a-place-after-an-outage).
 
 **Offering again.** A transfer not seen for three blocks is offered again, but under overload three
 blocks is an ordinary wait, and a second copy would feed the overload. The lane is first in, first

@@ -93,7 +93,7 @@ What went wrong, and what found it.
 - **The recording could call a transfer starved that it had never sent,** if it was stopped between noting and sending.
   Found in seeds 9950 and 9970, each of which lost exactly its last tick.
 - **After an outage, a client's oldest transfers were the likeliest to expire.** Found by fault seed 9966, which broke P6 by
-  four fares. [client-retries.md](client-retries.md#who-gets-a-place-after-an-outage) has the cure.
+  four fares. [client-retries.md](client-retries.md#earlier-who-gets-a-place-after-an-outage) has the cure.
 - **The Rust client would have panicked at its first refusal for overload if blocks were over 10 s apart,** on a clamp whose bounds
   crossed. Found by reading.
 - **The example `top_ups.py` crashed on its second run,** since it asked its treasury for more than was left. It now

@@ -231,7 +231,7 @@ Four validators on separate machines, at an earlier commit, had p99s of 595 to 6
 
 (d) The p99 was 0.9 to 1.3 s, and 29 of the 32 cores were busy. Memory was not watched beyond 20 s.
 
-The defences against [attacks](../docs/threats.md#measured) came later. With them, at `0212366` on an EPYC whose host was busy in two runs of three, T9's p99 was 579, 597
+The defences against [attacks](#attacks-old-lanes-and-new) came later. With them, at `0212366` on an EPYC whose host was busy in two runs of three, T9's p99 was 579, 597
 and 759 ms, and T13's 89, 103 and 114 ms. In T12 an idle validator used a seventh more CPU, and
 [that machine no longer kept up](attacks.md#what-it-costs-in-calm), though a Xeon did. Rebuilding the node around pure state machines then
 [left its speed as it was](one-core.md#what-it-cost).
@@ -257,3 +257,26 @@ processor with IFMA, before the system was built.
 A low rate costs more for each transfer: batches of signatures are smaller, and fewer changes share a
 path in the tree. [journal/one-box.md](one-box.md) and
 [journal/sharing-the-cores.md](sharing-the-cores.md) have what was tried.
+
+## Attacks, old lanes and new
+
+**With the old lanes,** on 100 separate machines at 90,000 transfers a second, 33 liars raised the p99 from 0.73 s to 6.0 s with scattered batches, to 10.0 s with floods,
+and to 13.1 s as slow leaders. In the last two the backlog grew. Those are [single runs](#under-attack) at `4b02750`. With the new lanes and leaders, short runs gave
+0.67 s for slow leaders and 1.16 s for floods, which **still win.** So did scattering, when it was last measured.
+
+The new lanes have been attacked [among 100 in simulation](lanes.md#attacked-among-100), and with up to 40 validators on one machine. `forward-flood` together with `junk-flood` still [adds about 330 ms](forwarding.md#holding-forwarders-to-the-offer), and `bury` can starve fares [on full cores after an outage](runs-up-to-0.1.0.md#a-failure-that-is-still-open).
+
+The table is of 16 validators on one machine of 32 cores, with 20 ms round trips, 14,000 transfers a second and blocks half full. Five lie, and cast no votes. Three runs of 50 s each at `f50fc34`, all audited.
+
+| Attack | p99 from second 10, ms | Longest commit gap, ms |
+|---|---|---|
+| Only casting no votes | 592 to 594 | 508 to 541 |
+| `scatter` | 610 to 614 | 524 to 545 |
+| `ambush` | 606 to 611 | 545 to 605 |
+| `fork-lane` | 597 to 601 | 542 to 596 |
+| `junk-flood,replay-flood,deny-holdings` | 606 to 611 | 510 to 517 |
+| `bury,fill-pool,hoard` | 600 to 604 | 511 to 534 |
+
+When that was measured, `bury` and `scatter` liars often got their own lanes closed, and were harmless from then on. They [no longer do](bug-backlog-after-outage.md).
+
+On the full network, `scatter,no-votes` had honest leaders evicted [six times in 22 s](leaders.md#how-late-an-honest-leader-is). In a model of a client with three of its four gateways silent, the longest wait was 8.1 s.

@@ -1,7 +1,7 @@
 # An outage on starved cores
 
 **Problem.** With six networks on 20 cores, fault seed 9966 broke P6, and the rate after its 13 s outage was half of the rate before
-([client-retries.md](client-retries.md#who-gets-a-place-after-an-outage)). These are two faults. The fall in the rate is reduced. P6 was left open here, for [a new queue](fair-queue.md).
+([client-retries.md](client-retries.md#earlier-who-gets-a-place-after-an-outage)). These are two faults. The fall in the rate is reduced. P6 was left open here, for [a new queue](fair-queue.md).
 
 **To repeat it,** put the five nodes on one core and the rig on others, and run
 
