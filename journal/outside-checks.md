@@ -12,3 +12,39 @@ Three of their switches are off by default. None has a measured gain or cost.
 | `check.py --spoil` | Corrupts the record in one way after another, to show that each verdict can fail | The record is judged again for each |
 
 `suite.py` turns each on for the runs that need it.
+
+## The run at 581492a
+
+Someone who wrote none of the code ran `check-promises` once on release programs, with seed 244594. It took 430 s on 32 cores, which another test run shared for the first 50 s.
+There were 28 runs, 493 faults and 3,837,686 transfers. **P6 and C7 broke, both only in `starved`.** The other 39 promises were kept, none was untested, and every run went as planned.
+
+| Promises | Checks |
+|---|---|
+| The six | P1 6,332,081; P2 6,608,651; P3 105,734; P4 485,760; P5 37,907; **P6 2,632,837, of which 10,683 failed** |
+| Data | D1 476,849; D2 197,198; D4 4; D5 8; D6 195; D7 790,724 |
+| Answers | A1 3,853,990; A2 8,212; A3 1,183,935; A4 1,283,649; A5 101,293; A6 66,011; A7 42,230; A8 34,145; A9 96,995; A10 1,558,661 |
+| Recovery | R1 312; R2 195; R3 3; R4 144,742; R5 10,332; R6 995; R8 1; R10 2 |
+| Clients | C1 6,962; C2 6,359,942; C3 98,273; C4 1,764; **C7 373,207, of which 2 failed**; C8 4 |
+| Security | S2 205; S4 23; S5 1; S7 172; S8 5 |
+
+**P6** is [the known failure on full cores](runs-up-to-0.1.0.md#a-failure-that-is-still-open). One core was offered 6,500 a second through two outages, and 10,683 of the 312,074 riders' fares that were owed a place expired.
+None of the hot sender's 138,965 did. `bury` kept P6 this time, which does not show that [its bug](bug-backlog-after-outage.md) is gone.
+
+### C7: a follower that lagged kept a duplicate
+
+One order of 167 was paid twice, with no liar, and though its client never sent it again after `Duplicate`. It was one of 95 pairs of replicas in `starved`, and of 2,633 in all runs. Both failed checks are of this pair.
+
+| Time, s | |
+|---|---|
+| 0 | The first replica submits to validator 0. Its transfer expires at 28.0 s |
+| 0.8 | It holds a certificate of block 109. The second replica submits to the follower |
+| 1.0 | The follower, which is just reaching block 109, answers `accepted` |
+| 2.6 | Validator 1 refuses the second copy as `duplicate` |
+| 3.7 | Validator 3 proves the holder. The second replica ends as `Duplicate` |
+| 28.1 | Block 164, the first after the holder's expiry, orders the second copy |
+
+**The likely cause** comes from reading the code, and was not reproduced. A gateway drops an accepted transfer as a duplicate only when it judges it again, in `Backlog::dequeue` and `Mempool::resubmit`, and both need an exact reserve.
+The follower's execution was k or more blocks behind its ordering in 73 of 79 polls meanwhile, so its reserve was seldom exact. It would then have forwarded the copy again and again, until a validator no longer found the id taken.
+These rules are in 0.1.0 too: the test in `dequeue` dates from 2e9efe9 and 632bf1b.
+
+Whether an id is taken does not depend on execution. So a gateway could release a pending transfer as soon as a block orders other bytes under its sender and id. That was not tried.
