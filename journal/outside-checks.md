@@ -32,7 +32,7 @@ None of the hot sender's 138,965 did. `bury` kept P6 this time, which does not s
 
 ### C7: a follower that lagged kept a duplicate
 
-One order of 167 was paid twice, with no liar, and though its client never sent it again after `Duplicate`. It was one of 95 pairs of replicas in `starved`, and of 2,633 in all runs. Both failed checks are of this pair.
+One order was paid twice, with no liar, and though its client never sent it again after `Duplicate`. It was one of 95 pairs of replicas in `starved`, and of 2,633 in all runs. Both failed checks are of this pair.
 
 | Time, s | |
 |---|---|
