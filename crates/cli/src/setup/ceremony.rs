@@ -93,8 +93,8 @@ pub struct JoinOptions {
     /// key that `keygen` has just made in this folder needs no saying.
     //
     // Without it a late start and one more fault can stop the chain for good, as they did in 5 runs of 5. It
-    // is off because, if it is false, only the other validators' memory of the key's first start keeps it from
-    // signing twice. Give it once, for a copied key or a kept one on a new genesis. See
+    // is off because, if it is false, an empty disk passes for an intact one, which is safe only for f
+    // validators at once. Give it once, for a copied key or a kept one on a new genesis. See
     // `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,

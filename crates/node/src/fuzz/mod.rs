@@ -3,6 +3,7 @@
 //! Whatever it is fed, a decoder must not panic, and must allocate no more than a fixed multiple of
 //! the input. `PROPTEST_CASES` sets how many inputs each gets, and `PROPTEST_RNG_SEED` which ones.
 
+mod access;
 mod clients;
 mod edits;
 mod lanes;
