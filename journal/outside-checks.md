@@ -47,4 +47,7 @@ One order was paid twice, with no liar, and though its client never sent it agai
 The follower's execution was k or more blocks behind its ordering in 73 of 79 polls meanwhile, so its reserve was seldom exact. It would then have forwarded the copy again and again, until a validator no longer found the id taken.
 These rules are in 0.1.0 too: the test in `dequeue` dates from 2e9efe9 and 632bf1b.
 
-Whether an id is taken does not depend on execution. So a gateway could release a pending transfer as soon as a block orders other bytes under its sender and id. That was not tried.
+Whether an id is taken does not depend on execution. So a gateway could release a pending transfer as soon as a block orders other bytes under its sender and id. That is now the rule, in `Mempool::end_ordered`, and costs no further look-up. It sees every holder, since the commit stream skips only blocks whose transfers have all expired.
+
+`a_second_copy_of_an_order_is_dropped_as_the_first_is_ordered…` paid twice before the fix. It needs no lag: a queue that outlasts the holder is enough. A copy that was already in a lane is charged as waste when it is dropped,
+or racing one id through many gateways would be free. Such a copy can still be ordered if the holder expires within its batch's lifetime, which is part of the known issue.

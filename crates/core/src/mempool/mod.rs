@@ -365,11 +365,13 @@ impl<R: Clone> Mempool<R> {
         for (number, (_, batch)) in parts {
             let mut transfers = Vec::new();
             for (index, signed) in (0..).zip(batch.transfers()) {
-                if let Some(Entry { caller, submitter, row, .. }) =
-                    self.backlog.pending.remove(signed)
-                {
-                    self.backlog.waste.credit(caller.source(), signed.transfer.from);
-                    transfers.push(Ordered { index, submitter, row });
+                let Some(entry) = self.backlog.pending.remove_id(key_of(signed)) else { continue };
+                if entry.signed == *signed {
+                    self.backlog.waste.credit(entry.caller.source(), signed.transfer.from);
+                    transfers.push(Ordered { index, submitter: entry.submitter, row: entry.row });
+                } else {
+                    // If it were kept until the id is free again, the order would be paid twice.
+                    self.release(entry, notify);
                 }
             }
             if !transfers.is_empty() {
@@ -380,16 +382,19 @@ impl<R: Clone> Mempool<R> {
         self.backlog.note_ordered(block.header(), here);
     }
 
-    /// Only what expired in the lane was spread for no fee.
     fn end_expired(&mut self, time: Timestamp, notify: &mut impl FnMut(Notice<R>)) {
-        for Entry { signed, caller, submitter, row, stage, .. } in
-            self.backlog.pending.remove_expired(time)
-        {
-            if stage == Stage::InLane {
-                self.backlog.waste.charge(caller.source(), Some(signed.transfer.from));
-            }
-            notify(Notice::Released { submitter, row, signed });
+        for entry in self.backlog.pending.remove_expired(time) {
+            self.release(entry, notify);
         }
+    }
+
+    /// Ends a transfer that no block has ordered. Only one in the lane was spread for no fee.
+    fn release(&mut self, entry: Entry<R>, notify: &mut impl FnMut(Notice<R>)) {
+        let Entry { signed, caller, submitter, row, stage, .. } = entry;
+        if stage == Stage::InLane {
+            self.backlog.waste.charge(caller.source(), Some(signed.transfer.from));
+        }
+        notify(Notice::Released { submitter, row, signed });
     }
 
     /// Queues again each parked transfer that the next block could take.

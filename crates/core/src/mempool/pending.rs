@@ -88,7 +88,12 @@ impl<R> Pending<R> {
     /// Removes the entry for these very bytes. Another transfer with the same id stays.
     pub fn remove(&mut self, signed: &SignedTransfer) -> Option<Entry<R>> {
         self.holds(signed).then_some(())?;
-        self.entries.remove(&key_of(signed)).inspect(|entry| self.senders.subtract(entry))
+        self.remove_id(key_of(signed))
+    }
+
+    /// Removes the entry with this sender and id, whatever its bytes.
+    pub fn remove_id(&mut self, key: Key) -> Option<Entry<R>> {
+        self.entries.remove(&key).inspect(|entry| self.senders.subtract(entry))
     }
 
     /// Removes the transfers that expire before `time`, in the order of acceptance.

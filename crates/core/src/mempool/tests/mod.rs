@@ -97,6 +97,27 @@ fn another_under_the_same_id_is_never_taken_for_the_transfer() {
     assert_eq!((network.ordered, network.released), (vec![], vec![0]));
 }
 
+/// A gateway that is full, or whose execution lags, may not judge its copy again for a long time.
+#[test]
+fn a_second_copy_of_an_order_is_dropped_as_the_first_is_ordered_and_so_does_not_outlive_it() {
+    for gateway in [0, 1] {
+        let mut network = Network::new(1);
+        let second = network.payment(PAYER, 1, 10);
+        assert_eq!(network.offer(gateway, TILL, &[second]), []);
+        network.commit_elsewhere(&[network.expiring(second, 2)]);
+        (0..3).for_each(|_| _ = network.commit_elsewhere(&[]));
+        let paid_again: u32 = (0..3).map(|_| network.run().header().transfers).sum();
+        assert_eq!((paid_again, &network.released), (0, &vec![0]), "gateway {gateway}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_spread_is_waste_if_other_bytes_take_its_id() {
+    let (mut network, _) = Network::with_payment(10, 100);
+    network.name_all(&[network.payment(PAYER, 1, 20)]);
+    assert_eq!(network.blame(), (true, true));
+}
+
 #[test]
 fn a_transfer_refused_in_one_place_and_ordered_in_another_is_simply_ordered() {
     let (mut network, signed) = Network::with_payment(10, 100);
