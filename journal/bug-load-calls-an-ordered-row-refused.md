@@ -5,8 +5,9 @@ Found by the outside check's `false-blocks`, with seed 7, as a break of C2. The 
 **Causes.** The record does not show which of two it was, so both are mended.
 
 - When a node's wait ended with a fare still queued, the client submitted it there again and forgot the first copy. If the repeat was refused, the client said `always_refused`, though the node still had the fare.
-- `load` took `always_refused` for "not in the ledger", which a liar can make false. That matters most for `not_ready` and `overloaded`, which are what a stalled network says, so those rows are now `unknown`.
+- `load` took `always_refused` for "not in the ledger", which a liar can make false. That matters most for `not_ready`, which is what a stalled network says, so those rows are now `unknown`.
+  Doing the same for `overloaded` was tried and undone: `refused:overloaded` is a documented outcome, and `a_row_whose_repeat_got_no_answer_is_not_called_refused` failed.
 
 **What is left.** A liar that refuses a row for another reason, and has it ordered after `load` has ended, still gets a false `refused`. Only waiting for each row's expiry would settle that.
 
-**Tests.** `a_fare_that_a_node_still_has_queued_is_not_said_to_be_always_refused` failed before the fix. `a_row_is_not_called_refused_because_the_nodes_were_unready_or_full` covers the second.
+**Tests.** `a_fare_that_a_node_still_has_queued_is_not_said_to_be_always_refused` failed before the fix. `a_row_is_not_called_refused_because_the_nodes_were_not_ready` covers the second.

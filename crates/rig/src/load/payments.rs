@@ -93,8 +93,8 @@ fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
             Outcome::Expired { last_refusal } => {
                 tally.expire(tag as Slot, last_refusal.unwrap_or(Code::Expired));
             }
-            // These say nothing of the transfer, which may be on its way while the chain stands still.
-            Outcome::Unknown { last_refusal: Some(Code::NotReady | Code::Overloaded), .. } => {}
+            // This says nothing of the transfer, which may be on its way while the chain stands still.
+            Outcome::Unknown { last_refusal: Some(Code::NotReady), .. } => {}
             Outcome::Refused(code)
             | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {
                 tally.refuse(tag as Slot, code);
@@ -125,7 +125,7 @@ mod tests {
     use crate::load::tally::Fates;
 
     #[test]
-    fn a_row_is_not_called_refused_because_the_nodes_were_unready_or_full() {
+    fn a_row_is_not_called_refused_because_the_nodes_were_not_ready() {
         let (at, amount) = (Instant::now(), Amount(1));
         let (from, to, id) = (AccountId(1), Payee::Account(AccountId(2)), TransferId([0; 16]));
         let transfer =
@@ -136,7 +136,7 @@ mod tests {
             let outcome = Outcome::Unknown { last_refusal: Some(code), always_refused: true };
             note(&mut tally, vec![Delivered { tag, transfer, outcome, at }]);
         }
-        assert_eq!([0, 1, 2].map(|slot| tally.is_refused(slot)), [false, false, true]);
+        assert_eq!([0, 1, 2].map(|slot| tally.is_refused(slot)), [false, true, true]);
     }
 
     #[test]
