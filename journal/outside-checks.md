@@ -51,3 +51,4 @@ Whether an id is taken does not depend on execution. So a gateway could release 
 
 `a_second_copy_of_an_order_is_dropped_as_the_first_is_ordered…` paid twice before the fix. It needs no lag: a queue that outlasts the holder is enough. A copy that was already in a lane is charged as waste when it is dropped,
 or racing one id through many gateways would be free. Such a copy can still be ordered if the holder expires within its batch's lifetime, which is part of the known issue.
+A review by reading found three more such cases, none of them run: the chain stops until the holder has expired, a gateway that was paused forwards before it has caught up, and a gateway's fast clock takes the id for free.
