@@ -13,4 +13,7 @@
 
 **Cause.** Not traced. The links take 40 ms, so [the held vote to finalize](vote-guard.md) explains the median's tenth of a block. The long tail was there before, and that delay may be all that takes it past the bound.
 
+**With no outage.** Of the 5,000 seeds from 7400000, at 14abd7d, only 7403999 failed, by the same verdict: 3.2 blocks, with k = 6, links of 40 ms, a flood and no fault. Its plan and seed give 2.0 on 0.1.0, whose schedule differs.
+It was not traced, and may be [the wait as a flood begins](bug-light-clients-wait-with-k-0.md).
+
 **Test.** `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage`.

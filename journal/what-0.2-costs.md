@@ -69,3 +69,5 @@ during the second round of `581492a`, but for only 3 s during the third, and und
 We also ran the case of [a return at half of capacity](fresh-states.md) beside these: four validators on a core each, 12 million accounts, 8,900/s, and one killed at block 245 for 30 s. **No run ended within the time that we gave it**,
 which was 255 s for 0.1.0 and 200 s for `581492a`, and the script prints only at its end. If blocks kept their pace, the victim restarted at about 160 s, and then had not voted after 95 s and 40 s.
 That entry has 4.7 s. The chain may just have been slow, with the other cores busy, but we did not record its height. Run it again, alone and with no limit, before trusting either figure.
+
+Run once more at `14abd7d`, with no limit, on a machine with IFMA and five cores of its own, the victim voted after 4.5 s. Why the runs without IFMA did not end is still not known.
