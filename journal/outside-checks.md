@@ -52,3 +52,20 @@ Whether an id is taken does not depend on execution. So a gateway could release 
 `a_second_copy_of_an_order_is_dropped_as_the_first_is_ordered…` paid twice before the fix. It needs no lag: a queue that outlasts the holder is enough. A copy that was already in a lane is charged as waste when it is dropped,
 or racing one id through many gateways would be free. Such a copy can still be ordered if the holder expires within its batch's lifetime, which is part of the known issue.
 A review by reading found three more such cases, none of them run: the chain stops until the holder has expired, a gateway that was paused forwards before it has caught up, and a gateway's fast clock takes the id for free.
+
+## The run at 14abd7d
+
+After that fix, someone who wrote none of the code ran `check-promises` once on release programs, with a new seed, 593205. It took 525 s on 32 cores.
+There were 28 runs, 490 faults and 3,807,358 transfers. **All 41 promises that it checks were kept,** none was untested, and every run went as planned.
+
+| Promises | Checks |
+|---|---|
+| The six | P1 6,319,373; P2 6,557,413; P3 105,867; P4 460,811; P5 38,692; P6 2,681,135 |
+| Data | D1 474,997; D2 193,363; D4 4; D5 8; D6 195; D7 776,264 |
+| Answers | A1 3,823,476; A2 8,125; A3 1,168,327; A4 1,289,301; A5 100,987; A6 66,250; A7 41,897; A8 34,239; A9 95,681; A10 1,523,195 |
+| Recovery | R1 316; R2 195; R3 3; R4 142,368; R5 10,522; R6 1,244; R8 1; R10 2 |
+| Clients | C1 6,584; C2 6,297,887; C3 97,332; C4 1,711; C7 375,175; C8 4 |
+| Security | S2 205; S4 15; S5 1; S7 172; S8 5 |
+
+No verdict in [the promises](../docs/promises.md) changes. `starved` kept P6 this time, though no change was aimed at that, so its failure on full cores is still open.
+The double payment had shown in one pair of 2,633, so one clean run says little about its fix. The evidence for that is the test which failed before it.
