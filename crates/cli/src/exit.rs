@@ -8,7 +8,7 @@ Exit codes:
   3  the network refused, and nothing changed
   4  the outcome is not known: ask again before signing anew
   5  a proof does not hold
-  6  another payment has this one's id: do not sign it anew";
+  6  another payment has this one's order or id: do not sign it anew";
 
 /// Attach one to an error with [`anyhow::Context::context`] to choose the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,5 +1,6 @@
 //! A Tollway client that trusts only genesis.
 //!
+//! - [`Client::pay`] pays an order at most once, with nothing to save.
 //! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
 //!   work. [`Client::pipeline`] does the same for an endless flow.
 //! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
@@ -9,26 +10,29 @@
 //!
 //! # Paying exactly once
 //!
-//! The same signed bytes are ordered at most once, however often they are sent. So sign, save,
-//! and only then deliver. After a crash, deliver the saved bytes again, or [`Client::resolve`]
-//! them. Sign the payment anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
+//! Give each payment an order's id and the time that it was placed, and use the same two for every
+//! try: after a crash, from another replica, or days later.
 //!
 //! ```no_run
 //! # use std::time::Duration;
-//! # use tollway_client::{Client, Outcome};
-//! # use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
-//! # async fn pay(client: Client, key: SecretKey, save: impl Fn(&[u8])) {
-//! let unsigned = client.new_transfer(AccountId(1), Payee::Account(AccountId(2)), Amount(250));
-//! let signed = unsigned.sign(client.spec(), &key);
-//! save(&tollway_protocol::encode(&signed));
-//! match &client.deliver(&[signed], Duration::from_secs(60)).await[0] {
-//!     Outcome::Certified { position, .. } => println!("paid in block {}", position.height),
-//!     Outcome::Duplicate(holder) => println!("its id is taken by {:?}", holder.signed),
-//!     Outcome::Refused(_) | Outcome::Expired { .. } => println!("not paid"),
-//!     Outcome::Unknown { .. } => println!("keep the saved bytes, and ask again later"),
+//! # use tollway_client::{Client, OrderOutcome};
+//! # use tollway_protocol::{AccountId, Amount, Order, OrderError, Payee, SecretKey, Timestamp};
+//! # async fn pay(client: Client, key: SecretKey, placed_at: Timestamp) -> Result<(), OrderError> {
+//! let (from, to) = (AccountId(1), Payee::Account(AccountId(2)));
+//! let order = Order::new("gate-7/1", placed_at, from, to, Amount(250))?;
+//! match client.pay(&order, &key, Duration::from_secs(60)).await {
+//!     OrderOutcome::Paid(payment) => println!("paid in block {}", payment.position.height),
+//!     OrderOutcome::Conflict(payment) => println!("paid on other terms: {:?}", payment.signed),
+//!     OrderOutcome::Refused(code) => println!("these terms cannot be paid: {code}"),
+//!     OrderOutcome::Expired { .. } => println!("not paid, and never will be"),
+//!     OrderOutcome::Unknown { .. } => println!("call again with the same order"),
 //! }
+//! # Ok(())
 //! # }
 //! ```
+//!
+//! If someone else signs, save the signed bytes before you deliver them. The same bytes are ordered at
+//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
 
 mod attempt;
 mod attested;
@@ -37,6 +41,7 @@ mod connections;
 mod error;
 mod limits;
 mod node;
+mod order;
 mod outcome;
 mod per_runtime;
 mod pipeline;
@@ -51,6 +56,7 @@ pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;
 pub use node::Node;
+pub use order::{OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use signer::Signer;

@@ -2,7 +2,7 @@
 //!
 //! [`Rules`]: crate::Rules
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 /// The version of everything signed, hashed or sent. Genesis carries it, and so the network's id.
 pub const PROTOCOL_VERSION: u16 = 2;
@@ -18,6 +18,13 @@ pub const BATCH_TRANSFERS_MAX: usize = 1024;
 
 /// Transfers in one request from a client.
 pub const SUBMISSION_TRANSFERS_MAX: usize = 8192;
+
+/// The attempts of one [`Order`](crate::Order). It can never change: a client with more could pay an
+/// order that one with fewer has called expired.
+pub const ORDER_ATTEMPTS: u64 = 20;
+
+/// When an order may be placed: from 2001 to 2286. A time in seconds or microseconds is outside it.
+pub const ORDER_TIMES_MS: Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 
 /// The ceiling on [`Rules::block_transfers_max`](crate::Rules::block_transfers_max).
 pub const BLOCK_TRANSFERS_MAX: u32 = 1_000_000;

@@ -23,6 +23,7 @@ from tollway import (
     Duplicate,
     ForkProof,
     MalformedError,
+    Order,
     Position,
     ProofError,
     ReceiptProof,
@@ -68,6 +69,18 @@ def as_json(position: Position) -> dict[str, int]:
 
 def test_genesis_hashes_to_the_networks_id() -> None:
     assert SPEC.id.hex() == VECTORS["network"]
+
+
+@cases("orders")
+def test_an_order_has_the_same_attempts_in_every_client(case: Any) -> None:
+    first, key = signed(case["encoding"]), SecretKey(bytes.fromhex(case["secret_key"]))
+    terms = first.transfer.sender, first.transfer.payee, first.transfer.amount
+    order = Order(case["order_id"], case["placed_at"], *terms)
+    assert next(order.attempts(SPEC)).sign(SPEC, key) == first
+    assert [attempt.expires_at for attempt in order.attempts(SPEC)] == case["expiries"]
+    assert order.expires_at(SPEC) == case["expiries"][-1]
+    for holder in case["holders"]:
+        assert order.is_paid_by(signed(holder["encoding"]).transfer) == bool(holder["result"])
 
 
 def test_a_vote_key_with_anothers_proof_of_possession_is_rejected() -> None:

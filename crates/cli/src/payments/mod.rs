@@ -2,6 +2,7 @@
 
 pub mod ended;
 mod look;
+mod order;
 mod pay;
 mod record;
 mod unfinished;

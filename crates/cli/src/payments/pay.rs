@@ -13,12 +13,12 @@ use serde::Serialize;
 use tollway_client::{Client, Holder, Node, Outcome};
 use tollway_node::process::{durable, read_json, secret_file};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Payee, Position, SecretKey, SignedTransfer, Timestamp,
-    Transfer,
+    AccountId, Amount, ChainSpec, Code, Order, Payee, Position, SecretKey, SignedTransfer,
+    Timestamp, Transfer, TransferId,
     api::{self, Hex},
 };
 
-use super::{Connection, ended, record::Record, unfinished::Claim};
+use super::{Connection, ended, order, record::Record, unfinished::Claim};
 use crate::{
     exit::Exit,
     output::{Output, note},
@@ -27,11 +27,14 @@ use crate::{
 };
 
 pub const HELP: &str = "\
-The signed transfer is saved before it is sent. If the command is interrupted, or ends with
-exit code 4, run it again with --save naming that file: it can never pay twice. Once there
-is a file, only exit code 3 says that its payment was not made.
+With --order and --placed-at, the command pays at most once, however often and wherever it is
+run, and each run shows that one payment. It exits with 6 if the order was paid on other terms.
 
-Without --save, the same command finishes a payment that it left unfinished, and makes no other.
+Without an order, the signed transfer is saved before it is sent. If the command is interrupted,
+or ends with exit code 4, run it again with --save naming that file: it can never pay twice. Once
+there is a file, only exit code 3 says that its payment was not made.
+
+With neither, the same command finishes a payment that it left unfinished, and makes no other.
 While another run is at that payment, it sends nothing and exits with 4.";
 
 const DAMAGED: &str = "the file may be damaged, so it may have been paid";
@@ -67,12 +70,37 @@ pub struct Options {
     /// The file with that account's secret key. A test network's folder has every first account's.
     #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Your own name for this payment. With the payer and --placed-at, it says which order this is.
+    #[arg(long, value_name = "ID", requires = "placed_at")]
+    order: Option<String>,
+    /// When the order was placed, in milliseconds since 1970. Give the same time in every run: another
+    /// time is another order.
+    #[arg(long, value_name = "UNIX_MS", requires = "order")]
+    placed_at: Option<Timestamp>,
     /// Where to keep the payment and its certificate. If the file exists, the payment in it is
     /// finished and no other is made [default: payments/ID.json, in the network's folder if any]
     #[arg(long, value_name = "FILE")]
-    save: Option<PathBuf>,
+    pub(super) save: Option<PathBuf>,
     #[command(flatten)]
-    connection: Connection,
+    pub(super) connection: Connection,
+}
+
+impl Options {
+    pub fn secret_key(&self, spec: &ChainSpec) -> Result<SecretKey> {
+        if let Some(file) = &self.key {
+            return Ok(SecretKey::from_seed(secret_file::read(file)?));
+        }
+        let is_first = self.from.0 < spec.genesis().state.accounts;
+        let folder = self.connection.trust.folder().filter(|_| is_first);
+        let seed = folder.and_then(|folder| folder.test_seed().ok());
+        let seed = seed.with_context(|| format!("give --key for account {}", self.from))?;
+        Ok(seed.account_key(self.from))
+    }
+
+    pub fn default_file(&self, id: TransferId) -> PathBuf {
+        let dir = self.connection.trust.dir.as_deref();
+        dir.unwrap_or(Path::new("")).join(format!("payments/{id}.json"))
+    }
 }
 
 #[derive(Args)]
@@ -90,18 +118,23 @@ pub struct ResolveOptions {
 #[derive(Serialize)]
 pub struct Paid {
     #[serde(flatten)]
-    transfer: api::Transfer,
-    position: Position,
+    pub transfer: api::Transfer,
+    pub position: Position,
     /// Known only with a network, since the certificate comes before execution.
     #[serde(skip_serializing_if = "Option::is_none")]
-    opened: Option<AccountId>,
-    file: PathBuf,
+    pub opened: Option<AccountId>,
+    /// Only an order can be paid with nothing saved.
+    pub file: Option<PathBuf>,
     /// Whether an interrupted run of the same command made this payment, and this run made no other.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    resumed: bool,
+    pub resumed: bool,
 }
 
 pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
+    if let (Some(order_id), Some(placed_at)) = (&options.order, options.placed_at) {
+        let order = Order::new(order_id, placed_at, options.from, to, amount)?;
+        return output.print_done(&order::pay(&order, &options).await?);
+    }
     let mut claim = None;
     let outcome = match &options.save {
         Some(file) => in_doubt_if_saved(file, send(to, amount, file, &options, &mut claim)).await,
@@ -171,7 +204,7 @@ async fn send_unnamed(
         let new_id = new.signed().transfer.id;
         let (taken, record) = Claim::take(dir, client.spec(), new)?;
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
-        let file = dir.unwrap_or(Path::new("")).join(format!("payments/{id}.json"));
+        let file = options.default_file(id);
         let resumed = id != new_id;
         if resumed {
             note(format_args!(
@@ -238,7 +271,13 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
         || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
-    Ok(Paid { transfer: signed[0].into(), position, opened: record.opened(), file, resumed: false })
+    Ok(Paid {
+        transfer: signed[0].into(),
+        position,
+        opened: record.opened(),
+        file: Some(file),
+        resumed: false,
+    })
 }
 
 /// A damaged copy is in no block, though the payment itself may be.
@@ -261,19 +300,17 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     let position = record.position(spec)?;
     let position =
         position.context("the file has no certificate yet: `resolve` it").context(Exit::Unknown)?;
-    Ok(Paid { transfer: record.signed().into(), position, opened: None, file, resumed: false })
+    Ok(Paid {
+        transfer: record.signed().into(),
+        position,
+        opened: None,
+        file: Some(file),
+        resumed: false,
+    })
 }
 
 fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result<Record> {
-    let key = match (&options.key, options.connection.trust.folder()) {
-        (Some(file), _) => SecretKey::from_seed(secret_file::read(file)?),
-        (None, folder) => {
-            let is_first = options.from.0 < client.spec().genesis().state.accounts;
-            let seed = folder.filter(|_| is_first).and_then(|folder| folder.test_seed().ok());
-            let seed = seed.with_context(|| format!("give --key for account {}", options.from))?;
-            seed.account_key(options.from)
-        }
-    };
+    let key = options.secret_key(client.spec())?;
     let unsigned = client.new_transfer(options.from, to, amount);
     let intervals_ms =
         client.spec().newest_epoch().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
@@ -295,7 +332,7 @@ async fn finish(
     let signed = record.signed();
     let position = match record.position(client.spec())? {
         Some(position) => position,
-        None => match explaining_delay(errand, &file).await.remove(0) {
+        None => match explaining_delay(errand, file.display()).await.remove(0) {
             Outcome::Certified { position, certificate } => {
                 record.certificate = Some(Hex((*certificate).clone()));
                 // Plain failure would invite paying again.
@@ -329,10 +366,7 @@ async fn finish(
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
             Outcome::Unknown { last_refusal, .. } => {
-                let why = match last_refusal {
-                    Some(_) => because(last_refusal),
-                    None => unreachable_because(client).await,
-                };
+                let why = why_unknown(client, last_refusal).await;
                 let file = file.display();
                 let advice = anyhow!("no certificate came{why}. Ask later with `resolve {file}`");
                 return Err(advice.context(Exit::Unknown));
@@ -345,7 +379,13 @@ async fn finish(
         record.set_opened(receipt.with_context(advice).context(Exit::Unknown)?.opened);
         file = record.update(&file).context(Exit::Unknown)?;
     }
-    Ok(Paid { transfer: signed.into(), position, opened: record.opened(), file, resumed: false })
+    Ok(Paid {
+        transfer: signed.into(),
+        position,
+        opened: record.opened(),
+        file: Some(file),
+        resumed: false,
+    })
 }
 
 /// Names the payment that has the id, and saves its certificate beside `file` for `verify`.
@@ -357,7 +397,7 @@ fn duplicate(file: &Path, holder: &Holder, spec: &ChainSpec) -> anyhow::Error {
     let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.signed.transfer.id));
     let unsaved = record.create_or_read(&file, spec).err();
     let unsaved = unsaved.map(|error| format!("\nThe certificate is not saved: {error:#}"));
-    let paid = Paid { transfer, position, opened: None, file, resumed: false };
+    let paid = Paid { transfer, position, opened: None, file: Some(file), resumed: false };
     anyhow!("do not sign it anew. {paid}{}", unsaved.unwrap_or_default()).context(Exit::Duplicate)
 }
 
@@ -400,8 +440,12 @@ async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: D
     matches!(first.await, Ok(Ok((None, _))))
 }
 
-/// Why no node can be reached, such as a certificate that is not trusted. Empty if one may be.
-async fn unreachable_because(client: &Client) -> String {
+/// The last refusal, or else why no node can be reached, such as a certificate that is not trusted.
+/// Empty if one may be.
+pub async fn why_unknown(client: &Client, last_refusal: Option<Code>) -> String {
+    if last_refusal.is_some() {
+        return because(last_refusal);
+    }
     // A client of its own, since a connection that the other is making would hide the error.
     let urls = client.nodes().iter().map(Node::url);
     let Ok(client) = Client::new(client.spec().clone(), urls) else { return String::new() };
@@ -412,13 +456,13 @@ async fn unreachable_because(client: &Client) -> String {
     }
 }
 
-async fn explaining_delay<T>(errand: impl Future<Output = T>, file: &Path) -> T {
+pub async fn explaining_delay<T>(errand: impl Future<Output = T>, what: impl fmt::Display) -> T {
     let mut errand = std::pin::pin!(errand);
     if let Ok(outcome) = tokio::time::timeout(QUIET_TIME, &mut errand).await {
         return outcome;
     }
     if std::io::stderr().is_terminal() {
-        note(format_args!("Waiting for {} to be ordered or to expire.", file.display()));
+        note(format_args!("Waiting for {what} to be ordered or to expire."));
     }
     errand.await
 }
@@ -431,7 +475,7 @@ fn slow_clock(expires_at: Timestamp, now: Timestamp) -> &'static str {
     }
 }
 
-fn because(refusal: Option<Code>) -> String {
+pub fn because(refusal: Option<Code>) -> String {
     refusal.map(|code| format!(" ({}: {code})", code.name())).unwrap_or_default()
 }
 
@@ -444,13 +488,13 @@ impl fmt::Display for Paid {
             (api::Payee::New { new }, None) => format!("a new account for {new}"),
         };
         let Position { height, index } = self.position;
+        let file = self.file.as_deref().map_or("not saved".into(), Path::to_string_lossy);
         write!(
             formatter,
             "Account {from} paid {amount} to {payee}.\n\
              \x20 id           {id}\n\
              \x20 position     block {height}, index {index}\n\
-             \x20 certificate  {} (verified against genesis)",
-            self.file.display()
+             \x20 certificate  {file} (verified against genesis)"
         )
     }
 }

@@ -17,6 +17,7 @@ mod leaders;
 mod misbehaviour;
 mod names;
 mod node;
+mod orders;
 mod paying_twice;
 mod payments;
 mod privacy;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tollway_client::{Client, Signer};
 use tollway_protocol::{
     AccountId, Amount, Attestation, BalanceProof, Batch, BatchHeader, Certificate, Code,
-    Finalization, ForkProof, FreshnessProof, Height, Nonce, Payee, PublicKey, ReceiptProof,
+    Finalization, ForkProof, FreshnessProof, Height, Nonce, Order, Payee, PublicKey, ReceiptProof,
     SignedTransfer, Timestamp, Transfer, TransferId, ValidatorSecret,
     access::{Credential, Grant},
     api::{self, Hex},
@@ -70,6 +70,7 @@ fn vectors() -> Value {
         "codes": Code::ALL,
         "transfers": rows[1..3].iter().map(transfer).collect::<Value>(),
         "terms": unsigned(&chain, rows[0]),
+        "orders": orders(&chain),
         "submission": Hex(Submission { network: spec.id(), transfers: rows[1..3].to_vec() }),
         "stream": stream(&chain, &rows),
         "certificates": certificates(&chain, &rows),
@@ -106,6 +107,37 @@ fn unsigned(chain: &Chain, signed: SignedTransfer) -> Value {
         json!({ "encoding": Hex(SignedTransfer { transfer, ..signed }), "refusal": refusal })
     };
     unsigned.into_iter().map(case).collect()
+}
+
+/// Each has its first attempt, every attempt's expiry, and transfers that pay it or do not.
+fn orders(chain: &Chain) -> Value {
+    let (spec, from, amount) = (&chain.spec, AccountId(1), Amount(250));
+    let key = SEED.account_key(from);
+    let case = |(order_id, to): (&str, Payee)| {
+        let order = Order::new(order_id, TIME, from, to, amount).unwrap();
+        let attempts = Vec::from_iter(order.attempts(spec));
+        let first = attempts[0];
+        let holders = [
+            ("a later attempt", attempts[1]),
+            ("another fee limit", Transfer { fee_limit: Amount(900), ..first }),
+            ("false: another amount", Transfer { amount: Amount(251), ..first }),
+            ("false: another payee", Transfer { to: Payee::Account(AccountId(3)), ..first }),
+        ];
+        let judge = |(name, holder): (&str, Transfer)| {
+            case(name, Hex(holder.sign(spec, &key)), order.is_paid_by(&holder).then_some(true))
+        };
+        json!({
+            "name": order_id,
+            "order_id": order_id,
+            "placed_at": TIME,
+            "secret_key": hex::encode(key.seed()),
+            "encoding": Hex(first.sign(spec, &key)),
+            "expiries": Vec::from_iter(attempts.iter().map(|attempt| attempt.expires_at)),
+            "holders": holders.map(judge),
+        })
+    };
+    let cases = [("gate-7/1", Payee::Account(AccountId(2))), ("Café 9", Payee::New(key.public()))];
+    cases.into_iter().map(case).collect()
 }
 
 fn stream(chain: &Chain, rows: &[SignedTransfer]) -> Value {

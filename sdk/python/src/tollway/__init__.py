@@ -10,7 +10,18 @@ from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
 from .lane import ForkProof
-from .outcome import Certified, Duplicate, Expired, Outcome, Refused, Unknown
+from .order import Order
+from .outcome import (
+    Certified,
+    Conflict,
+    Duplicate,
+    Expired,
+    OrderOutcome,
+    Outcome,
+    Paid,
+    Refused,
+    Unknown,
+)
 from .state import BalanceProof, Receipt, ReceiptProof
 from .transfer import NewAccount, SignedTransfer, Transfer
 
@@ -22,6 +33,7 @@ __all__ = [
     "Certified",
     "Client",
     "Code",
+    "Conflict",
     "Credential",
     "Duplicate",
     "Expired",
@@ -32,7 +44,10 @@ __all__ = [
     "ChainSpec",
     "NewAccount",
     "NodeError",
+    "Order",
+    "OrderOutcome",
     "Outcome",
+    "Paid",
     "Position",
     "ProofError",
     "Receipt",

@@ -24,12 +24,14 @@ from .errors import ProofError, RefusedError
 from .freshness import NONCE_BYTES, FreshnessProof
 from .header import Header
 from .history import FeedPage, Statement
+from .keys import SecretKey
 from .node import Node
-from .outcome import Outcome
+from .order import Order
+from .outcome import Certified, Conflict, Duplicate, Expired, OrderOutcome, Outcome, Paid, Unknown
 from .pending import Pending
 from .reading import Reader
 from .state import BalanceProof, Receipt, ReceiptProof
-from .transfer import SignedTransfer
+from .transfer import NewAccount, SignedTransfer
 from .uplink import Uplink
 
 
@@ -84,6 +86,45 @@ class Client:
         await self._submissions.close()
         await self._look_ups.close()
         await self._http.aclose()
+
+    async def pay(
+        self,
+        order_id: str,
+        placed_at: int,
+        sender: int,
+        payee: int | NewAccount,
+        amount: int,
+        key: SecretKey,
+        timeout: float = 60,
+    ) -> OrderOutcome:
+        """Pays the order unless it is paid already, and returns that one payment.
+
+        Any number of programs may call this for one order, at once or days apart, whatever their
+        clocks say. None has to save anything. `placed_at`, in milliseconds since 1970, must come
+        from the order's own record: another time or sender makes another order.
+
+        `Expired` says that the order is not paid and never will be. `Refused` is only about these
+        terms. After `Unknown`, call again with the same order, and place no other in its stead.
+        """
+        order = Order(order_id, placed_at, sender, payee, amount)
+        deadline, last_refusal = time.monotonic() + timeout, None
+        for attempt in order.attempts(self.spec):
+            signed = attempt.sign(self.spec, key)
+            [outcome] = await self.deliver([signed], deadline - time.monotonic())
+            match outcome:
+                case Expired(refusal):
+                    # Only this outcome makes it safe to sign the next attempt.
+                    last_refusal = refusal or last_refusal
+                case Certified(position, certificate):
+                    return Paid(signed, position, certificate)
+                case Duplicate(holder, position, certificate):
+                    verdict = Paid if order.is_paid_by(holder.transfer) else Conflict
+                    return verdict(holder, position, certificate)
+                case Unknown(refusal):
+                    return Unknown(refusal or last_refusal)
+                case _:
+                    return outcome
+        return Expired(last_refusal)
 
     async def deliver(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60

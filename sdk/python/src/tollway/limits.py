@@ -120,3 +120,9 @@ TOKEN_CLOCK_TOLERANCE = 300
 
 #: The most balances that are counted of one attestation, its last. A liar's may be of any length.
 ATTESTED_MAX = 64
+
+#: The attempts of one order. The wire specification fixes it for every client.
+ORDER_ATTEMPTS = 20
+
+#: When an order may be placed. A time in seconds or microseconds is outside it.
+ORDER_TIMES_MS = range(10**12, 10**13)

@@ -1,4 +1,4 @@
-"""What became of a transfer, claiming no more than is known."""
+"""What became of a transfer or an order, claiming no more than is known."""
 
 from dataclasses import dataclass, field
 
@@ -59,4 +59,23 @@ class Unknown:
     last_refusal: Code | None
 
 
+@dataclass(frozen=True, slots=True)
+class _Payment:
+    #: The one transfer that the ledger has for the order. All three are verified against genesis.
+    signed: SignedTransfer
+    position: Position
+    certificate: Certificate = field(repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Paid(_Payment):
+    """The order is paid on these terms, by this call or by another."""
+
+
+@dataclass(frozen=True, slots=True)
+class Conflict(_Payment):
+    """The order was paid with another payee or amount, and will not be paid again."""
+
+
 Outcome = Certified | Duplicate | Refused | Expired | Unknown
+OrderOutcome = Paid | Conflict | Refused | Expired | Unknown

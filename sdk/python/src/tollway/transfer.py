@@ -10,7 +10,7 @@ from .codes import Code
 from .keys import SecretKey, is_weak
 from .wire import Decodable, Reader, u32, u64
 
-_ID_BYTES = 16
+ID_BYTES = 16
 _KEY_BYTES = 32
 _SIGNATURE_BYTES = 64
 
@@ -36,13 +36,13 @@ class Transfer(Decodable):
     expires_at: int
 
     def __post_init__(self) -> None:
-        _fix_bytes(self, "id", _ID_BYTES)
-        _check_number("sender", self.sender, 32)
+        _fix_bytes(self, "id", ID_BYTES)
+        check_number("sender", self.sender, 32)
         if not isinstance(self.payee, NewAccount):
-            _check_number("payee", self.payee, 32)
-        _check_number("amount", self.amount, 64)
-        _check_number("fee_limit", self.fee_limit, 64)
-        _check_number("expires_at", self.expires_at, 64)
+            check_number("payee", self.payee, 32)
+        check_number("amount", self.amount, 64)
+        check_number("fee_limit", self.fee_limit, 64)
+        check_number("expires_at", self.expires_at, 64)
 
     @classmethod
     def new(
@@ -62,7 +62,7 @@ class Transfer(Decodable):
             lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
         fee = _fee(spec.rules, payee)
-        return cls(sender, payee, amount, fee, os.urandom(_ID_BYTES), expires_at)
+        return cls(sender, payee, amount, fee, os.urandom(ID_BYTES), expires_at)
 
     def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
         return SignedTransfer(self, key.sign(spec.namespace("transfer"), self.encode()))
@@ -88,7 +88,7 @@ class Transfer(Decodable):
     def read(cls, reader: Reader) -> Self:
         sender = reader.u32()
         payee = NewAccount(reader.take(_KEY_BYTES)) if reader.tag(2) else reader.u32()
-        return cls(sender, payee, reader.u64(), reader.u64(), reader.take(_ID_BYTES), reader.u64())
+        return cls(sender, payee, reader.u64(), reader.u64(), reader.take(ID_BYTES), reader.u64())
 
     def encode(self) -> bytes:
         if isinstance(self.payee, NewAccount):
@@ -128,7 +128,7 @@ def _fix_bytes(owner: object, name: str, length: int) -> None:
     object.__setattr__(owner, name, value)
 
 
-def _check_number(name: str, value: object, bits: int) -> None:
+def check_number(name: str, value: object, bits: int) -> None:
     """One that cannot be encoded would fail the whole request that it is in."""
     if not isinstance(value, int) or not 0 <= value < 1 << bits:
         raise ValueError(f"`{name}` must be a whole number of {bits} bits, and is {value!r}")

@@ -1,0 +1,81 @@
+//! Paying by order. Nothing is saved until there is a certificate, and no run needs another's files.
+
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tollway_client::{Client, OrderOutcome, Payment};
+use tollway_protocol::{ChainSpec, Order, Payee, api::Hex};
+
+use super::{
+    pay::{Options, Paid, because, explaining_delay, why_unknown},
+    record::Record,
+};
+use crate::{exit::Exit, output::note};
+
+pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
+    let client = options.connection.client()?;
+    let (spec, id) = (client.spec(), order.transfer_id());
+    let key = options.secret_key(spec)?;
+    if let Some(file) = &options.save
+        && file.try_exists()?
+    {
+        let saved = Record::read(file, spec)?.signed();
+        ensure!(saved.transfer.id == id, "{} holds another payment", file.display());
+    }
+    let expiry = UNIX_EPOCH + Duration::from_millis(order.expires_at(spec).0);
+    let expiry = humantime::format_rfc3339_seconds(expiry);
+    let paying = client.pay(order, &key, *options.connection.timeout);
+    match explaining_delay(paying, format!("transfer {id}")).await {
+        OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
+        OrderOutcome::Conflict(payment) => {
+            let paid = conclude(&client, payment, options).await?;
+            let conflict = anyhow!("conflict: the order was paid on other terms. {paid}");
+            Err(conflict.context(Exit::Duplicate))
+        }
+        OrderOutcome::Refused(code) => Err(anyhow!(code).context(Exit::Refused)),
+        OrderOutcome::Expired { last_refusal } => {
+            let why = because(last_refusal);
+            Err(anyhow!("the order expired unpaid at {expiry}{why}").context(Exit::Refused))
+        }
+        OrderOutcome::Unknown { last_refusal } => {
+            let why = why_unknown(&client, last_refusal).await;
+            let advice = anyhow!(
+                "no certificate came for transfer {id}{why}. Run the same command again. \
+                 The order can be paid until {expiry}"
+            );
+            Err(advice.context(Exit::Unknown))
+        }
+    }
+}
+
+/// Gets the number of any account that the payment opened, and saves the certificate.
+async fn conclude(client: &Client, payment: Payment, options: &Options) -> Result<Paid> {
+    let Payment { signed, position, certificate } = payment;
+    let mut record = Record::new(client.spec(), signed, None);
+    record.certificate = Some(Hex((*certificate).clone()));
+    if matches!(signed.transfer.to, Payee::New(_)) {
+        let advice = "it is open, but for its number run the same command again";
+        let receipt = client.receipt(&signed, *options.connection.timeout).await;
+        record.set_opened(receipt.context(advice).context(Exit::Unknown)?.opened);
+    }
+    let opened = record.opened();
+    let file = options.save.clone().unwrap_or_else(|| options.default_file(signed.transfer.id));
+    let file = match save(record, &file, client.spec()) {
+        Ok(file) => Some(file),
+        Err(error) if options.save.is_some() => return Err(error.context(Exit::Unknown)),
+        Err(error) => {
+            note(format_args!("warning: the certificate is not saved: {error:#}"));
+            None
+        }
+    };
+    Ok(Paid { transfer: signed.into(), position, opened, file, resumed: false })
+}
+
+fn save(record: Record, file: &Path, spec: &ChainSpec) -> Result<PathBuf> {
+    record.clone().create_or_read(file, spec)?;
+    // Another run may have written the file first.
+    record.update(file)
+}

@@ -1,0 +1,90 @@
+//! An order: one payment, however many programs make it and however often.
+
+use crate::{
+    AccountId, Amount, ChainSpec, Hash, Payee, Timestamp, Transfer, TransferId,
+    limits::{ORDER_ATTEMPTS, ORDER_TIMES_MS},
+};
+
+/// The payer, the order's id and its time say which order it is. The payee and amount are its terms.
+///
+/// The ledger forgets an id when its transfer expires, so an id alone cannot prevent a second payment.
+/// An order therefore fixes the expiries too. It has [`ORDER_ATTEMPTS`] attempts, which share an id and
+/// expire one after another.
+///
+/// **Sign an attempt, even for a look-up, only after f + 1 validators have signed the absence of each
+/// earlier one.** Any node that is shown signed bytes can have them ordered.
+///
+/// An absence covers every transfer with that sender, id and expiry, whatever its terms and signature.
+/// So if an attempt is in the ledger, nobody can get its absence, and nobody signs a later one. If an
+/// attempt is absent, it has expired, and a copy that a liar kept is useless. Two versions of one
+/// attempt expire together, so the ledger takes only one. None of this depends on a signer's clock or
+/// memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    transfer_id: TransferId,
+    placed_at: Timestamp,
+    from: AccountId,
+    to: Payee,
+    amount: Amount,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    #[error("an order's id must not be empty")]
+    EmptyId,
+    #[error("an order's time must be in milliseconds since 1970, which has 13 digits, and is {0}")]
+    Time(Timestamp),
+}
+
+impl Order {
+    /// `placed_at` must come from the order's own record. Another time makes another order, so a
+    /// caller that read its clock for each try would pay each time.
+    pub fn new(
+        order_id: &str,
+        placed_at: Timestamp,
+        from: AccountId,
+        to: Payee,
+        amount: Amount,
+    ) -> Result<Self, OrderError> {
+        if order_id.is_empty() {
+            return Err(OrderError::EmptyId);
+        }
+        if !ORDER_TIMES_MS.contains(&placed_at.0) {
+            return Err(OrderError::Time(placed_at));
+        }
+        let hash = Hash::tagged("tollway/order", &(from, placed_at, order_id));
+        let transfer_id = TransferId(*hash.0.first_chunk().expect("a hash is longer than an id"));
+        Ok(Self { transfer_id, placed_at, from, to, amount })
+    }
+
+    /// The id of every attempt, and so of the payment in the ledger.
+    pub fn transfer_id(&self) -> TransferId {
+        self.transfer_id
+    }
+
+    /// The transfers that may be signed for it, each only once all before it are proved absent.
+    pub fn attempts(&self, spec: &ChainSpec) -> impl Iterator<Item = Transfer> {
+        let Self { transfer_id: id, from, to, amount, .. } = *self;
+        (1..=ORDER_ATTEMPTS).map(move |number| {
+            let expires_at = self.expiry(spec, number);
+            let transfer = Transfer { from, to, amount, fee_limit: Amount::ZERO, id, expires_at };
+            Transfer { fee_limit: transfer.fee(spec.newest_epoch().rules()), ..transfer }
+        })
+    }
+
+    /// The latest block time at which it can be paid.
+    pub fn expires_at(&self, spec: &ChainSpec) -> Timestamp {
+        self.expiry(spec, ORDER_ATTEMPTS)
+    }
+
+    /// Whether `transfer` pays this order on its terms. The fee limit is no term, since fees may change.
+    pub fn is_paid_by(&self, transfer: &Transfer) -> bool {
+        (transfer.from, transfer.id, transfer.to, transfer.amount)
+            == (self.from, self.transfer_id, self.to, self.amount)
+    }
+
+    /// It goes by genesis and never by an epoch: signers with different expiries could both pay.
+    fn expiry(&self, spec: &ChainSpec, attempt: u64) -> Timestamp {
+        Timestamp(self.placed_at.0 + attempt * (spec.genesis().rules.lifetime_max_ms / 2))
+    }
+}
