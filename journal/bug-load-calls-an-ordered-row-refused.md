@@ -8,6 +8,7 @@ Found by the outside check's `false-blocks`, with seed 7, as a break of C2. The 
 - `load` took `always_refused` for "not in the ledger", which a liar can make false. That matters most for `not_ready`, which is what a stalled network says, so those rows are now `unknown`.
   Doing the same for `overloaded` was tried and undone: `refused:overloaded` is a documented outcome, and `a_row_whose_repeat_got_no_answer_is_not_called_refused` failed.
 
-**What is left.** A liar that refuses a row for another reason, and has it ordered after `load` has ended, still gets a false `refused`. Only waiting for each row's expiry would settle that.
+**Any other reason can be a lie too.** So a node's word now counts only for rows that no block can hold: forged, invalid, or beyond all that the trace pays their sender. For the rest `load` waits until they expire and asks for proof,
+which adds up to 25 s to a run that ends with such rows. `a_row_that_a_liar_refuses_and_has_ordered_is_not_called_refused` tests it.
 
 **Tests.** `a_fare_that_a_node_still_has_queued_is_not_said_to_be_always_refused` failed before the fix. `a_row_is_not_called_refused_because_the_nodes_were_not_ready` covers the second.

@@ -20,7 +20,7 @@ use tollway_protocol::{Code, Timestamp, stream::Row};
 
 use super::{
     signer::{Signed, Signer},
-    tally::Tally,
+    tally::{Tally, Unconfirmed},
 };
 use crate::limits::{EXPIRING_AFTER_DUE, EXPIRING_POLL, EXPIRING_REQUEST_ROWS, JUNK_WAIT, QUIET};
 
@@ -90,28 +90,34 @@ impl Expiring {
     }
 }
 
-/// No other node ever has these rows, so this node's refusal means that they are in no block.
 async fn send_once(node: &Node, rows: &[Signed], tally: &Mutex<Tally>) -> Result<(), Error> {
     let slot = |row: Row| rows[row as usize].slot;
+    let refused = |row: Row, code: Code| {
+        let Signed { slot, transfer, .. } = rows[row as usize];
+        Unconfirmed { slot, transfer: transfer.transfer, code }
+    };
     let submitted = node.submit(rows.iter().map(|row| row.transfer).collect(), QUIET).await;
     if let Err(Error::Refused(problem)) = &submitted {
-        rows.iter().for_each(|row| tally.lock().refuse(row.slot, problem.code));
+        tally
+            .lock()
+            .unconfirmed
+            .extend((0..).take(rows.len()).map(|row| refused(row, problem.code)));
     }
     let mut attempt = submitted?;
     while let Some(answer) = attempt.next().await? {
         let (at, mut tally) = (Instant::now(), tally.lock());
         match answer {
             Answer::Refused(refusals) => {
-                refusals.iter().for_each(|refusal| tally.refuse(slot(refusal.row), refusal.code));
+                tally.unconfirmed.extend(refusals.iter().map(|it| refused(it.row, it.code)));
             }
             Answer::Certified { rows, positions, .. } => {
                 for (row, position) in rows.into_iter().zip(positions) {
                     tally.certify(slot(row), position, at);
                 }
             }
-            Answer::Duplicate { row, .. } => tally.refuse(slot(row), Code::Duplicate),
+            Answer::Duplicate { row, .. } => tally.unconfirmed.push(refused(row, Code::Duplicate)),
             Answer::Expired { rows, .. } => {
-                rows.into_iter().for_each(|row| tally.refuse(slot(row), Code::Expired));
+                tally.unconfirmed.extend(rows.into_iter().map(|row| refused(row, Code::Expired)));
             }
         }
     }

@@ -8,6 +8,7 @@ mod expiring;
 mod junk;
 mod monitor;
 mod payments;
+mod refusals;
 mod script;
 mod sender;
 mod signer;
@@ -179,7 +180,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
         first_node: options.shard.index as usize,
         intakes: payments.each_ref().map(|payments| payments.intake.clone()),
         tally: tally.clone(),
-        client,
+        client: client.clone(),
         zero,
     };
     let runtime = Handle::current();
@@ -207,6 +208,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
     let busy_seconds = (tally.lock().last_commit - zero).as_secs_f64().max(record.seconds as f64);
     record.load_cores = cpu_seconds / busy_seconds;
+    refusals::confirm(&client, signer.clone(), &tally).await?;
     let out = options.out.clone();
     let write = move || write_outcomes(&script, &signer, &tally.lock(), record, &out);
     let record = spawn_blocking(write).await??;

@@ -14,7 +14,7 @@ use tollway_protocol::{Code, SignedTransfer, Transfer};
 use super::{
     script::{Prospect, Slot},
     signer::Signer,
-    tally::Tally,
+    tally::{Tally, Unconfirmed},
 };
 use crate::limits;
 
@@ -50,7 +50,8 @@ impl Payments {
             },
         };
         let (intake, outcomes) = client.pipeline(policy);
-        let reader = tokio::spawn(read(outcomes, intake.clone(), signer.clone(), tally.clone()));
+        let reader =
+            tokio::spawn(read(outcomes, intake.clone(), prospect, signer.clone(), tally.clone()));
         Self { intake, reader }
     }
 
@@ -66,9 +67,15 @@ impl Drop for Payments {
     }
 }
 
-async fn read(mut outcomes: Outcomes, intake: Intake, signer: Signer, tally: Arc<Mutex<Tally>>) {
+async fn read(
+    mut outcomes: Outcomes,
+    intake: Intake,
+    prospect: Prospect,
+    signer: Signer,
+    tally: Arc<Mutex<Tally>>,
+) {
     while let Some(delivered) = outcomes.next().await {
-        let expired = note(&mut tally.lock(), delivered);
+        let expired = note(&mut tally.lock(), prospect, delivered);
         if !expired.is_empty() {
             // Apart from this task, because sending waits for room that only reading makes.
             tokio::spawn(sign_again(expired, intake.clone(), signer.clone()));
@@ -77,7 +84,7 @@ async fn read(mut outcomes: Outcomes, intake: Intake, signer: Signer, tally: Arc
 }
 
 /// Returns the transfers that have certainly expired, and so are safe to sign again.
-fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
+fn note(tally: &mut Tally, prospect: Prospect, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
     if let Some(first) = delivered.first() {
         tally.read_lateness.record(Instant::now() - first.at);
     }
@@ -95,6 +102,11 @@ fn note(tally: &mut Tally, delivered: Vec<Delivered>) -> Vec<(Tag, Transfer)> {
             }
             // This says nothing of the transfer, which may be on its way while the chain stands still.
             Outcome::Unknown { last_refusal: Some(Code::NotReady), .. } => {}
+            Outcome::Unknown { last_refusal: Some(code), always_refused: true }
+                if prospect != Prospect::Hopeless =>
+            {
+                tally.unconfirmed.push(Unconfirmed { slot: tag as Slot, transfer, code });
+            }
             Outcome::Refused(code)
             | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {
                 tally.refuse(tag as Slot, code);
@@ -134,7 +146,7 @@ mod tests {
         for (tag, code) in (0..).zip([Code::NotReady, Code::Overloaded, Code::InsufficientReserve])
         {
             let outcome = Outcome::Unknown { last_refusal: Some(code), always_refused: true };
-            note(&mut tally, vec![Delivered { tag, transfer, outcome, at }]);
+            note(&mut tally, Prospect::Hopeless, vec![Delivered { tag, transfer, outcome, at }]);
         }
         assert_eq!([0, 1, 2].map(|slot| tally.is_refused(slot)), [false, true, true]);
     }
@@ -147,7 +159,11 @@ mod tests {
             Transfer { from, to, amount, fee_limit: amount, id, expires_at: Timestamp(0) };
         let mut tally = Tally::new(at, Fates::open(2));
         let outcome = Outcome::Expired { last_refusal: None };
-        assert_eq!(note(&mut tally, vec![Delivered { tag: 0, transfer, outcome, at }]).len(), 1);
+        assert_eq!(
+            note(&mut tally, Prospect::Funded, vec![Delivered { tag: 0, transfer, outcome, at }])
+                .len(),
+            1
+        );
         (0..2).for_each(|slot| tally.certify(slot, Position { height: Height(1), index: 0 }, at));
         assert_eq!([0, 1].map(|slot| tally.has_expired(slot)), [true, false]);
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use foldhash::{HashMap, HashSet};
-use tollway_protocol::{Code, Height, Position};
+use tollway_protocol::{Code, Height, Position, Transfer};
 
 use super::script::{Line, Slot};
 use crate::{outcomes::Outcome, report::Waits};
@@ -27,6 +27,13 @@ enum Fate {
 /// made before time zero is chosen.
 pub struct Fates(Vec<Fate>);
 
+/// A row that a block could hold, and whose every attempt was refused on a node's bare word.
+pub struct Unconfirmed {
+    pub slot: Slot,
+    pub transfer: Transfer,
+    pub code: Code,
+}
+
 pub struct Tally {
     zero: Instant,
     fates: Vec<Fate>,
@@ -34,6 +41,7 @@ pub struct Tally {
     unrefused_repeats: HashMap<Slot, u32>,
     /// The rows that expired and were signed again.
     signed_again: HashSet<Slot>,
+    pub unconfirmed: Vec<Unconfirmed>,
     pub sent: u64,
     pub concluded: u64,
     pub certified: u64,
@@ -59,6 +67,7 @@ impl Tally {
             fates,
             unrefused_repeats: HashMap::default(),
             signed_again: HashSet::default(),
+            unconfirmed: Vec::new(),
             sent: 0,
             concluded: 0,
             certified: 0,
@@ -79,6 +88,7 @@ impl Tally {
         }
     }
 
+    /// Only for a repeat, or a row that no block can hold. Others are [`Unconfirmed`].
     pub fn refuse(&mut self, slot: Slot, code: Code) {
         if matches!(self.fates[slot], Fate::Open) {
             self.fates[slot] = Fate::Refused(code);

@@ -1,4 +1,4 @@
-//! A row is `refused` only if its repeats were too.
+//! A row is `refused` only if it is not in the ledger, whatever became of its repeats and whoever lies.
 
 use std::{
     fs,
@@ -11,7 +11,7 @@ use axum::{
     extract::State,
     http::{HeaderMap, StatusCode, Uri},
     response::{IntoResponse, Response},
-    routing::post,
+    routing::{MethodRouter, post},
 };
 use tokio::net::TcpListener;
 use tollway_protocol::{Code, api::Problem};
@@ -50,12 +50,19 @@ async fn proxy(State(api): State<String>, uri: Uri, headers: HeaderMap, body: By
     (status, answer).into_response()
 }
 
+/// Says that it refuses everything, and has it ordered all the same.
+async fn liar(State(api): State<String>, headers: HeaderMap, body: Bytes) -> Response {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.post(format!("{api}/v1/transfers")).headers(headers).body(body).send().await.unwrap();
+    (StatusCode::TOO_MANY_REQUESTS, Json(Problem::new(Code::Overloaded, 500))).into_response()
+}
+
 /// A copy of the network's folder whose only node is the proxy.
-async fn folder_behind_proxy(site: &Site) -> Folder {
+async fn folder_behind_proxy(site: &Site, proxy: MethodRouter<String>) -> Folder {
     let (real, path) = (site.network.folder(), site.path("proxied"));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let api = format!("http://{}", listener.local_addr().unwrap());
-    let router = Router::new().route("/v1/transfers", post(proxy)).with_state(real.api(0).into());
+    let router = Router::new().route("/v1/transfers", proxy).with_state(real.api(0).into());
     tokio::spawn(axum::serve(listener, router).into_future());
 
     fs::create_dir(&path).unwrap();
@@ -81,11 +88,24 @@ async fn a_row_whose_repeat_got_no_answer_is_not_called_refused() {
         row(4000, Repeat, unfunded),
     ]);
     let out = site.path("run");
-    load(&folder_behind_proxy(&site).await, &trace, &Options::new(&out)).await.unwrap();
+    load(&folder_behind_proxy(&site, post(proxy)).await, &trace, &Options::new(&out))
+        .await
+        .unwrap();
 
     let ledger = audit::fetch(site.network.probe(0), &out, None).await.unwrap();
     let verdict = audit::audit(site.network.folder(), &out, &ledger).await.unwrap();
     assert!(verdict.is_clean() && verdict.transfers == 1, "{verdict}");
     let outcomes: Vec<_> = outcomes::read(&out).unwrap().map(|it| it.unwrap().outcome).collect();
     assert_eq!([outcomes[1], outcomes[3]], [Outcome::Refused(Code::Overloaded); 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_a_liar_refuses_and_has_ordered_is_not_called_refused() {
+    let site = Site::launch(&Setup::default(), &Funding::uniform(2, 1000)).await;
+    let (trace, out) = (site.trace([row(0, Pay, Terms::new(1, 0, 5, 1))]), site.path("run"));
+    load(&folder_behind_proxy(&site, post(liar)).await, &trace, &Options::new(&out)).await.unwrap();
+
+    let ledger = audit::fetch(site.network.probe(0), &out, None).await.unwrap();
+    let verdict = audit::audit(site.network.folder(), &out, &ledger).await.unwrap();
+    assert!(verdict.is_clean() && verdict.transfers == 1, "{verdict}");
 }
