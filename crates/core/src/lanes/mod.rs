@@ -6,10 +6,10 @@
 //! | Rule | | In |
 //! |---|---|---|
 //! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
-//! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `check` |
+//! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `checking`, `check` |
 //! | Return | While catching up, keep what gateways send, and fetch only the rest of each block | `log`, `copies` |
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
-//! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `claims` |
+//! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `frames`, `claims` |
 //! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut` |
 //! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
@@ -21,9 +21,11 @@
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
 mod check;
+mod checking;
 mod claims;
 mod copies;
 mod cut;
+mod frames;
 pub mod limits;
 mod log;
 mod message;
@@ -40,20 +42,12 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::throttle;
 use tollway_protocol::{
-    Batch, Block, ChainSpec, Epoch, ForkProof, Height, LaneTip, Timestamp, ValidatorIndex,
+    Batch, Block, ChainSpec, Epoch, ForkProof, Height, Timestamp, ValidatorIndex,
 };
 
-use self::{
-    check::Job,
-    claims::{Claims, Mismatch},
-    limits::*,
-    log::{Log, Slot, Stage},
-    owed::Expectation,
-    repair::{Exchange, Sought},
-};
 pub use self::{
     check::{Check, Checked},
     copies::BatchCopy,
@@ -65,6 +59,14 @@ pub use self::{
     owed::Owed,
     pace::{Load, Queued},
     writer::{Ended, Writer},
+};
+use self::{
+    claims::Claims,
+    frames::News,
+    limits::*,
+    log::{Log, Slot, Stage},
+    owed::Expectation,
+    repair::{Exchange, Sought},
 };
 use crate::{PeerId, Roster, term::Term};
 
@@ -210,10 +212,6 @@ impl Lane {
     }
 }
 
-/// All that makes a frame worth sending: what kind of room the sender has, if any, its stance, and what
-/// it holds and calls ready.
-type News = (Room, Stance, Vec<(LaneTip, u64)>);
-
 /// A validator to which transfers can be forwarded.
 #[derive(Clone, Copy, Debug)]
 pub struct Offer {
@@ -341,60 +339,11 @@ impl Lanes {
         self.check_at = Some(now);
     }
 
-    fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
-        let Frame { batch, capacity, stance, salt, claims } = frame;
-        let Some(sender) = self.roster.index_of(from).filter(|_| claims.len() == self.lanes.len())
-        else {
-            return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
-        };
-        let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
-        if before.is_none_or(|before| before.stance != stance) {
-            self.actions.push(Action::StanceChanged);
-        }
-        if let Some(batch) = batch.filter(|_| !self.lanes[sender.index()].is_closed_at(self.time)) {
-            self.receive(sender, Slot::new(batch, from, now, Stage::Unchecked), now);
-        }
-        let (mut mismatches, mut is_lacking) = (0, false);
-        for ((id, lane), claim) in (0..).map(ValidatorIndex).zip(&mut self.lanes).zip(claims) {
-            let end = lane.log.end().number;
-            is_lacking |= claim.held.near(end) > end;
-            if let Err(Mismatch) = lane.claims.record(sender, claim, salt, &lane.log)
-                && !lane.is_closed_at(self.time)
-            {
-                // One of them at random, so that many forks at once are all found.
-                mismatches += 1;
-                if self.rng.random_ratio(1, mismatches) {
-                    self.exchanges[from.index()].disputed = Some(id);
-                }
-            }
-        }
-        if is_lacking || mismatches > 0 {
-            self.repair_at.get_or_insert(now + REPAIR_TICK / 2);
-        }
-    }
-
     /// Takes a batch from its own gateway.
     fn receive(&mut self, lane: ValidatorIndex, slot: Slot, now: SystemTime) {
         if let Some(slot) = self.append(lane, slot, now) {
             self.lanes[lane.index()].log.keep_early(slot);
         }
-    }
-
-    /// Gives the batch back unless it is the lane's next.
-    fn append(&mut self, id: ValidatorIndex, slot: Slot, now: SystemTime) -> Option<Slot> {
-        // Timers tell no less than a millisecond.
-        let delay = (self.frame_pause(now) / CHECK_DELAY_DIVISOR).as_millis() as u64;
-        let lane = &mut self.lanes[id.index()];
-        let is_sought = lane.sought.is_some_and(|sought| slot.tip.number <= sought.number);
-        let weight = slot.batch.weight();
-        if let Some(slot) = lane.log.append(slot) {
-            return Some(slot);
-        }
-        self.unchecked += weight;
-        let is_urgent = is_sought || self.unchecked >= CHECK_TOGETHER_TRANSFERS;
-        let latest = if is_urgent { now } else { now + Duration::from_millis(delay) };
-        self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
-        None
     }
 
     fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Block, now: SystemTime) {
@@ -408,127 +357,6 @@ impl Lanes {
             lane.claims.presume(leader, number);
         }
         (self.check_at, self.repair_at) = (Some(now), Some(now));
-    }
-
-    /// Takes one batch from each lane in turn, and first only those that the cut names.
-    ///
-    /// Beyond those it goes only a little way past what is ready. Otherwise a liar could keep this node
-    /// checking two windows that nobody else has, and date them to expire at every block. What came
-    /// by repair is always checked: it was asked for, and a false end would keep the lane from being ready.
-    fn start_check(&mut self, checked_ahead: u64) {
-        let (mut jobs, mut transfers) = (Vec::new(), 0);
-        for is_any_taken in [false, true] {
-            let mut idle_lanes = 0;
-            while idle_lanes < self.lanes.len() && transfers < CHECK_TOGETHER_TRANSFERS {
-                self.check_turn = (self.check_turn + 1) % self.lanes.len();
-                let Lane { log, claims, sought, .. } = &mut self.lanes[self.check_turn];
-                let id = ValidatorIndex(self.check_turn as u16);
-                let gateway = self.roster.peer_of(id);
-                let is_relayed = |slot: &Slot| slot.from != gateway;
-                let is_near = |number| {
-                    let ahead = log.between(claims.ready(), number - 1);
-                    ahead.map(|slot| slot.batch.weight()).sum::<u64>() < checked_ahead
-                        || log.slot(log.end().number).is_some_and(is_relayed)
-                };
-                let is_due = |slot: &&Slot| {
-                    sought.is_some_and(|sought| slot.tip.number <= sought.number)
-                        || (is_any_taken && is_near(slot.tip.number))
-                };
-                let next = log.next_unchecked(self.accounts).filter(is_due);
-                let Some(&Slot { ref batch, tip, from, .. }) = next else {
-                    idle_lanes += 1;
-                    continue;
-                };
-                (idle_lanes, transfers) = (0, transfers + batch.weight());
-                jobs.push(Job {
-                    lane: id,
-                    gateway: self.epoch.validators()[self.check_turn].identity,
-                    tip,
-                    from,
-                    batch: batch.clone(),
-                });
-                log.set_stage(tip.number, Stage::Checking);
-            }
-        }
-        if transfers < CHECK_TOGETHER_TRANSFERS {
-            (self.unchecked, self.check_at) = (0, None);
-        }
-        if !jobs.is_empty() {
-            self.checks_free -= 1;
-            self.actions.push(Action::Check(Check(jobs)));
-        }
-    }
-
-    fn on_checked(&mut self, checked: Checked, now: SystemTime) {
-        self.checks_free += 1;
-        for (Job { lane, tip, from, batch, .. }, stage) in checked.stages {
-            let Lane { log, claims, .. } = &mut self.lanes[lane.index()];
-            // The slot may have been dropped meanwhile, and filled again. Even a copy with the same
-            // header can have another signature or other bytes.
-            let is_awaited = log
-                .slot(tip.number)
-                .is_some_and(|slot| slot.batch == batch && matches!(slot.stage, Stage::Checking));
-            match stage {
-                Some(stage) if is_awaited => log.set_stage(tip.number, stage),
-                Some(_) => {}
-                None => {
-                    self.actions
-                        .push(Action::Disconnect(from, "a batch that its gateway did not sign"));
-                    self.exchanges[from.index()].failed_at = now;
-                    if is_awaited {
-                        log.truncate(tip.number - 1);
-                        claims.forget_above(tip.number - 1);
-                        (self.check_at, self.repair_at) = (Some(now), Some(now));
-                    }
-                }
-            }
-        }
-    }
-
-    /// Without a batch it goes only if it has news, or as a heartbeat. A follower sends none.
-    fn send_frame(&mut self, batch: Option<LaneBatch>, now: SystemTime) {
-        self.advance_ready(now);
-        self.frame_at = now + self.frame_pause(now);
-        let load = self.load(now);
-        let queued = self.queued.filter(|_| !load.is_closed);
-        let room = queued.map_or(Room::Closed, |queued| load.offer(queued));
-        let kind = match room {
-            Room::Spare(_) => Room::Spare(1),
-            Room::Turns(turns) => Room::Turns(turns.min(1)),
-            Room::Closed => Room::Closed,
-        };
-        let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
-        let news: News = (kind, self.stance, holdings.collect());
-        let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
-        if !self.is_validator()
-            || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
-        {
-            return;
-        }
-        let salt = Salt(self.rng.random());
-        let claims = news.2.iter().map(|&(held, ready)| Claim {
-            held: ShortNumber::of(held.number),
-            ready: ShortNumber::of(ready),
-            tag: salt.tag(held.hash),
-        });
-        let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let frame = Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect() };
-        self.actions.push(Action::Broadcast(frame));
-        self.last_frame = Some((news, now));
-    }
-
-    fn advance_ready(&mut self, now: SystemTime) {
-        let others = self.epoch.quorum() - usize::from(self.is_validator());
-        let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
-        let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
-        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
-            let before = lane.claims.ready();
-            lane.claims.advance(&lane.log, others, &load, elapsed);
-            lane.claims.note_owed(&lane.log, others, now);
-            if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
-                self.check_at.get_or_insert(now);
-            }
-        }
     }
 }
 
@@ -669,26 +497,6 @@ impl Lanes {
     fn lately_heard(&self, now: SystemTime) -> impl Iterator<Item = (ValidatorIndex, Heard)> {
         let heard = self.heard.iter().map(|(&validator, &heard)| (validator, heard));
         heard.filter(move |(_, heard)| now < heard.at + FRAME_MEMORY)
-    }
-
-    /// Only what is said just before a block has to be quick. Once the block is due, frequent frames
-    /// would only get in the votes' way.
-    fn frame_pause(&self, now: SystemTime) -> Duration {
-        let spare = match self.next_block_in(now) {
-            Duration::ZERO => self.limits.interval / 16,
-            left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
-        };
-        (self.limits.tick() + spare).min(FRAME_PAUSE_MAX)
-    }
-
-    /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.
-    fn next_frame_at(&self) -> SystemTime {
-        let is_writing = self.queued.is_some_and(|queued| queued.transfers > 0);
-        self.frame_at + if is_writing { TICK_MIN / 2 } else { Duration::ZERO }
-    }
-
-    fn next_check_at(&self) -> Option<SystemTime> {
-        self.check_at.filter(|_| self.checks_free > 0)
     }
 
     fn is_validator(&self) -> bool {

@@ -8,7 +8,9 @@ mod random;
 mod repairing;
 mod writing;
 
-use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Signature, SignedTransfer, Transfer};
+use tollway_protocol::{
+    AccountId, Amount, LaneTip, Payee, SecretKey, Signature, SignedTransfer, Transfer,
+};
 
 use self::network::*;
 use super::*;

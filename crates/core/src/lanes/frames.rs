@@ -1,0 +1,114 @@
+//! Sending and receiving frames.
+
+use std::time::{Duration, SystemTime};
+
+use rand::RngExt;
+use tollway_protocol::{LaneTip, ValidatorIndex};
+
+use super::{
+    Action, Capacity, Claim, Frame, Heard, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
+    claims::Mismatch,
+    limits::{FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
+    log::{Slot, Stage},
+};
+use crate::PeerId;
+
+/// All that makes a frame worth sending: what kind of room the sender has, if any, its stance, and what
+/// it holds and calls ready.
+pub(super) type News = (Room, Stance, Vec<(LaneTip, u64)>);
+
+impl Lanes {
+    pub(super) fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
+        let Frame { batch, capacity, stance, salt, claims } = frame;
+        let Some(sender) = self.roster.index_of(from).filter(|_| claims.len() == self.lanes.len())
+        else {
+            return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
+        };
+        let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
+        if before.is_none_or(|before| before.stance != stance) {
+            self.actions.push(Action::StanceChanged);
+        }
+        if let Some(batch) = batch.filter(|_| !self.lanes[sender.index()].is_closed_at(self.time)) {
+            self.receive(sender, Slot::new(batch, from, now, Stage::Unchecked), now);
+        }
+        let (mut mismatches, mut is_lacking) = (0, false);
+        for ((id, lane), claim) in (0..).map(ValidatorIndex).zip(&mut self.lanes).zip(claims) {
+            let end = lane.log.end().number;
+            is_lacking |= claim.held.near(end) > end;
+            if let Err(Mismatch) = lane.claims.record(sender, claim, salt, &lane.log)
+                && !lane.is_closed_at(self.time)
+            {
+                // One of them at random, so that many forks at once are all found.
+                mismatches += 1;
+                if self.rng.random_ratio(1, mismatches) {
+                    self.exchanges[from.index()].disputed = Some(id);
+                }
+            }
+        }
+        if is_lacking || mismatches > 0 {
+            self.repair_at.get_or_insert(now + REPAIR_TICK / 2);
+        }
+    }
+
+    /// Without a batch it goes only if it has news, or as a heartbeat. A follower sends none.
+    pub(super) fn send_frame(&mut self, batch: Option<LaneBatch>, now: SystemTime) {
+        self.advance_ready(now);
+        self.frame_at = now + self.frame_pause(now);
+        let load = self.load(now);
+        let queued = self.queued.filter(|_| !load.is_closed);
+        let room = queued.map_or(Room::Closed, |queued| load.offer(queued));
+        let kind = match room {
+            Room::Spare(_) => Room::Spare(1),
+            Room::Turns(turns) => Room::Turns(turns.min(1)),
+            Room::Closed => Room::Closed,
+        };
+        let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
+        let news: News = (kind, self.stance, holdings.collect());
+        let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
+        if !self.is_validator()
+            || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
+        {
+            return;
+        }
+        let salt = Salt(self.rng.random());
+        let claims = news.2.iter().map(|&(held, ready)| Claim {
+            held: ShortNumber::of(held.number),
+            ready: ShortNumber::of(ready),
+            tag: salt.tag(held.hash),
+        });
+        let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
+        let frame = Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect() };
+        self.actions.push(Action::Broadcast(frame));
+        self.last_frame = Some((news, now));
+    }
+
+    pub(super) fn advance_ready(&mut self, now: SystemTime) {
+        let others = self.epoch.quorum() - usize::from(self.is_validator());
+        let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
+        let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
+        for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
+            let before = lane.claims.ready();
+            lane.claims.advance(&lane.log, others, &load, elapsed);
+            lane.claims.note_owed(&lane.log, others, now);
+            if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
+                self.check_at.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Only what is said just before a block has to be quick. Once the block is due, frequent frames
+    /// would only get in the votes' way.
+    pub(super) fn frame_pause(&self, now: SystemTime) -> Duration {
+        let spare = match self.next_block_in(now) {
+            Duration::ZERO => self.limits.interval / 16,
+            left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
+        };
+        (self.limits.tick() + spare).min(FRAME_PAUSE_MAX)
+    }
+
+    /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.
+    pub(super) fn next_frame_at(&self) -> SystemTime {
+        let is_writing = self.queued.is_some_and(|queued| queued.transfers > 0);
+        self.frame_at + if is_writing { TICK_MIN / 2 } else { Duration::ZERO }
+    }
+}
