@@ -28,9 +28,9 @@ def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
 
 
 def free_ports(count: int) -> int:
-    """The first of a run, below the ports that the system hands out by itself."""
+    """The first of a run, above the ports of scripts/test-api and below the system's own."""
     while True:
-        first = random.randrange(10_000, 32_000)
+        first = random.randrange(11_500, 32_000)
         try:
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
