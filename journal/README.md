@@ -37,6 +37,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | Recovery | |
 |---|---|
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
+| [vote-journal.md](vote-journal.md) | Two prewritten files in place of a file for each view |
 | [vote-guard.md](vote-guard.md) | Holding back *finalize* by one message delay, so that no old disk signs twice |
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
 | [validators-keep-history.md](validators-keep-history.md) | Why no validator prunes |

@@ -363,3 +363,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_column_of_numbers_decides_whose_money_each_row_is` | A column `note` of 2, 0 and 1 is passed over | It is refused, in a new test | It could be the accounts' numbers under another name | Accepted as stricter |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bug-never-in-time-to-vote.md). Half of those seeds showed it | Accepted. The plan is the same. Which change cured it is not known, so the bug may only be rarer |
 | `a_row_is_not_called_refused_because_the_nodes_were_unready_or_full`, which is new | A row that is always refused as `not_ready` or `overloaded` is `unknown` | `…were_not_ready`: only the first is | It contradicted `a_row_whose_repeat_got_no_answer_is_not_called_refused`, which is unchanged, and what 0.1.0 documents | Accepted, by reading. The older test and `refused:overloaded` are as in 0.1.0, and the fault that was seen, with `not_ready`, is still covered. A liar that says `overloaded` and has the row ordered later [still gets a false `refused`](bug-load-calls-an-ordered-row-refused.md) |
+| `known_bug_blocks_go_on_while_only_new_files_are_very_slow` | Expected to fail | Must pass, without its prefix | [The bug is fixed](vote-journal.md) | Pending |
+| `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Pending |
+| `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Pending |

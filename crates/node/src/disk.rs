@@ -38,28 +38,28 @@ pub trait File: Send + Sync {
 
 struct Partition<S> {
     storage: S,
-    name: &'static str,
+    name: String,
 }
 
-pub fn partition(storage: impl Storage, name: &'static str) -> Box<dyn Disk> {
-    Box::new(Partition { storage, name })
+pub fn partition(storage: impl Storage, name: impl Into<String>) -> Box<dyn Disk> {
+    Box::new(Partition { storage, name: name.into() })
 }
 
 impl<S: Storage> Disk for Partition<S> {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
         Box::pin(async move {
             let (blob, length) =
-                read_again_on_failure(|| self.storage.open(self.name, name)).await?;
+                read_again_on_failure(|| self.storage.open(&self.name, name)).await?;
             Ok((Arc::new(blob) as Arc<dyn File>, length))
         })
     }
 
     fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
-        remove(&self.storage, self.name, Some(name)).boxed()
+        remove(&self.storage, &self.name, Some(name)).boxed()
     }
 
     fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        names(&self.storage, self.name).boxed()
+        names(&self.storage, &self.name).boxed()
     }
 }
 

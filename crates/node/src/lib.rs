@@ -5,7 +5,8 @@ mod consensus;
 mod disk;
 mod disk_waits;
 mod executor;
-mod few_files;
+#[cfg(test)]
+mod fuse;
 #[cfg(test)]
 mod fuzz;
 mod host;
@@ -26,6 +27,7 @@ mod sync;
 #[cfg(test)]
 mod testbed;
 mod turns;
+mod vote_store;
 mod watch;
 
 pub use host::{Host, Priority, Runtime, Workers};

@@ -25,13 +25,11 @@ use commonware_runtime::{
 };
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
-use tollway_core::leaders::Delay;
 
 use crate::{
-    Host, Journal, Watch,
-    disk_waits::DiskWaits,
-    few_files::{FewFiles, File},
+    Host, Watch,
     process::data_files,
+    vote_store::{ViewFile, VoteStore},
 };
 
 /// `F` stands in for the runtime's own storage or its sockets, unless it is `()`.
@@ -125,10 +123,9 @@ impl<R> Reclocked<R> {
     }
 }
 
-impl<R: Supervisor> Reclocked<R, FewFiles<R>> {
-    /// For the engine and its journal, on the runtime's own clock. `syncs` gets the time of each.
-    pub fn with_few_files(runtime: R, syncs: Watch<Delay>, waits: DiskWaits) -> Self {
-        let stand_in = FewFiles::new(runtime.child("files"), syncs, waits);
+impl<R> Reclocked<R, VoteStore> {
+    /// For the engine and its journal, on the runtime's own clock.
+    pub fn with_votes(runtime: R, stand_in: VoteStore) -> Self {
         Self { runtime, stand_in, clock: None, alarm: None, folder: None, label: "", pace: None }
     }
 
@@ -313,19 +310,17 @@ impl<R: Storage> Storage for Reclocked<R> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let mut names = match (self.runtime.scan(partition).await, &self.folder) {
+        match (self.runtime.scan(partition).await, &self.folder) {
             (Err(Error::PartitionCorrupt(_)), Some(folder)) => {
                 data_files::names(folder.join(partition)).await
             }
             (scanned, _) => scanned,
-        }?;
-        names.retain(|name| !Journal::is_stray(partition, name));
-        Ok(names)
+        }
     }
 }
 
-impl<R: Storage + Clock> Storage for Reclocked<R, FewFiles<R>> {
-    type Blob = File<R>;
+impl<R: Send + Sync + 'static> Storage for Reclocked<R, VoteStore> {
+    type Blob = ViewFile;
 
     async fn open_versioned(
         &self,

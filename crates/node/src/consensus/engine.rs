@@ -35,13 +35,14 @@ use super::{
     voter::view_timeout,
 };
 use crate::{
-    Runtime, Watch,
+    Runtime, Watch, disk,
     leaders::elector,
     limits,
     misbehaviour::{Accusation, Recorder},
     p2p::{Channel, Inbox, Peers, To},
     reclocked::Reclocked,
     sync::{Freshness, Journal, Witness, fence::Evidence},
+    vote_store::VoteStore,
 };
 
 /// The engine's task that casts votes. Its only timer is the view's, and whenever that fires it votes to
@@ -143,7 +144,9 @@ impl Consensus {
         );
         let (oversight, gate, clock) =
             (self.oversight.clone(), self.oversight.clone(), host.clone());
-        let context = Reclocked::with_few_files(context, syncs, waits).with_alarm(
+        let journal = disk::partition(context.child("votes"), Journal::PARTITION);
+        let journal = VoteStore::on_disk(journal, waits);
+        let context = Reclocked::with_votes(context, journal).with_alarm(
             host.clone(),
             VOTER_LABEL,
             SLOWED_LABELS,

@@ -45,8 +45,8 @@ pub const ENGINE_MAILBOX: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// Messages that the engine may take from one of its channels at a time.
 pub const ENGINE_INBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
-/// Files of the vote journal that stay open. A chain that commits needs a few more than [`VIEWS_RETAINED`].
-pub const JOURNAL_OPEN_FILES_MAX: usize = 64;
+/// Each of the vote journal's two files starts this long, which is about 60 views. In an outage they grow.
+pub const JOURNAL_FILE_BYTES: u64 = 64 << 10;
 
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
@@ -55,6 +55,3 @@ pub const UPDATES_QUEUED: usize = 64;
 
 /// No saved proof of a fork or of conflicting votes is longer.
 pub const ACCUSATION_BYTES_MAX: usize = 4096;
-
-/// New files of the journal that take this long, twice in a row, count towards the time of a sync.
-pub const SLOW_CREATION: Duration = Duration::from_millis(250);

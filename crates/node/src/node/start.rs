@@ -109,7 +109,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
         move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
     };
-    let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
+    let mut freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
+    freshness.sync = store.disk_waits().vote_syncs;
     let surveys = Surveys {
         host: host.clone(),
         peers: peers.clone(),

@@ -46,7 +46,7 @@ pub async fn names(folder: PathBuf) -> Result<Vec<Vec<u8>>, DiskError> {
     Ok(spawn_blocking(list).await.map_err(|_| DiskError::Closed)??)
 }
 
-/// The runtime removes a file under the lock that it also needs to make each view's file of votes. Most of
+/// The runtime removes a file under the lock that it also needs to open any other. Most of
 /// that time goes to freeing the file's space, which for an open file happens only when it is closed.
 pub async fn remove(
     storage: &impl Storage,

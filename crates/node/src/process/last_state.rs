@@ -10,7 +10,7 @@ use std::{
     fs,
     num::NonZeroUsize,
     ops::ControlFlow,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
 };
@@ -31,6 +31,7 @@ use crate::{
     consensus::ENGINE_START,
     store::Store,
     sync::{Journal, Snapshots, highest_header},
+    vote_store::FileName,
 };
 
 pub struct LastState {
@@ -79,12 +80,9 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             };
             let mut journaled = Journaled::default();
             let votes = data.join(Journal::PARTITION);
-            for name in folder_of(Journal::PARTITION).names().await?.into_iter().rev() {
-                if Journal::is_stray(Journal::PARTITION, &name) {
-                    continue;
-                }
-                let file = votes.join(hex::encode(name));
-                let finalizations = finalizations_in(&file, scratch.path(), &context, &host, &spec);
+            for names in journal_parts(folder_of(Journal::PARTITION).names().await?) {
+                let files = Vec::from_iter(names.iter().map(|name| votes.join(hex::encode(name))));
+                let finalizations = finalizations_in(&files, scratch.path(), &context, &spec);
                 if journaled.add(&spec, &store, &finalizations.await?).await.is_break() {
                     break;
                 }
@@ -111,27 +109,47 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     })
 }
 
-/// Reads a copy of one file of the journal, alone, so that damage to another hides nothing.
+/// The journal's files in the sets that are read together, the latest views first. Damage to one set hides
+/// nothing in another.
+fn journal_parts(names: Vec<Vec<u8>>) -> Vec<Vec<Vec<u8>>> {
+    let mut parts = vec![Vec::new()];
+    for name in names.into_iter().rev() {
+        match FileName::parse(&name) {
+            Some(FileName::Copy(_)) => parts[0].push(name),
+            Some(FileName::View(_)) => parts.push(vec![name]),
+            None => {}
+        }
+    }
+    parts
+}
+
+/// Reads copies of the files, since the runtime writes to a file whose header it does not like.
 async fn finalizations_in(
-    file: &Path,
+    files: &[PathBuf],
     scratch: &Path,
     context: &impl Runtime,
-    host: &Host,
     spec: &ChainSpec,
 ) -> Result<Vec<EngineFinalization>> {
+    let Some(first) = files.first().and_then(|file| file.file_name()) else { return Ok(vec![]) };
     let doubt = || {
         format!(
             "{} is damaged or cannot be read, and may prove a later block. Try again, or another \
              node. To do without it, move it aside",
-            file.display()
+            match files {
+                [file] => file.display(),
+                _ => files[0].parent().unwrap_or(&files[0]).display(),
+            }
         )
     };
-    let (name, bytes) = (file.file_name().unwrap_or_default(), fs::read(file).with_context(doubt)?);
-    let partition = format!("votes-{}", name.display());
+    let partition = format!("votes-{}", first.display());
     let folder = scratch.join(&partition);
-    let copied = fs::create_dir(&folder).and_then(|()| fs::write(folder.join(name), bytes));
-    copied.context("cannot write to the temporary folder")?;
-    Journal::finalizations(context, &partition, host, spec).await.with_context(doubt)
+    for file in files {
+        let (name, bytes) =
+            (file.file_name().unwrap_or_default(), fs::read(file).with_context(doubt)?);
+        let copied = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), bytes));
+        copied.context("cannot write to the temporary folder")?;
+    }
+    Journal::finalizations(context, &partition, spec).await.with_context(doubt)
 }
 
 /// What a validator's journal proves. A finalization is there before its commit is in the log, and a

@@ -66,9 +66,13 @@ impl Image {
     }
 
     #[cfg(test)]
+    pub fn files(&self, partition: &str) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().filter(move |(path, _)| path.0 == partition).map(|(_, file)| &file[..])
+    }
+
+    #[cfg(test)]
     pub fn contains(&self, partition: &str, wanted: &[u8]) -> bool {
-        let mut files = self.0.iter().filter(|(path, _)| path.0 == partition);
-        files.any(|(_, file)| file.windows(wanted.len()).any(|bytes| bytes == wanted))
+        self.files(partition).any(|file| file.windows(wanted.len()).any(|bytes| bytes == wanted))
     }
 
     /// Flips a bit in a few files, or cuts them short.

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
-use crate::trial::{Trial, files_under};
+use crate::trial::Trial;
 
 /// What a validator logs when it has found that it may have forgotten votes.
 const FENCED: &str = "signing nothing until";
@@ -49,11 +49,12 @@ async fn a_validator_on_an_old_copy_signs_nothing_in_views_that_are_still_open()
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again() -> Result<()> {
     let mut trial = Trial::begin(3, &[]).await?;
+    let copy = back_up(&trial, 0)?;
     trial.certifies(15).await?;
     trial.crash(0).await?;
-    let mut views = files_under(&trial.network.data_path(0).join("votes"))?;
-    views.sort();
-    views.iter().rev().take(4).try_for_each(fs::remove_file)?;
+    let votes = trial.network.data_path(0).join("votes");
+    fs::remove_dir_all(&votes)?;
+    fs::rename(copy.join("votes"), votes)?;
     trial.network.start(0)?;
     trial.logs(0, FENCED).await?;
     trial.is_needed(0).await?;

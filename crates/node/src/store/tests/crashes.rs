@@ -1,23 +1,12 @@
 //! Power loss before each operation on the disk, and disks that refuse.
 
-use std::{
-    future::pending,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use commonware_macros::select;
 use commonware_runtime::{
     Supervisor,
     deterministic::{Config, FaultConfig, PartialWriteMode, WriteConfig},
 };
 use commonware_utils::Probability;
-use futures::{FutureExt, future::BoxFuture};
-use tokio::sync::Notify;
 use tollway_protocol::{Block, Height};
 
 use super::{
@@ -26,66 +15,10 @@ use super::{
     host, open,
 };
 use crate::{
-    Host,
-    disk::{self, Cache, Disk, File, Io},
+    disk,
+    fuse::Fuse,
     store::{PARTITION, Search, Sizes, Store},
 };
-
-/// Lets so many changes to the disk through, each after a random wait, and then blows.
-struct Fuse {
-    host: Host,
-    changes_left: AtomicUsize,
-    blown: Notify,
-}
-
-struct Fused<T>(T, Arc<Fuse>);
-
-impl<T> Fused<T> {
-    fn change<'a, R: Send + 'a>(&self, change: BoxFuture<'a, R>) -> BoxFuture<'a, R> {
-        let spend = |left: usize| left.checked_sub(1);
-        if self.1.changes_left.try_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok() {
-            let wait = self.1.host.sleep(Duration::from_millis(1 << (self.1.host.random() % 7)));
-            return Box::pin(wait.then(|()| change));
-        }
-        self.1.blown.notify_one();
-        Box::pin(async { pending().await })
-    }
-}
-
-impl Disk for Fused<Box<dyn Disk>> {
-    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
-        self.change(Box::pin(async {
-            let (file, length) = self.0.open(name).await?;
-            Ok((Arc::new(Fused(file, self.1.clone())) as _, length))
-        }))
-    }
-
-    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
-        self.change(self.0.remove(name))
-    }
-
-    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        self.0.names()
-    }
-}
-
-impl File for Fused<Arc<dyn File>> {
-    fn read(&self, at: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
-        self.0.read(at, length, cache)
-    }
-
-    fn write(&self, at: u64, parts: Vec<Bytes>, cache: Cache) -> Io<'_, ()> {
-        self.change(self.0.write(at, parts, cache))
-    }
-
-    fn write_durably(&self, at: u64, bytes: Bytes) -> Io<'_, ()> {
-        self.change(self.0.write_durably(at, bytes))
-    }
-
-    fn sync(&self) -> Io<'_, ()> {
-        self.change(self.0.sync())
-    }
-}
 
 /// What the store had promised when the power went.
 #[derive(Default)]
@@ -127,17 +60,14 @@ fn crash(
     to: &mut Promised,
 ) -> bool {
     machine.boot(async |context| {
-        let (host, blown) = (host(&context), Notify::new());
-        let fuse = Arc::new(Fuse { host: host.clone(), changes_left: changes.into(), blown });
-        let disk = Fused(disk::partition(context.child("store"), PARTITION), fuse.clone());
+        let host = host(&context);
+        let fuse = Fuse::new(host.clone(), changes);
+        let disk = fuse.guard(disk::partition(context.child("store"), PARTITION));
         let work = async {
-            let store = Store::on(Box::new(disk), sizes, host, spec()).await;
+            let store = Store::on(disk, sizes, host, spec()).await;
             follow(&store, blocks, to).await;
         };
-        select! {
-            _ = fuse.blown.notified() => true,
-            _ = work => false,
-        }
+        fuse.blows_during(work).await
     })
 }
 

@@ -23,13 +23,13 @@ use super::{
     evidence::{Artifact, Evidence, participant},
 };
 use crate::{
-    Host, Runtime, Watch,
+    Host, Runtime,
     consensus::ENGINE_START,
-    disk::{Cache, DiskError, File, is_damage, names, remove, stop},
-    disk_waits::DiskWaits,
+    disk::{self, Cache, DiskError, File, is_damage, names, remove, stop},
     limits::JOURNAL_BUFFER_BYTES,
     p2p::PeerId,
     reclocked::Reclocked,
+    vote_store::{self, VoteStore},
 };
 
 /// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
@@ -61,12 +61,6 @@ impl Journal {
     /// Where the engine must keep its journal.
     pub const PARTITION: &str = "votes";
 
-    /// Whether a file cannot be part of the journal, though it is in its folder. The engine would refuse
-    /// the whole journal for it, and the validator would count among the f for nothing.
-    pub(crate) fn is_stray(partition: &str, name: &[u8]) -> bool {
-        partition == Self::PARTITION && name.len() != size_of::<u64>()
-    }
-
     /// The cache that the engine must be given, since its page size is part of the format.
     pub fn page_cache() -> CacheRef {
         CacheRef::new(PAGE_BYTES, CACHED_PAGES)
@@ -87,7 +81,7 @@ impl Journal {
         if is_half_moved && let Err(error) = Self::move_files(&context).await {
             return stop(host, "set the vote journal aside", error).await;
         }
-        let flaw = match Self::read(&context, host, spec, me).await {
+        let flaw = match Self::read(&context, spec, me).await {
             Ok(journal) if journal.has_votes_of_another(participant(spec, me)) => {
                 host.fail("data/votes is another validator's journal: give each its own data");
                 return pending().await;
@@ -209,15 +203,13 @@ impl Journal {
         remove(context, REMOVAL_MARK, None).await
     }
 
-    /// Those in the files of this partition. Their signatures are not checked. Reading repairs a
-    /// journal, so they must be copies.
+    /// Those in the files of this partition. Their signatures are not checked.
     pub async fn finalizations(
         context: &impl Runtime,
         partition: &str,
-        host: &Host,
         spec: &ChainSpec,
     ) -> Result<Vec<EngineFinalization>, journal::Error> {
-        let artifacts = Self::replay(context, partition, host, spec).await?;
+        let artifacts = Self::replay(context, partition, spec).await?;
         let finalization = |artifact| match artifact {
             Artifact::Finalization(finalization) => Some(finalization),
             _ => None,
@@ -225,10 +217,14 @@ impl Journal {
         Ok(artifacts.into_iter().filter_map(finalization).collect())
     }
 
+    /// How many views a journal has, given the contents of its two files.
+    pub fn count_views<'a>(files: impl Iterator<Item = &'a [u8]>) -> usize {
+        vote_store::count_views(files)
+    }
+
     async fn replay(
         context: &impl Runtime,
         partition: &str,
-        host: &Host,
         spec: &ChainSpec,
     ) -> Result<Vec<Artifact>, journal::Error> {
         let config = variable::Config {
@@ -238,8 +234,8 @@ impl Journal {
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
-        let (syncs, waits) = (Watch::default(), DiskWaits::new(host.clone()));
-        let storage = Reclocked::with_few_files(context.child("votes"), syncs, waits);
+        let views = vote_store::read(&*disk::partition(context.child("votes"), partition)).await?;
+        let storage = Reclocked::with_votes(context.child("votes"), VoteStore::in_memory(views));
         let log = variable::Journal::<_, Artifact>::init(storage, config).await?;
         let mut replay = log.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::default()).await?;
         let mut artifacts = Vec::new();
@@ -250,18 +246,16 @@ impl Journal {
             }
             artifacts.push(artifact);
         }
-        // A killed process leaves writes that read back but are not yet on the disk.
-        replay.finish()?.sync_all().await?;
+        replay.finish()?;
         Ok(artifacts)
     }
 
     async fn read(
         context: &impl Runtime,
-        host: &Host,
         spec: &ChainSpec,
         me: PeerId,
     ) -> Result<Self, journal::Error> {
-        let artifacts = Self::replay(context, Self::PARTITION, host, spec).await?;
+        let artifacts = Self::replay(context, Self::PARTITION, spec).await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
         let mark = UnusedKey::read(context, spec, me).await?;

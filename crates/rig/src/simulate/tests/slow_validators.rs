@@ -342,10 +342,8 @@ fn blocks_go_on_while_only_new_files_are_slow() {
     go_on_while_new_files_take(seconds(2));
 }
 
-/// See `journal/bug-partly-slow-syncs-stop-the-chain.md`.
 #[test]
-#[should_panic(expected = "the chain stands still")]
-fn known_bug_blocks_go_on_while_only_new_files_are_very_slow() {
+fn blocks_go_on_while_only_new_files_are_very_slow() {
     go_on_while_new_files_take(seconds(12));
 }
 

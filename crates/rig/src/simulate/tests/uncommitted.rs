@@ -79,7 +79,7 @@ fn validators_that_restart_just_as_a_repeated_block_commits_go_on() {
 }
 
 /// The engine forgets a view only at a finalization, so terms have to get longer. Without that, each span
-/// would add over a hundred files.
+/// would add over a hundred views.
 #[test]
 fn the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once() {
     let (liars, lies) = ([LIAR].into(), vec![Lie::NoFinalize]);
@@ -88,12 +88,12 @@ fn the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_
         assert!(scene.pays_within(RECOVERY_MAX, 0).await);
         let image = world.machines[2].stop(world, true);
         let disk = &world.machines[0].process().unwrap().disk;
-        let views = || disk.lock().scan(Journal::PARTITION).unwrap().len();
+        let views = || Journal::count_views(disk.lock().image().files(Journal::PARTITION));
         world.sleep(OUTAGE).await;
         for added_max in [55, 40, 25, 16] {
             let before = views();
             world.sleep(OUTAGE).await;
-            assert!(views() <= before + added_max, "{before} files, and then {}", views());
+            assert!(views() <= before + added_max, "{before} views, and then {}", views());
         }
 
         // At the start of a term, which would now last longer than a recovery may.
