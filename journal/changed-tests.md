@@ -366,3 +366,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_blocks_go_on_while_only_new_files_are_very_slow` | Expected to fail | Must pass, without its prefix | [The bug is fixed](vote-journal.md) | Pending |
 | `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Pending |
 | `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Pending |
+| `test_each_fare_is_charged_once_across_crashes` | Timed its kills by a fare's saved bytes | Times them by a fare's saved order, and looks up its first attempt | `fares.py` [pays by order](orders.md), and saves no bytes. The kills, the stale transfer and the assertions are the same | Pending |

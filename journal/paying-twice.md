@@ -22,7 +22,7 @@ holder that expires within one longest lifetime before its own transfer, or late
 I first wanted "the holder has not expired". That needs a clock, and a holder that expires between the refusal and the look-up would be paid twice.
 
 **What it does not cure.** The ledger forgets an id when its transfer expires. A copy that arrives after that, or that a liar keeps until then, is a second payment. Only signing the same
-bytes for one order cures that. On real processes a copy was paid when it was signed a second after the holder's expiry, or 0.4 s before it, or was delivered again after `Duplicate`.
+bytes for one order cures that, as [paying by order](orders.md) does. On real processes a copy was paid when it was signed a second after the holder's expiry, or 0.4 s before it, or was delivered again after `Duplicate`.
 
 ### A holder in an earlier block
 

@@ -1,10 +1,17 @@
 //! Pays 100 from account 1 to account 2 of the test network whose folder is the argument.
 
-use std::{env, error::Error, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    env,
+    error::Error,
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use serde_json::Value;
-use tollway_client::{Client, Outcome};
-use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, test_seed::TestSeed};
+use tollway_client::{Client, OrderOutcome};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Order, Payee, test_seed::TestSeed};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 
@@ -18,10 +25,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let seed: TestSeed = read("TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY")?.trim().parse()?;
 
     let client = Client::new(spec, nodes.iter().filter_map(|node| node["api"].as_str()))?;
-    let transfer = client.new_transfer(AccountId(1), Payee::Account(AccountId(2)), Amount(100));
-    let signed = transfer.sign(client.spec(), &seed.account_key(AccountId(1)));
-    match &client.deliver(&[signed], TIMEOUT).await[0] {
-        Outcome::Certified { position, .. } => println!("paid in block {}", position.height),
+    let (from, to) = (AccountId(1), Payee::Account(AccountId(2)));
+    // Each run places a new order. A retry must use the same id and time, and then pays only once.
+    let order = Order::new("first", SystemTime::now().into(), from, to, Amount(100))?;
+    match client.pay(&order, &seed.account_key(from), TIMEOUT).await {
+        OrderOutcome::Paid(payment) => println!("paid in block {}", payment.position.height),
         outcome => return Err(format!("no certificate: {outcome:?}").into()),
     }
     Ok(())

@@ -3,12 +3,13 @@
 It reads taps (`tap,rider,amount`) from a CSV file, and can be run on the same file any number of
 times, with the same database. Four rules do it all:
 
-1. A signed transfer is on disk before it is sent.
-2. After a crash or a timeout, the saved bytes are sent again. They cannot be ordered twice.
-3. A tap is signed anew only once its transfer is certain never to be ordered.
+1. A tap is an order, and the time at which it is placed is on disk before it is paid.
+2. After a crash or a timeout, `Client.pay` is called again with that order. It cannot pay twice.
+3. A tap is placed anew only once its order has expired unpaid.
 4. A rider is declined on a proved balance, and never on one node's word.
 
-It exits with 1 if a line is faulty or a fare is still open. Run it again for those.
+It exits with 1 if a line is faulty or a fare is still open. Run it again for those. A rider who
+cannot pay is declined only once the order has expired, by default after 10 minutes.
 """
 
 import argparse
@@ -17,7 +18,9 @@ import csv
 import re
 import sqlite3
 import sys
+import time
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,14 +28,17 @@ from tollway import (
     Certified,
     Client,
     Code,
+    Conflict,
     Expired,
     Folder,
     MalformedError,
+    Order,
+    OrderOutcome,
     Outcome,
+    Paid,
     Refused,
     RefusedError,
     SignedTransfer,
-    Transfer,
     Unknown,
 )
 
@@ -41,18 +47,21 @@ CREATE TABLE IF NOT EXISTS fares (
     tap TEXT PRIMARY KEY NOT NULL,
     rider INTEGER NOT NULL,
     amount INTEGER NOT NULL,
-    signed BLOB,
+    signed BLOB,  -- a transfer that version 0.1.0 saved, in place of an order
     verdict TEXT,  -- 'paid' or why not, and null while the fare is open
     certificate BLOB
 )
 """
+
+#: The check stops version 0.1.0, which knows no orders, from signing a fare that has one.
+ORDER_COLUMNS = "placed_at INTEGER CHECK (placed_at IS NULL OR signed IS NULL)", "network BLOB"
 
 BATCH_FARES = 200
 
 #: Seconds after which the next batch begins, though this one still has a fare in doubt.
 PATIENCE = 5
 
-#: How often one run signs a fare anew.
+#: How often one run places an order for a fare.
 TRIES = 3
 
 COLUMNS = ("tap", "rider", "amount")
@@ -191,6 +200,16 @@ def store(database: sqlite3.Connection, tap: str, rider: int, amount: int) -> st
     return "" if is_same else "its tap is stored with other terms"
 
 
+@dataclass(frozen=True)
+class Fare:
+    tap: str
+    rider: int
+    amount: int
+    signed: bytes | None
+    placed_at: int | None
+    network: bytes | None
+
+
 class BackEnd:
     def __init__(
         self,
@@ -212,86 +231,99 @@ class BackEnd:
 
     async def charge(self, taps: list[str]) -> None:
         for _ in range(TRIES):
-            fares = self.sign(taps)
-            outcomes = await self.client.deliver(list(fares.values()), self.timeout)
-            verdicts = await asyncio.gather(*map(self.verdict, fares.values(), outcomes))
-            taps = []
+            fares, taps = self.place(taps), []
+            results = await asyncio.gather(*map(self.settle, fares))
             with self.database:
-                for (tap, signed), outcome, verdict in zip(
-                    fares.items(), outcomes, verdicts, strict=True
-                ):
-                    saved = signed.encode()
-                    update: tuple[bytes | None, str | None, bytes | None] = saved, verdict, None
-                    if isinstance(outcome, Certified):
-                        update = saved, verdict, outcome.certificate.encode()
-                    elif isinstance(outcome, Expired) and verdict is None:
-                        update = None, None, None
-                        taps.append(tap)
-                    self.database.execute(
-                        "UPDATE fares SET signed = ?, verdict = ?, certificate = ?"
-                        " WHERE tap = ? AND CAST(signed AS BLOB) = ? AND verdict IS NULL",
-                        [*update, tap, saved],
-                    )
+                for fare, changes in zip(fares, results, strict=True):
+                    if changes:
+                        columns = ", ".join(f"{column} = ?" for column in changes)
+                        # Another back end may have settled the fare, or placed it anew.
+                        self.database.execute(
+                            f"UPDATE fares SET {columns} WHERE tap = ? AND verdict IS NULL"
+                            " AND CAST(signed AS BLOB) IS ? AND placed_at IS ?",
+                            [*changes.values(), fare.tap, fare.signed, fare.placed_at],
+                        )
+                        taps.append(fare.tap)
 
-    def sign(self, taps: list[str]) -> dict[str, SignedTransfer]:
-        """The saved transfer of each tap that is still open."""
-        spec, fares = self.folder.spec, {}
-        columns = "rider, amount, CAST(signed AS BLOB)"
-        query = f"SELECT {columns} FROM fares WHERE tap = ? AND verdict IS NULL"
+    def place(self, taps: list[str]) -> list[Fare]:
+        """Those that are still open. Of two back ends on one database, the first sets the time."""
+        is_open, now = "tap = ? AND verdict IS NULL", round(time.time() * 1000)
+        columns = "tap, rider, amount, CAST(signed AS BLOB), placed_at, network"
+        query = f"SELECT {columns} FROM fares WHERE {is_open}"
         with self.database:
-            # Of two back ends on one database, only one may sign a tap.
-            self.database.execute("BEGIN IMMEDIATE")
-            for tap in taps:
-                for rider, amount, saved in self.database.execute(query, [tap]).fetchall():
-                    if saved is None:
-                        # A real rider's card or phone would sign this.
-                        transfer = Transfer.new(spec, rider, self.collector, amount)
-                        saved = transfer.sign(spec, self.folder.test_key(rider)).encode()
-                        update = "UPDATE fares SET signed = ? WHERE tap = ?"
-                        self.database.execute(update, [saved, tap])
-                    try:
-                        fares[tap] = SignedTransfer.decode(saved)
-                    except MalformedError:
-                        print(f"tap {tap} is damaged, and may have been paid", file=sys.stderr)
-        return fares
+            self.database.executemany(
+                f"UPDATE fares SET placed_at = ?, network = ? WHERE {is_open}"
+                " AND placed_at IS NULL AND signed IS NULL",
+                [(now, self.folder.spec.id, tap) for tap in taps],
+            )
+            return [Fare(*row) for tap in taps for row in self.database.execute(query, [tap])]
 
-    async def verdict(self, signed: SignedTransfer, outcome: Outcome) -> str | None:
-        """None while the fare is open."""
-        match outcome:
-            case Certified():
-                return "paid"
-            case Refused(code) if self.is_intact(signed):
-                return code
+    async def settle(self, fare: Fare) -> dict[str, object]:
+        """What to change in the fare's row."""
+        match await self.pay(fare):
+            case Paid(certificate=proof) | Certified(certificate=proof):
+                return {"verdict": "paid", "certificate": proof.encode()}
+            case Conflict(certificate=proof):
+                return {"verdict": "paid on other terms", "certificate": proof.encode()}
+            case Refused(code):
+                return {"verdict": code}
+            case Expired() if await self.is_unfunded(fare):
+                return {"verdict": Code.INSUFFICIENT_RESERVE}
             case Expired():
-                return await self.decline(signed.transfer)
-            case Unknown(Code.UNKNOWN_ACCOUNT) if await self.expired_without_rider(signed):
-                return Code.UNKNOWN_ACCOUNT
+                return {"signed": None, "placed_at": None}
+        return {}
+
+    async def pay(self, fare: Fare) -> OrderOutcome | Outcome:
+        # A real rider's card or phone would hold this.
+        spec, key = self.folder.spec, self.folder.test_key(fare.rider)
+        outcome: OrderOutcome | Outcome
+        if fare.placed_at and fare.network == spec.id:
+            order = f"tap {fare.tap}", fare.placed_at, fare.rider, self.collector, fare.amount
+            outcome = await self.client.pay(*order, key, self.timeout)
+            expires_at = Order(*order).expires_at(spec)
+        elif signed := self.saved_transfer(fare):
+            [outcome] = await self.client.deliver([signed], self.timeout)
+            expires_at = signed.transfer.expires_at
+        else:
+            doubt = "is damaged or of another network, and may have been paid"
+            print(f"tap {fare.tap} {doubt}", file=sys.stderr)
+            return Unknown(None)
+        if outcome == Unknown(Code.UNKNOWN_ACCOUNT) and await self.lacks_rider(fare, expires_at):
+            return Refused(Code.UNKNOWN_ACCOUNT)
+        return outcome
+
+    def saved_transfer(self, fare: Fare) -> SignedTransfer | None:
+        """Only if it is surely what was signed for this network."""
+        with suppress(MalformedError):
+            signed = SignedTransfer.decode(fare.signed or b"")
+            if signed == signed.transfer.sign(self.folder.spec, self.folder.test_key(fare.rider)):
+                return signed
         return None
 
-    def is_intact(self, signed: SignedTransfer) -> bool:
-        """Damaged bytes are refused, though the fare that they were may have been paid."""
-        transfer = signed.transfer
-        return signed == transfer.sign(self.folder.spec, self.folder.test_key(transfer.sender))
-
-    async def expired_without_rider(self, signed: SignedTransfer) -> bool:
-        """Nodes have no key for such a rider, so only we can tell which network it is for."""
-        transfer = signed.transfer
-        if not self.is_intact(signed):
-            return False
+    async def lacks_rider(self, fare: Fare, expires_at: int) -> bool:
+        """Validators sign no absence for an unknown sender, but a later block proves as much."""
         try:
             block = await self.client.latest_block(self.timeout)
         except TimeoutError:
             return False
-        return block.time_ms > transfer.expires_at and block.carried.accounts <= transfer.sender
+        return block.time_ms > expires_at and block.carried.accounts <= fare.rider
 
-    async def decline(self, transfer: Transfer) -> Code | None:
-        """Why the rider cannot pay, if that can be shown."""
+    async def is_unfunded(self, fare: Fare) -> bool:
         try:
-            account = await self.client.balance(transfer.sender, timeout=self.timeout)
+            account = await self.client.balance(fare.rider, timeout=self.timeout)
         except (RefusedError, TimeoutError):
-            return None
-        can_pay = account.balance >= transfer.amount + transfer.fee_limit
-        return None if can_pay else Code.INSUFFICIENT_RESERVE
+            return False
+        return account.balance < fare.amount + self.folder.spec.rules.fee
+
+
+def prepare(database: sqlite3.Connection) -> None:
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        database.execute(SCHEMA)
+        columns = [name for _, name, *_ in database.execute("PRAGMA table_info(fares)")]
+        if "placed_at" not in columns:
+            for column in ORDER_COLUMNS:
+                database.execute(f"ALTER TABLE fares ADD COLUMN {column}")
 
 
 def may_be_elsewhere(database: Path, network: Folder) -> bool:
@@ -304,7 +336,7 @@ async def main(options: argparse.Namespace) -> bool:
     """Returns whether every line has its verdict."""
     database = sqlite3.connect(options.database)
     database.execute("PRAGMA synchronous = EXTRA")
-    database.execute(SCHEMA)
+    prepare(database)
     faults = list(store_taps(database, options.taps))
     for fault in faults:
         print(fault, file=sys.stderr)

@@ -2,16 +2,17 @@
 
 import asyncio
 import sys
+import time
 
-from tollway import Certified, Folder, Transfer
+from tollway import Folder, Paid
 
 
 async def main(folder: Folder) -> None:
-    transfer = Transfer.new(folder.spec, sender=1, payee=2, amount=100)
-    signed = transfer.sign(folder.spec, folder.test_key(1))
+    # Each run places a new order. A retry must use the same id and time, and then pays only once.
+    order_id, placed_at, key = "first", round(time.time() * 1000), folder.test_key(1)
     async with folder.client() as client:
-        [outcome] = await client.deliver([signed])
-        if not isinstance(outcome, Certified):
+        outcome = await client.pay(order_id, placed_at, sender=1, payee=2, amount=100, key=key)
+        if not isinstance(outcome, Paid):
             sys.exit(f"no certificate: {outcome}")
         print(f"paid in block {outcome.position.height}")
         account = await client.balance(2, min_height=outcome.position.height)

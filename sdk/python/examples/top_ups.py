@@ -6,7 +6,7 @@ last proved balance, less all that it has sent which that balance does not take 
 low it asks its treasury for more, and it holds debits back rather than have them refused. It stops
 early if both are empty.
 
-To keep this short, nothing is saved before it is sent. `fares.py` shows how.
+To keep this short, it does not survive a crash. `fares.py` shows how to.
 """
 
 import argparse

@@ -5,15 +5,17 @@ import runpy
 import sqlite3
 import subprocess
 import sys
+import time
 from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import BALANCE, PAUPER
 from test_vectors import SPEC as OTHER_NETWORK
 
-from tollway import Certificate, Certified, Folder, SignedTransfer, Transfer
+from tollway import Certificate, Certified, Folder, Order, SignedTransfer, Transfer
 
 pytestmark = pytest.mark.anyio
 
@@ -48,17 +50,19 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
     taps.write_text("tap,rider,amount\n" + "".join(rows))
     arguments = "--dir", folder.path, "--taps", taps, "--database", path, "--collector", collector
 
-    def query(sql: str, *values: object) -> list[tuple[bytes]]:
+    def query(sql: str, *values: object) -> list[Any]:
         with closing(sqlite3.connect(path)) as database, database:
             return database.execute(sql, values).fetchall()
 
     async def open_fare() -> SignedTransfer:
         while True:
             with suppress(sqlite3.OperationalError):
-                for (saved,) in query(
-                    "SELECT signed FROM fares WHERE signed NOT NULL AND verdict IS NULL"
+                for tap, placed_at, rider in query(
+                    "SELECT tap, placed_at, rider FROM fares WHERE placed_at AND verdict IS NULL"
                 ):
-                    return SignedTransfer.decode(saved)
+                    order = Order(f"tap {tap}", placed_at, rider, collector, 25)
+                    first = next(order.attempts(folder.spec))
+                    return first.sign(folder.spec, folder.test_key(rider))
             await asyncio.sleep(0.001)
 
     # The first crash follows the saving of a batch. The others follow the ordering of one.
@@ -76,7 +80,8 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
     stale = Transfer.new(folder.spec, 4299, collector, 25, lifetime=-1)
     saved = stale.sign(folder.spec, folder.test_key(4299)).encode()
     assert query(
-        "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND signed IS NULL RETURNING tap", saved
+        "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND placed_at IS NULL RETURNING tap",
+        saved,
     )
 
     assert run("fares.py", *arguments) == "paid: 1200\n"
@@ -295,3 +300,46 @@ def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -
     save_fares(tmp_path, {str(n): it.sign(folder.spec, key) for n, it in enumerate(far)})
     verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater,36,5\n", "--timeout", 10)
     assert verdicts == (1, ["open: 200", "paid: 1"])
+
+
+async def test_a_database_of_version_0_1_0_leads_to_no_second_charge(
+    folder: Folder, tmp_path: Path
+) -> None:
+    sent, recorded, unsent, expired = (
+        Transfer.new(folder.spec, 4710, 23, 5, lifetime).sign(folder.spec, folder.test_key(4710))
+        for lifetime in (30, 30, 30, -1)
+    )
+    async with folder.client() as client:
+        assert all(isinstance(it, Certified) for it in await client.deliver([sent, recorded]))
+    fares = {"sent": sent, "recorded": recorded, "unsent": unsent, "expired": expired}
+    taps = "tap,rider,amount\n" + "".join(f"{tap},4710,5\n" for tap in [*fares, "unsigned"])
+    with closing(sqlite3.connect(tmp_path / "fares.sqlite", isolation_level=None)) as database:
+        database.execute(
+            "CREATE TABLE fares (tap TEXT PRIMARY KEY NOT NULL, rider INTEGER NOT NULL,"
+            " amount INTEGER NOT NULL, signed BLOB, verdict TEXT, certificate BLOB)"
+        )
+        save_fares(tmp_path, fares)
+        database.execute("UPDATE fares SET verdict = 'paid' WHERE tap = 'recorded'")
+        database.execute("INSERT INTO fares (tap, rider, amount) VALUES ('unsigned', 4710, 5)")
+        for _ in range(2):
+            assert charge(folder.path, tmp_path, taps) == (0, ["paid: 5"])
+        # Nor can that version, if it is run again, sign a fare that has an order.
+        with pytest.raises(sqlite3.IntegrityError):
+            database.execute("UPDATE fares SET signed = ? WHERE tap = 'unsigned'", [sent.encode()])
+    assert await final_balance(folder, 4710) == BALANCE - 5 * 6
+
+
+async def test_an_expired_order_is_placed_anew_only_for_a_funded_rider_of_this_network(
+    folder: Folder, tmp_path: Path
+) -> None:
+    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    ours, yesterday = folder.spec.id, round((time.time() - 86_400) * 1000)
+    fares = [(4711, ours), (4711, OTHER_NETWORK.id), (PAUPER, ours), (1_000_000, ours)]
+    with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
+        database.executemany(
+            "INSERT INTO fares (tap, amount, placed_at, rider, network) VALUES (?, 5, ?, ?, ?)",
+            [(str(tap), yesterday, *fare) for tap, fare in enumerate(fares)],
+        )
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    assert verdicts == (1, ["open: 1", "insufficient_reserve: 1", "paid: 1", "unknown_account: 1"])
+    assert await final_balance(folder, 4711) == BALANCE - 6
