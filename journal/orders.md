@@ -23,6 +23,7 @@ A look-up shows signed bytes, which a liar can submit. So there is no call that 
 - **The id hashes the payer and the time too.** With the order's id alone, two orders a few seconds apart would collide and two a few minutes apart would both be paid. A caller that wrongly read its clock for each try would pass its tests and pay twice later.
 - **An attempt lives for half the longest lifetime,** like any new transfer. With a whole one, a time that is slightly ahead of the chain would be refused at first.
 - **There are 20 attempts,** 10 minutes by default. More would outlast longer outages, but put off the final no and lengthen the walk. This is a judgement, and was not measured against other numbers.
+- **After a new genesis, `pay --in-export` reads the old blocks.** I first meant users to look for the id in `tollway export`, but that did not finish on a node without a quorum.
 - **The time must have 13 digits.** One in seconds would otherwise be an order of 1970, and be called expired.
 
 ## What it costs

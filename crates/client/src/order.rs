@@ -30,6 +30,17 @@ pub enum OrderOutcome {
     },
 }
 
+impl OrderOutcome {
+    /// For an order of which `payment` is an attempt.
+    pub fn of_payment(order: &Order, payment: Payment) -> Self {
+        if order.is_paid_by(&payment.signed.transfer) {
+            Self::Paid(payment)
+        } else {
+            Self::Conflict(payment)
+        }
+    }
+}
+
 /// The one transfer that the ledger has for an order. All of this is verified against genesis.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Payment {
@@ -69,10 +80,7 @@ impl Client {
                     Payment { signed, position, certificate: certificate.into() }
                 }
             };
-            if order.is_paid_by(&payment.signed.transfer) {
-                return OrderOutcome::Paid(payment);
-            }
-            return OrderOutcome::Conflict(payment);
+            return OrderOutcome::of_payment(order, payment);
         }
         OrderOutcome::Expired { last_refusal: earlier_refusal }
     }

@@ -79,8 +79,12 @@ impl Order {
 
     /// Whether `transfer` pays this order on its terms. The fee limit is no term, since fees may change.
     pub fn is_paid_by(&self, transfer: &Transfer) -> bool {
-        (transfer.from, transfer.id, transfer.to, transfer.amount)
-            == (self.from, self.transfer_id, self.to, self.amount)
+        self.has_attempt(transfer) && (transfer.to, transfer.amount) == (self.to, self.amount)
+    }
+
+    /// Whether `transfer` is for this order, on any terms.
+    pub fn has_attempt(&self, transfer: &Transfer) -> bool {
+        (transfer.from, transfer.id) == (self.from, self.transfer_id)
     }
 
     /// It goes by genesis and never by an epoch: signers with different expiries could both pay.

@@ -3,11 +3,17 @@
 //! The chain is named by a block's hash, since it may have ended in a fork. Every block of it that
 //! could hold the transfer is read, and each of its positions is proved by a certificate.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tollway_client::{Client, Node, Outcome};
-use tollway_protocol::{Certificate, Hash, Header, Height, Position, SignedTransfer, api::Block};
+use tollway_client::{Client, Node, Outcome, Payment};
+use tollway_protocol::{
+    ChainSpec, Hash, Header, Height, Order, Position, SignedTransfer, Timestamp, Transfer,
+    api::Block,
+};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -17,17 +23,52 @@ pub struct Included {
     pub last: Height,
 }
 
-/// Its certificate, or `None` if it is in no included block. No new search begins after `timeout`.
+impl Included {
+    /// What to say of a payment that [`find`] has ruled out.
+    pub fn absence(&self) -> String {
+        format!("it is not in blocks 1 to {} (verified against genesis)", self.last)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Sought {
+    Transfer(Transfer),
+    /// Any of its attempts, on any terms.
+    Order(Order),
+}
+
+impl Sought {
+    /// The times of the blocks that could hold it.
+    fn times(&self, spec: &ChainSpec) -> RangeInclusive<Timestamp> {
+        let (first, last) = match self {
+            Self::Transfer(transfer) => (transfer.expires_at, transfer.expires_at),
+            Self::Order(order) => {
+                let first = order.attempts(spec).next().expect("an order has attempts");
+                (first.expires_at, order.expires_at(spec))
+            }
+        };
+        first.minus(spec.longest_lifetime())..=last
+    }
+
+    fn matches(&self, ordered: &Transfer) -> bool {
+        match self {
+            Self::Transfer(transfer) => transfer == ordered,
+            Self::Order(order) => order.has_attempt(ordered),
+        }
+    }
+}
+
+/// The payment, or `None` if it is in no included block. No new search begins after `timeout`.
 pub async fn find(
     client: &Client,
-    signed: SignedTransfer,
+    sought: Sought,
     included: &Included,
     timeout: Duration,
-) -> Result<Option<Certificate>> {
+) -> Result<Option<Payment>> {
     let (began, mut failure) = (Instant::now(), anyhow!("no node is listed"));
     loop {
         for node in client.nodes() {
-            match search(client, node, signed, included, timeout).await {
+            match search(client, node, sought, included, timeout).await {
                 Ok(found) => return Ok(found),
                 Err(error) => failure = error.context(format!("{} cannot tell", node.url())),
             }
@@ -42,12 +83,11 @@ pub async fn find(
 async fn search(
     client: &Client,
     node: &Node,
-    signed: SignedTransfer,
+    sought: Sought,
     Included { anchor, last }: &Included,
     timeout: Duration,
-) -> Result<Option<Certificate>> {
-    let expires_at = signed.transfer.expires_at;
-    let earliest = expires_at.minus(client.spec().longest_lifetime());
+) -> Result<Option<Payment>> {
+    let (earliest, expires_at) = sought.times(client.spec()).into_inner();
     let mut expected = anchor.hash();
     for height in (1..=anchor.height.0).rev().map(Height) {
         let block = node.block(height).await;
@@ -62,9 +102,10 @@ async fn search(
             continue;
         }
         let (transfers, outcomes) = proved_transfers(client, node, &block, timeout).await?;
-        let index = transfers.iter().position(|ordered| ordered.transfer == signed.transfer);
-        if let Some(Outcome::Certified { certificate, .. }) = index.map(|index| &outcomes[index]) {
-            return Ok(Some((**certificate).clone()));
+        let mut rows = transfers.into_iter().zip(outcomes);
+        let found = rows.find(|(signed, _)| sought.matches(&signed.transfer));
+        if let Some((signed, Outcome::Certified { position, certificate })) = found {
+            return Ok(Some(Payment { signed, position, certificate }));
         }
     }
     Ok(None)

@@ -7,18 +7,19 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, OrderOutcome, Payment};
+use tollway_node::process::read_json;
 use tollway_protocol::{ChainSpec, Order, Payee, api::Hex};
 
 use super::{
+    ended::{self, Sought},
     pay::{Options, Paid, because, explaining_delay, why_unknown},
     record::Record,
 };
-use crate::{exit::Exit, output::note};
+use crate::{exit::Exit, output::note, state_proof::Proof};
 
 pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     let client = options.connection.client()?;
     let (spec, id) = (client.spec(), order.transfer_id());
-    let key = options.secret_key(spec)?;
     if let Some(file) = &options.save
         && file.try_exists()?
     {
@@ -27,8 +28,15 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     }
     let expiry = UNIX_EPOCH + Duration::from_millis(order.expires_at(spec).0);
     let expiry = humantime::format_rfc3339_seconds(expiry);
-    let paying = client.pay(order, &key, *options.connection.timeout);
-    match explaining_delay(paying, format!("transfer {id}")).await {
+    let timeout = *options.connection.timeout;
+    let outcome = match &options.in_export {
+        Some(proof) => find_in_export(&client, order, proof, timeout).await?,
+        None => {
+            let key = options.secret_key(spec)?;
+            explaining_delay(client.pay(order, &key, timeout), format!("transfer {id}")).await
+        }
+    };
+    match outcome {
         OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
         OrderOutcome::Conflict(payment) => {
             let paid = conclude(&client, payment, options).await?;
@@ -51,12 +59,26 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     }
 }
 
+async fn find_in_export(
+    client: &Client,
+    order: &Order,
+    proof: &Path,
+    timeout: Duration,
+) -> Result<OrderOutcome> {
+    let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;
+    let found = ended::find(client, Sought::Order(*order), &included, timeout).await;
+    match found.context(Exit::Unknown)? {
+        Some(payment) => Ok(OrderOutcome::of_payment(order, payment)),
+        None => Err(anyhow!(included.absence()).context(Exit::Refused)),
+    }
+}
+
 /// Gets the number of any account that the payment opened, and saves the certificate.
 async fn conclude(client: &Client, payment: Payment, options: &Options) -> Result<Paid> {
     let Payment { signed, position, certificate } = payment;
     let mut record = Record::new(client.spec(), signed, None);
     record.certificate = Some(Hex((*certificate).clone()));
-    if matches!(signed.transfer.to, Payee::New(_)) {
+    if matches!(signed.transfer.to, Payee::New(_)) && options.in_export.is_none() {
         let advice = "it is open, but for its number run the same command again";
         let receipt = client.receipt(&signed, *options.connection.timeout).await;
         record.set_opened(receipt.context(advice).context(Exit::Unknown)?.opened);

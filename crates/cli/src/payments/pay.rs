@@ -18,7 +18,13 @@ use tollway_protocol::{
     api::{self, Hex},
 };
 
-use super::{Connection, ended, order, record::Record, unfinished::Claim};
+use super::{
+    Connection,
+    ended::{self, Sought},
+    order,
+    record::Record,
+    unfinished::Claim,
+};
 use crate::{
     exit::Exit,
     output::{Output, note},
@@ -77,6 +83,10 @@ pub struct Options {
     /// time is another order.
     #[arg(long, value_name = "UNIX_MS", requires = "order")]
     placed_at: Option<Timestamp>,
+    /// For a network that has ended: pay nothing, and ask whether the order is in the export from which
+    /// the new genesis was made, given that export's proof.json.
+    #[arg(long, value_name = "PROOF", requires = "order")]
+    pub(super) in_export: Option<PathBuf>,
     /// Where to keep the payment and its certificate. If the file exists, the payment in it is
     /// finished and no other is made [default: payments/ID.json, in the network's folder if any]
     #[arg(long, value_name = "FILE")]
@@ -262,13 +272,13 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     };
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
     let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
-    let found = ended::find(&client, signed[0], &included, timeout).await.context(Exit::Unknown)?;
+    let sought = Sought::Transfer(signed[0].transfer);
+    let found = ended::find(&client, sought, &included, timeout).await.context(Exit::Unknown)?;
     if found.is_none() {
         ensure_signed(&record, &proof, client.spec()).context(Exit::Unknown)?;
     }
-    record.certificate = found.map(Hex);
-    let absent =
-        || format!("it is not in blocks 1 to {} (verified against genesis)", included.last);
+    record.certificate = found.map(|payment| Hex((*payment.certificate).clone()));
+    let absent = || included.absence();
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid {
@@ -433,7 +443,8 @@ async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: D
     // One node may use up all the time, so the others join in one by one.
     let search = async |(node, turn): (&Node, u32)| {
         tokio::time::sleep(SEARCH_HEAD_START * turn).await;
-        ended::find(&client.through(node), signed, &included, timeout).await
+        ended::find(&client.through(node), Sought::Transfer(signed.transfer), &included, timeout)
+            .await
     };
     let searches = client.nodes().iter().zip(0..).map(|next| Box::pin(search(next)));
     let first = tokio::time::timeout(timeout, futures::future::select_ok(searches));

@@ -260,6 +260,31 @@ async fn exported_accounts_verify_against_genesis_and_changed_ones_do_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lone_follower_proves_whether_an_order_was_paid() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let mut network = running_network(root, "--followers 1 --snapshot-interval 1h").await;
+    // Its first two attempts have expired.
+    let placed_at = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() - 61_000;
+    let pay = format!("pay --dir network --from 1 --to 2 --placed-at {placed_at}");
+    let paid = succeed(root, &format!("{pay} --order a --amount 5"))["position"].take();
+    let paid_at = Height(paid["height"].as_u64().unwrap());
+    let top = paid_at.plus(5);
+    network.wait_for(FOLLOWER, |status| status.executed_height >= top).await.unwrap();
+    (0..=FOLLOWER).for_each(|node| network.kill(node));
+    export(&network, FOLLOWER, &root.join("all"), &format!("--through {top}"));
+    export(&network, FOLLOWER, &root.join("short"), &format!("--through {}", paid_at.minus(1)));
+
+    network.start(FOLLOWER).unwrap();
+    let ask = |order: &str, export: &str| format!("{pay} {order} --in-export {export}/proof.json");
+    assert_eq!(succeed(root, &ask("--order a --amount 5", "all"))["position"], paid);
+    let conflict = crate::program::DUPLICATE;
+    exit_with(root, &ask("--order a --amount 6", "all"), conflict, "paid 5 to account 2");
+    exit_with(root, &ask("--order b --amount 5", "all"), REFUSED, "not in blocks");
+    exit_with(root, &ask("--order a --amount 5", "short"), REFUSED, "not in blocks");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_lone_follower_proves_whether_a_payment_is_in_the_blocks_that_were_included() {
     let folder = tempdir().unwrap();
     let root = folder.path();
