@@ -31,8 +31,8 @@ that is flooded with such batches loses writing ahead, which costs at most the d
 once shared, so one lane could switch it off for all. It goes back to the lane that paid, and not to the one
 that the block names, or a liar could drain an honest lane by copying its batches.
 
-A node that never prunes would keep that waste for ever, so it has no credit at all. It is usually a follower,
-whose writes hold up no vote.
+A node that never prunes keeps that waste for ever, so it has credit only once it votes.
+[For a while validators had none](time-to-commit.md).
 
 ## Why not Commonware's archive
 

@@ -367,3 +367,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Pending |
 | `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Pending |
 | `test_each_fare_is_charged_once_across_crashes` | Timed its kills by a fare's saved bytes | Times them by a fare's saved order, and looks up its first attempt | `fares.py` [pays by order](orders.md), and saves no bytes. The kills, the stale transfer and the assertions are the same | Pending |
+| `known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` | Expected to fail | Must pass, without its prefix | [A slow validator no longer syncs its way through failed terms](time-to-commit.md) | Pending |

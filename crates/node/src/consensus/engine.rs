@@ -17,6 +17,7 @@ use commonware_macros::select;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
+use futures::StreamExt;
 use tokio::sync::oneshot;
 use tollway_core::{
     sync::{Kind, Signed, VoteGuard},
@@ -32,6 +33,7 @@ use super::{
     signer::{GuardedSigner, guarded, unguarded},
     transport::{channel, channel_through},
     vote_filter::VoteFilter,
+    vote_sum::VoteSum,
     voter::view_timeout,
 };
 use crate::{
@@ -69,6 +71,7 @@ pub struct Consensus {
 struct Adapter {
     consensus: Consensus,
     guard: Watch<VoteGuard>,
+    journal: VoteStore,
     holder: Holder,
 }
 
@@ -90,16 +93,31 @@ impl Consensus {
         self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
         self.voter.standing.note_started();
         host.spawn("watchdog", self.clone().watch_leaders());
+        self.voter.store.write_ahead();
+        let journal = disk::partition(context.child("votes"), Journal::PARTITION);
+        let journal = VoteStore::on_disk(journal, self.voter.standing.disk_waits.clone());
+        let sum = VoteSum::new(&signer);
         let filter = VoteFilter::new(self.peers.clone());
         let holder = Holder::new(
             self.peers.clone(),
             self.witness.clone(),
+            journal.clone(),
             spec.epoch_at(ENGINE_START).quorum(),
         );
         holder.start(host);
-        let adapter = Adapter { consensus: self.clone(), guard: guard.clone(), holder };
+        let adapter = Adapter {
+            consensus: self.clone(),
+            guard: guard.clone(),
+            journal: journal.clone(),
+            holder,
+        };
         let config = Config {
-            scheme: GuardedSigner { keys: signer, guard: guard.clone() },
+            scheme: GuardedSigner {
+                keys: signer,
+                guard: guard.clone(),
+                journal: journal.clone(),
+                sum: sum.clone(),
+            },
             elector: elector(spec),
             blocker: filter.clone(),
             automaton: adapter.clone(),
@@ -129,6 +147,7 @@ impl Consensus {
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
         let votes = filter.screen(host, spec, lanes.view(), votes);
+        let votes = votes.inspect(move |(_, vote)| sum.note_arrival(vote.clone())).boxed();
         let send_vote = move |to, bytes| adapter.send_vote(to, bytes);
         let votes = channel_through(&self.peers, Channel::Votes, votes, send_vote);
         let (last_vote, earlier) = (self.last_vote.clone(), self.last_vote.get());
@@ -137,15 +156,13 @@ impl Consensus {
             "mark",
             Journal::drop_mark_after(first_vote, context.child("mark"), host.clone()),
         );
-        let (syncs, waits) = (self.freshness.sync.clone(), self.voter.standing.disk_waits.clone());
+        let syncs = self.freshness.sync.clone();
         host.spawn(
             "disk_timer",
             retime_slow_disk(context.child("timer"), host.clone(), syncs.clone()),
         );
         let (oversight, gate, clock) =
             (self.oversight.clone(), self.oversight.clone(), host.clone());
-        let journal = disk::partition(context.child("votes"), Journal::PARTITION);
-        let journal = VoteStore::on_disk(journal, waits);
         let context = Reclocked::with_votes(context, journal).with_alarm(
             host.clone(),
             VOTER_LABEL,
@@ -182,6 +199,9 @@ impl Adapter {
     fn send_vote(&self, to: To, bytes: Bytes) {
         let vote = Evidence::leading_vote(bytes.clone()).expect("the engine sends votes").signed;
         let Consensus { voter, peers, oversight, .. } = &self.consensus;
+        // Only a *nullify* is ever sent again, and other things may have been added since it was saved.
+        assert!(vote.kind == Kind::Nullify || !self.journal.is_dirty().get(), "a vote is unsaved");
+        self.journal.note_vote_sent();
         match vote.kind {
             Kind::Finalize => self.holder.hold(vote.view, bytes),
             Kind::Notarize => peers.send(to, Channel::Votes, bytes),
@@ -208,6 +228,7 @@ impl Automaton for Adapter {
             }
             let block = proposer.propose(view, context.parent.1.into()).await?;
             proposer.voter.standing.vouch().await;
+            proposer.voter.start_saving(block);
             Some(block.into())
         })
     }
@@ -225,6 +246,7 @@ impl Automaton for Adapter {
             {
                 Ok(()) => {
                     voter.standing.vouch().await;
+                    voter.start_saving(payload.into());
                     Some(true)
                 }
                 Err(objection) if objection.is_passing() => pending().await,
@@ -271,6 +293,7 @@ impl Reporter for Adapter {
             consensus: Consensus { voter, witness, recorder, oversight, .. },
             guard,
             holder,
+            ..
         } = self;
         let Voter { host, spec, lanes, finalized, metrics, .. } = voter;
         let Some(activity) = unguarded(spec, activity) else { return Feedback::Ok };

@@ -8,25 +8,38 @@ use tollway_protocol::{decode, encode};
 
 use crate::{
     Host, Watch,
+    disk::stop,
+    limits::JOURNAL_SAVED_WITHIN,
     p2p::{Channel, Peers, To},
     sync::Witness,
+    vote_store::VoteStore,
 };
 
 #[derive(Clone)]
 pub struct Holder {
     peers: Peers,
     witness: Witness,
+    journal: VoteStore,
     held: Watch<HeldVotes<Bytes>>,
+    is_word_due: Watch<bool>,
 }
 
 impl Holder {
-    pub fn new(peers: Peers, witness: Witness, quorum: usize) -> Self {
-        Self { peers, witness, held: Watch::new(HeldVotes::new(quorum)) }
+    pub fn new(peers: Peers, witness: Witness, journal: VoteStore, quorum: usize) -> Self {
+        Self {
+            peers,
+            witness,
+            journal,
+            is_word_due: Watch::default(),
+            held: Watch::new(HeldVotes::new(quorum)),
+        }
     }
 
     /// Call it once, as the engine starts.
     pub fn start(&self, host: &Host) {
         host.spawn("hear_entered", self.clone().listen());
+        host.spawn("say_entered", self.clone().announce_once_saved(host.clone()));
+        host.spawn("save_votes", self.clone().save_when_idle(host.clone()));
         host.spawn("repeat_entered", self.clone().repeat(host.clone()));
     }
 
@@ -38,11 +51,47 @@ impl Holder {
         self.update(|held| held.note_finalized(view));
     }
 
-    /// The engine reports a view only once its journal has it, so the word holds after a restart.
+    /// The word has to hold after a restart, so the journal is saved first. A vote has usually done that.
     pub fn announce(&self) {
+        let view = self.witness.entered_view();
+        if self.journal.is_dirty().get() {
+            self.is_word_due.set(true);
+        } else {
+            self.send_word(view);
+        }
+    }
+
+    fn send_word(&self, view: u64) {
         let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
-        let word = encode(&self.witness.entered_view());
-        self.peers.send(To::Some(others.collect()), Channel::Entered, word);
+        self.peers.send(To::Some(others.collect()), Channel::Entered, encode(&view));
+    }
+
+    async fn announce_once_saved(self, host: Host) {
+        loop {
+            self.is_word_due.until(|&is_due| is_due).await;
+            self.is_word_due.set(false);
+            let view = self.witness.entered_view();
+            self.save_journal(&host).await;
+            self.send_word(view);
+        }
+    }
+
+    /// So that the folder of a validator that is not voting still shows how far the chain had got.
+    async fn save_when_idle(self, host: Host) {
+        let is_dirty = self.journal.is_dirty();
+        loop {
+            is_dirty.until(|&is_dirty| is_dirty).await;
+            let saved = is_dirty.until(|&is_dirty| !is_dirty);
+            if host.timeout(JOURNAL_SAVED_WITHIN, saved).await.is_none() {
+                self.save_journal(&host).await;
+            }
+        }
+    }
+
+    async fn save_journal(&self, host: &Host) {
+        if let Err(error) = self.journal.save().await {
+            stop(host, "write the vote journal", error).await
+        }
     }
 
     async fn listen(self) {

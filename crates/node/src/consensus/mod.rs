@@ -22,6 +22,7 @@ mod signer;
 mod standing;
 mod transport;
 mod vote_filter;
+mod vote_sum;
 mod voter;
 mod watchdog;
 

@@ -23,13 +23,15 @@ use rand::CryptoRng;
 use tollway_core::sync::{Kind, VoteGuard};
 use tollway_protocol::{ChainSpec, EngineFinalization, VoteScheme};
 
-use super::ENGINE_START;
-use crate::Watch;
+use super::{ENGINE_START, vote_sum::VoteSum};
+use crate::{Watch, vote_store::VoteStore};
 
 #[derive(Clone)]
 pub struct GuardedSigner {
     pub keys: VoteScheme,
     pub guard: Watch<VoteGuard>,
+    pub journal: VoteStore,
+    pub sum: VoteSum,
 }
 
 impl Scheme for GuardedSigner {
@@ -48,7 +50,38 @@ impl Scheme for GuardedSigner {
             assert_ne!(kind, Kind::Nullify, "the engine's timer fired in a view that is barred");
             return None;
         }
+        self.journal.note_vote_signed();
         self.keys.sign(subject).map(retype)
+    }
+
+    fn optimistic_assemble<'a, R, D, I, J>(
+        &self,
+        rng: &mut R,
+        subject: Subject<'_, D>,
+        pending: I,
+        verified: J,
+        strategy: &impl Strategy,
+    ) -> Result<Self::Certificate, Verification<Self>>
+    where
+        R: CryptoRng,
+        D: Digest,
+        I: IntoIterator<Item = Attestation<Self>>,
+        I::IntoIter: ExactSizeIterator + Send,
+        J: IntoIterator<Item = &'a Attestation<Self>>,
+        J::IntoIter: Send,
+    {
+        let pending = Vec::from_iter(pending.into_iter().map(retype));
+        let verified = Vec::from_iter(verified.into_iter().cloned().map(retype));
+        if !pending.is_empty()
+            && let Some(certificate) = self.sum.add_up(&self.keys, pending.iter().chain(&verified))
+            && self.keys.verify_certificate(rng, subject, &certificate, strategy)
+        {
+            return Ok(certificate);
+        }
+        // This also finds the votes that are wrong.
+        self.keys
+            .optimistic_assemble(rng, subject, pending, &verified, strategy)
+            .map_err(retype_all)
     }
 
     // All that follows in this file only passes calls on, and converts between the two schemes' types.
@@ -86,29 +119,6 @@ impl Scheme for GuardedSigner {
     {
         let attestations = attestations.into_iter().map(retype);
         retype_all(self.keys.verify_attestations(rng, subject, attestations, strategy))
-    }
-
-    fn optimistic_assemble<'a, R, D, I, J>(
-        &self,
-        rng: &mut R,
-        subject: Subject<'_, D>,
-        pending: I,
-        verified: J,
-        strategy: &impl Strategy,
-    ) -> Result<Self::Certificate, Verification<Self>>
-    where
-        R: CryptoRng,
-        D: Digest,
-        I: IntoIterator<Item = Attestation<Self>>,
-        I::IntoIter: ExactSizeIterator + Send,
-        J: IntoIterator<Item = &'a Attestation<Self>>,
-        J::IntoIter: Send,
-    {
-        let pending = pending.into_iter().map(retype);
-        let verified = Vec::from_iter(verified.into_iter().cloned().map(retype));
-        self.keys
-            .optimistic_assemble(rng, subject, pending, &verified, strategy)
-            .map_err(retype_all)
     }
 
     fn assemble<I>(

@@ -12,7 +12,7 @@ use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
 use super::{Deriver, ENGINE_START, Standing};
 use crate::{
-    Host, Priority,
+    Host, Priority, Watch,
     chain::ChainHandle,
     lanes::{Fetcher, Lanes},
     limits,
@@ -34,6 +34,8 @@ pub struct Voter {
     pub finalized: Finalizations,
     pub standing: Standing,
     pub metrics: Metrics,
+    /// The block that [`Self::start_saving`] is writing.
+    pub saving: Watch<Option<Hash>>,
 }
 
 impl Voter {
@@ -67,6 +69,21 @@ impl Voter {
         self.chain.find(decide).await
     }
 
+    /// Writes a block to disk while the votes to notarize it travel. If they fail, the term ends, so
+    /// a leader can waste the room of only one block.
+    pub fn start_saving(&self, hash: Hash) {
+        let block = self.chain.snapshot().get(hash).map(|entry| entry.valid.block.clone());
+        if let Some(block) = block
+            && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
+        {
+            let (store, saving) = (self.store.clone(), self.saving.clone());
+            self.host.spawn("save_early", async move {
+                store.put(block).await;
+                saving.set(None);
+            });
+        }
+    }
+
     /// Returns a notarized block once this node may vote to *finalize* it: when it is on disk.
     pub async fn certify(&self, hash: Hash) -> Arc<Block> {
         let started = self.host.clock();
@@ -81,6 +98,7 @@ impl Voter {
                 break (block, blocks.take_while(is_uncommitted).collect::<Vec<_>>());
             }
         };
+        self.saving.until(|&saving| saving != Some(hash)).await;
         let puts = ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it));
         self.standing.disk_waits.during(join_all(puts)).await;
         self.chain.until(Chain::is_current).await;

@@ -48,6 +48,9 @@ pub const ENGINE_INBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Each of the vote journal's two files starts this long, which is about 60 views. In an outage they grow.
 pub const JOURNAL_FILE_BYTES: u64 = 64 << 10;
 
+/// A certificate is saved with the next vote, or after this long.
+pub const JOURNAL_SAVED_WITHIN: Duration = Duration::from_secs(5);
+
 pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwrap();
 
 /// Updates of the commit stream that wait for one subscriber.

@@ -165,6 +165,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         metrics.clone(),
     );
     let voter = Voter {
+        saving: Watch::default(),
         host: host.clone(),
         spec: spec.clone(),
         chain: chain.clone(),

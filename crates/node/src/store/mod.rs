@@ -128,7 +128,7 @@ impl Store {
 
     /// Never returns if the log is another version's or network's, or mixes two chains.
     ///
-    /// With no `retention` nothing is ever pruned, so nothing is written before a block names it.
+    /// With no `retention` nothing is ever pruned, so only a voter [writes ahead](Self::write_ahead).
     pub async fn load(
         context: impl Runtime,
         host: Host,
@@ -242,6 +242,13 @@ impl Store {
     /// Whether a [`Self::hold`] on the height has to read catalogues from the disk.
     pub fn is_closed(&self, height: Height) -> bool {
         self.log.state.lock().index.is_closed(height)
+    }
+
+    /// From now on, staged batches are written before a block names them, even if nothing is ever pruned.
+    /// Otherwise each vote would wait for a whole block to be written.
+    pub fn write_ahead(&self) {
+        let lanes = self.log.spec.epoch_at(Height::GENESIS).validators().len();
+        self.log.state.lock().staging.set_credit(STORE_STAGING_CREDIT_BYTES / lanes);
     }
 
     /// Makes the block durable, whether or not it is committed. Repeating it is harmless.

@@ -44,6 +44,10 @@ impl Staging {
         }
     }
 
+    pub fn set_credit(&mut self, lane_credit_bytes: usize) {
+        self.lane_credit_bytes = lane_credit_bytes;
+    }
+
     /// Queues the batch for writing, unless it is known, the disk is behind or the credit is spent.
     pub fn offer(&mut self, lane: u16, batch: &Batch) {
         let (digest, length) = (batch.digest(), batch.bytes().len());

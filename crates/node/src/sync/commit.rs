@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join;
 use tollway_core::chain::{Event, ValidBlock};
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height};
@@ -85,16 +86,21 @@ impl Committer {
             // The skipped blocks are earlier than this one.
             self.live_ids.skip_until(time.plus(self.source.spec.longest_lifetime()));
         }
-        if height > self.ids_height {
-            let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
-            host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
-            self.ids_height = height;
-        }
-        store.commit(valid.block.header(), own).await;
-        // Clients get certificates next. A node that is catching up copies what others have synced.
-        if !is_synced && chain.snapshot().is_current() {
-            self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
-        }
+        let add_ids = async {
+            if height > self.ids_height {
+                let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
+                host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
+                self.ids_height = height;
+            }
+        };
+        let record = async {
+            store.commit(valid.block.header(), own).await;
+            // Clients get certificates next. A node that is catching up copies what others have synced.
+            if !is_synced && chain.snapshot().is_current() {
+                self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
+            }
+        };
+        join(add_ids, record).await;
         if self.start.is_some() || height > self.height() {
             chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
         }

@@ -3,6 +3,11 @@
 //! The engine keeps a file for each view. On a real disk, making and removing those would cost four syncs a
 //! view, and a descriptor for each view of an outage. But they hold under a kilobyte each. So they are kept
 //! in memory, and each sync saves all of them with one write into a file that already has its length.
+//!
+//! The engine also syncs each certificate before it acts on it, which would add two syncs to every commit.
+//! A certificate that a crash loses is like one that never arrived, until this validator votes on the
+//! strength of it or promises that it has it. So a sync waits for the disk only if a vote is about to be sent,
+//! and whoever makes a promise first calls [`VoteStore::save`].
 
 mod copies;
 #[cfg(test)]
@@ -18,6 +23,7 @@ use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use self::copies::Copies;
 pub use self::copies::{FileName, count_views, read};
 use crate::{
+    Watch,
     disk::{Disk, DiskError},
     disk_waits::DiskWaits,
 };
@@ -34,13 +40,15 @@ struct Shared {
     disk: Option<(Box<dyn Disk>, DiskWaits)>,
     /// `None` until it is read from the disk, at the first use.
     state: Mutex<Option<State>>,
+    /// Whether the engine's syncs go to the disk. They do until its first vote too, for the view that it starts from.
+    has_unsent_vote: Watch<bool>,
+    /// Whether a view has changed since the last save.
+    is_dirty: Watch<bool>,
 }
 
 struct State {
     views: Views,
     copies: Option<Copies>,
-    /// Whether a view was written since the last sync.
-    is_dirty: bool,
 }
 
 pub struct ViewFile {
@@ -50,20 +58,52 @@ pub struct ViewFile {
 
 impl VoteStore {
     pub fn on_disk(disk: Box<dyn Disk>, waits: DiskWaits) -> Self {
-        Self(Arc::new(Shared { disk: Some((disk, waits)), state: Mutex::default() }))
+        Self::new(Some((disk, waits)), None)
     }
 
     /// For reading a journal without changing the disk, since the engine's reader repairs what it reads.
     pub fn in_memory(views: Views) -> Self {
-        let state = State { views, copies: None, is_dirty: false };
-        Self(Arc::new(Shared { disk: None, state: Mutex::new(Some(state)) }))
+        let state = State { views, copies: None };
+        Self::new(None, Some(state))
+    }
+
+    fn new(disk: Option<(Box<dyn Disk>, DiskWaits)>, state: Option<State>) -> Self {
+        let (has_unsent_vote, is_dirty) = (Watch::new(true), Watch::new(false));
+        Self(Arc::new(Shared { disk, state: Mutex::new(state), has_unsent_vote, is_dirty }))
+    }
+
+    /// Call it in the engine's own task, before the vote is added to the journal.
+    pub fn note_vote_signed(&self) {
+        self.0.has_unsent_vote.set(true);
+    }
+
+    /// The engine syncs all the votes that it has signed before it sends the first of them.
+    pub fn note_vote_sent(&self) {
+        self.0.has_unsent_vote.set(false);
+    }
+
+    /// Whether it holds anything that a crash would lose.
+    pub fn is_dirty(&self) -> &Watch<bool> {
+        &self.0.is_dirty
+    }
+
+    /// Makes all that the engine has synced durable.
+    pub async fn save(&self) -> Result<(), DiskError> {
+        let State { views, copies } = &mut *self.state().await?;
+        if self.0.is_dirty.get()
+            && let Some(copies) = copies
+        {
+            copies.save(views).await?;
+        }
+        self.0.is_dirty.set(false);
+        Ok(())
     }
 
     async fn state(&self) -> Result<MappedMutexGuard<'_, State>, DiskError> {
         let mut state = self.0.state.lock().await;
         if let (None, Some((disk, waits))) = (&*state, &self.0.disk) {
             let (copies, views) = Copies::open(&**disk, waits.clone()).await?;
-            *state = Some(State { views, copies: Some(copies), is_dirty: false });
+            *state = Some(State { views, copies: Some(copies) });
         }
         Ok(MutexGuard::map(state, |state| state.as_mut().expect("it was given or read")))
     }
@@ -110,7 +150,7 @@ impl ViewFile {
     async fn change(&self, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), DiskError> {
         let mut state = self.store.state().await?;
         change(state.views.get_mut(&self.view).ok_or(DiskError::Closed)?);
-        state.is_dirty = true;
+        self.store.0.is_dirty.set(true);
         Ok(())
     }
 }
@@ -158,12 +198,7 @@ impl Blob for ViewFile {
     }
 
     async fn sync(&self) -> Result<(), DiskError> {
-        let State { views, copies, is_dirty } = &mut *self.store.state().await?;
-        if *is_dirty && let Some(copies) = copies {
-            copies.save(views).await?;
-        }
-        *is_dirty = false;
-        Ok(())
+        if self.store.0.has_unsent_vote.get() { self.store.save().await } else { Ok(()) }
     }
 
     async fn start_sync(&self) -> Handle<()> {

@@ -188,3 +188,30 @@ fn a_failed_write_is_reported_and_leaves_the_last_copy_alone() {
         assert!(read(&*folder(&context)).await.unwrap() == after(4));
     });
 }
+
+#[test]
+fn certificates_reach_the_disk_with_the_next_vote_or_save_and_not_before() {
+    boot(Runner::default(), async |context| {
+        let (store, disk, mut synced) = (open(&context), folder(&context), 0);
+        vote(&store, &mut synced, 1).await;
+        store.note_vote_sent();
+        vote(&store, &mut synced, 3).await;
+        drop(store);
+        assert!(read(&*disk).await.unwrap() == after(1));
+
+        let (store, mut synced) = (open(&context), 1);
+        store.note_vote_sent();
+        vote(&store, &mut synced, 4).await;
+        store.note_vote_signed();
+        vote(&store, &mut synced, 5).await;
+        drop(store);
+        assert!(read(&*disk).await.unwrap() == after(5));
+
+        let store = open(&context);
+        store.note_vote_sent();
+        vote(&store, &mut synced, 6).await;
+        store.save().await.unwrap();
+        drop(store);
+        assert!(read(&*disk).await.unwrap() == after(6));
+    });
+}

@@ -169,6 +169,15 @@ fn a_log_that_is_never_pruned_writes_no_batch_before_its_block() {
 }
 
 #[test]
+fn a_voter_writes_ahead_though_it_never_prunes() {
+    Machine::new().boot(async |context| {
+        let store = Store::open(context.child("store"), host(&context), spec(), None).await;
+        store.write_ahead();
+        assert!(written_ahead(&store, 0, &batches(1, 64, 1024)).await > 0);
+    });
+}
+
+#[test]
 fn a_lane_spends_and_earns_only_its_own_credit() {
     const BATCH_BYTES: u64 = 11_300;
     let spec = Samples::new().spec;

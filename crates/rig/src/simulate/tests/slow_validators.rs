@@ -289,11 +289,9 @@ fn payments_go_on_while_a_liar_never_finalizes_and_an_honest_disk_is_a_little_sl
     }
 }
 
-/// The slow validator first has to work through the terms that failed before it was believed:
-/// `journal/bug-slow-disks-outlast-every-view.md`.
+/// Terms fail until the bound is long enough, and a fare has to outlive that pause.
 #[test]
-#[should_panic(expected = "the fare outlives the pause")]
-fn known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk() {
+fn payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk() {
     Scene::play(with_a_liar_that_never_finalizes(), async |scene @ Scene(world)| {
         world.machines[2].ailments.lock().sync_delay = seconds(2);
         world.sleep(seconds(10)).await;

@@ -1,0 +1,44 @@
+# From a block's time to its commit
+
+**Problem.** Among 100 validators an idle block took 63 ms to commit, where three message delays need 36. A full one took 113 ms, of which saving was 18. [The vote guard](vote-guard.md) has since added a fourth delay,
+so the floor is now about 48 ms.
+
+## Syncs in series
+
+| Step | With a file for each view | [With two files](vote-journal.md) | Now |
+|---|---|---|---|
+| The leader's vote | 4 | 1 | 1 |
+| A voter's *notarize* | 4 | 1 | 1 |
+| The notarization | 1 | 1 | 0 |
+| The block | 1 | 1 | Beside the votes |
+| A voter's *finalize* | 1 | 1 | 1 |
+| The finalization | 1 | 1 | 0 |
+| The commit | 1 | 1 | 1, beside the live ids |
+| | 13 | 7 | **4** |
+
+Each of the four stands between a signature or a certificate and someone who will rely on it, so none can go.
+
+**Certificates wait for no sync.** A first try changed the engine so that it skipped those syncs, and the network did not recover in 16 simulated seeds of 24. With a file for each view, the next vote's sync
+did not cover the certificate that the vote rested on, which is probably why. Now every sync saves the whole journal, so the store can skip one unless the signer has just signed a vote. The vote guard's word saves
+it too. The engine is unchanged. A slow validator also no longer syncs its way through terms that failed without it, which ended [a pause of minutes](bug-slow-disks-outlast-every-view.md).
+
+**The block is saved while its votes travel.** So the store may hold a block that was never notarized. It already held notarized ones that never committed, and every reader goes by a proven hash.
+
+**Validators had stopped writing batches ahead.** A node that never prunes [got no credit for it](block-log.md), on the grounds that it was a follower. Then validators stopped pruning. They have it again.
+
+## Adding votes up
+
+The library decodes a quorum's signatures only once it has them all, and checks that each is in the subgroup. CPU time for 67 votes of 100, five runs on a busy machine:
+
+| | After the last vote, ms | Before it |
+|---|---|---|
+| The library | 6.1 to 6.4 | 0 |
+| Check only the sum's subgroup | 2.5 to 2.8 | 0 |
+| **And decompress each vote as it arrives** | **1.4 to 1.6** | 1.1 to 1.2 |
+
+What is left is one check of a certificate, which is the floor. There are two such rounds in a commit. Verifying each vote as it arrives was not built: it would take 67 times that check.
+
+## Not done
+
+- **Certificates to fewer peers.** Sending them to four gained nothing among 16. They leave after the sender has what it needs, and the full broadcast is what keeps liars from splitting the honest validators.
+- **The vote guard's delay.** A *notarize* vote cannot stand in for the word. It shows only that its sender has entered that same view, and validators that all restart must be free to nullify it.
