@@ -63,6 +63,11 @@ With both, a pause of 9 s took 8 to 10 s far away, and 6 s on the thin link.
 
 **Not tried.** A window for each peer, which needs no shared estimate. But one piece for each of 99 peers is 50 MB, or 40 s of a thin link.
 
+## A node that is slower than the chain
+
+After one snapshot a node replayed to the top, however long that took. One that lost ground never got there, said only `catching up`, and had the whole peak to replay once the load fell.
+Judging each round of catching up was tried first. The rounds grow geometrically, so a validator with 88% steal said so only after 108 s. It now adds up what it loses block by block.
+
 ## Left
 
 - A node 1.2 s away is never ready, restarted or not. A read gives a quorum one second to answer.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_protocol::{Header, Height, StateSummary};
+use tollway_protocol::{Header, Height, StateSummary, Timestamp};
 
 /// Further behind than this, a node looks for a snapshot however small the blocks are.
 const REPLAY_BLOCKS_MAX: u64 = 2048;
@@ -11,6 +11,9 @@ const REPLAY_BLOCKS_MAX: u64 = 2048;
 /// Blocks are replayed meanwhile, so on a slower link a wrong guess costs only a share of the link.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(1);
 const SNAPSHOT_ACCOUNTS_A_SECOND: f64 = 6e6;
+
+/// A replay that has lost this much on the chain is given up.
+const REPLAY_LOSS_MAX: Duration = Duration::from_secs(16);
 
 /// An idle chain doubles the interval between snapshots this many times.
 const SNAPSHOT_DOUBLINGS_MAX: u32 = 5;
@@ -22,13 +25,21 @@ pub struct CatchUp {
     /// From a fetched snapshot until the top is reached. What remains is replayed, since chasing
     /// newer snapshots might never end.
     pub has_just_fetched: bool,
+    /// The time of the last block replayed, and how much the replay has lost on the chain.
+    replay: (Timestamp, Duration),
     /// The settled height at which the node last diverged.
     diverged_at: Option<Height>,
 }
 
 impl CatchUp {
     pub fn new(snapshot_interval: u64, transfer_time: Duration) -> Self {
-        Self { snapshot_interval, transfer_time, has_just_fetched: false, diverged_at: None }
+        Self {
+            snapshot_interval,
+            transfer_time,
+            has_just_fetched: false,
+            replay: Default::default(),
+            diverged_at: None,
+        }
     }
 
     /// The height that a peer's snapshot must be above, if one would be quicker than replaying from
@@ -40,6 +51,20 @@ impl CatchUp {
             || self.transfer_time.mul_f64(transfers as f64) > snapshot_time(&top.carried);
         let may_exist = blocks > self.snapshot_interval && !self.has_just_fetched;
         (is_far && may_exist).then(|| from.plus(self.snapshot_interval / 2))
+    }
+
+    /// The node `took` so long over the block made at `time`. Returns whether it is slower than the chain.
+    ///
+    /// Such a replay never reaches the top. So a snapshot is allowed again, and the node is not far
+    /// behind when the load falls.
+    pub fn on_replayed(&mut self, time: Timestamp, took: Duration) -> bool {
+        let (previous, lost) = self.replay;
+        // One pause says nothing of the node's speed.
+        let lost = (lost + took.min(REPLAY_LOSS_MAX / 2)).saturating_sub(time.since(previous));
+        let is_too_slow = lost > REPLAY_LOSS_MAX;
+        self.replay = (time, if is_too_slow { Duration::ZERO } else { lost });
+        self.has_just_fetched &= !is_too_slow;
+        is_too_slow
     }
 
     /// Whether the repair needs a peer's snapshot: the node's own has led to this divergence before.
@@ -99,6 +124,24 @@ mod tests {
         assert_eq!(wanted(&catch_up, 9000, 0), None);
         catch_up.has_just_fetched = false;
         assert_eq!(wanted(&catch_up, 9000, 0), Some(Height(60)));
+    }
+
+    #[test]
+    fn a_node_that_replays_more_slowly_than_the_chain_grows_knows_it_and_may_skip_ahead_again() {
+        for (took_ms, given_up_at) in [
+            (vec![500; 200], None),
+            (vec![1000; 200], Some(32)),
+            ([vec![100; 100], vec![1000; 100]].concat(), Some(132)),
+            ([vec![600_000], vec![400; 100], vec![600_000]].concat(), None),
+        ] {
+            let mut catch_up = CatchUp::new(100, Duration::ZERO);
+            catch_up.has_just_fetched = true;
+            let found = (1..).zip(took_ms).position(|(block, took)| {
+                catch_up.on_replayed(Timestamp(500 * block), Duration::from_millis(took))
+            });
+            let may_skip = catch_up.wants_snapshot(Height(10), &header(9000), 0).is_some();
+            assert_eq!((found, may_skip), (given_up_at, given_up_at.is_some()));
+        }
     }
 
     /// With a burn of 400 us these blocks take a core 72 s, while new ones leave it almost no time to gain:

@@ -25,6 +25,8 @@ use crate::{Priority, Watch, limits, metrics::Metrics, p2p::Urgency, watch::or_n
 const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
     peer's snapshot. Copy the file from any operator, and restart";
 
+const TOO_SLOW: &str = "cannot catch up: this machine or its link is too slow for the load";
+
 pub struct Syncer {
     pub source: BlockSource,
     pub snapshots: Snapshots,
@@ -145,7 +147,7 @@ impl Syncer {
     }
 
     /// Commits a traced ancestry one height at a time, as fast as execution follows. Stops early
-    /// on a divergence, and breaks off if a snapshot arrives that is further on.
+    /// on a divergence, and breaks off if a snapshot arrives that is further on, or if it is losing ground.
     async fn commit(&mut self, ancestry: Ancestry) -> Result<ControlFlow<()>, Missing> {
         let source = self.source.clone();
         source.conflicts.tie(&ancestry).await.map_err(|_| Missing)?;
@@ -159,7 +161,9 @@ impl Syncer {
             .map(save)
             .buffered(read_ahead)
             .ready_chunks(self.group_max(&ancestry));
+        let (from, mut began) = (self.committer.height(), source.host.clock());
         while let Some(group) = groups.next().await {
+            let mut is_too_slow = false;
             let saved = group.iter().take_while(|(_, valid)| valid.is_some());
             let saved = Vec::from_iter(saved.map(|&(index, _)| &ancestry[index]));
             let is_synced = self.committer.sync_group(&saved).await;
@@ -181,6 +185,13 @@ impl Syncer {
                 if self.take_snapshot(self.committer.height()).await {
                     return Ok(ControlFlow::Break(()));
                 }
+                let took = source.host.since(std::mem::replace(&mut began, source.host.clock()));
+                is_too_slow |=
+                    height > from && self.catch_up.on_replayed(ancestry[index].0.time, took);
+            }
+            if is_too_slow {
+                tracing::warn!(height = %self.committer.height(), "{TOO_SLOW}");
+                return Ok(ControlFlow::Break(()));
             }
         }
         Ok(ControlFlow::Continue(()))
