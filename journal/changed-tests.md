@@ -368,3 +368,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Pending |
 | `test_each_fare_is_charged_once_across_crashes` | Timed its kills by a fare's saved bytes | Times them by a fare's saved order, and looks up its first attempt | `fares.py` [pays by order](orders.md), and saves no bytes. The kills, the stale transfer and the assertions are the same | Pending |
 | `known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` | Expected to fail | Must pass, without its prefix | [A slow validator no longer syncs its way through failed terms](time-to-commit.md) | Pending |
+| `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back` and `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it` | Voting waits for history, unless the chain stands still | `a_wiped_validator_votes_before_its_history_is_back_and_no_disk_is_spare_until_it_is` | `spare` now says when a disk may go, and voting does not | Pending |
+| `gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole`, `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches` | Pinned the plan of a round of filling | Deleted. `a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one` is new | There is no plan any more | Pending |
+| `a_liar_that_offers_every_gap…`, `a_round_that_brings_nothing…` | Also asserted that the round was `Empty`, and the second timed the survey too | The same time limits. The second polls before its clock starts | Rounds have no verdict, and the poll is another task | Pending |

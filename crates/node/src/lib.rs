@@ -9,6 +9,7 @@ mod executor;
 mod fuse;
 #[cfg(test)]
 mod fuzz;
+mod history;
 mod host;
 pub mod lanes;
 mod leaders;

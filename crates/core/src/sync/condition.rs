@@ -44,7 +44,6 @@ pub enum Activity {
     /// With the step that it is at.
     Recovering(String),
     Diverged,
-    Refilling,
     Voting,
     Following,
     /// It is current, and waits for the views in which it may have voted to pass.
@@ -77,7 +76,6 @@ impl Condition {
             SyncStatus::Recovering(_) if lacks_witnesses => Activity::WaitingForWitnesses,
             SyncStatus::Recovering(step) => Activity::Recovering(step.clone()),
             SyncStatus::Diverged(_) => Activity::Diverged,
-            SyncStatus::Current if self.join == Join::Refilling => Activity::Refilling,
             SyncStatus::Current if self.is_voting() => Activity::Voting,
             SyncStatus::Current if !self.is_validator => Activity::Following,
             SyncStatus::Current if self.join != Join::Voting => Activity::Fenced,
@@ -136,7 +134,6 @@ mod tests {
             (Condition { sync: SyncStatus::Diverged(String::new()), ..healthy() }, Diverged),
             (Condition { join: Join::Voting, ..recovering() }, Recovering("a step".into())),
             (Condition { join: Join::CatchingUp(7), ..healthy() }, Fenced),
-            (Condition { join: Join::Refilling, ..healthy() }, Refilling),
             (Condition { is_validator: false, join: Join::Following, ..healthy() }, Following),
             (hindered(Hindrance::LeftBehind), Behind),
             (hindered(Hindrance::DiskHangs(MINUTE)), DiskHangs(MINUTE)),

@@ -14,8 +14,6 @@ pub enum Join {
     Fenced(Floor),
     /// It waits to be current with a block of this view or a later one.
     CatchingUp(u64),
-    /// It has lost data, and waits until it has its old blocks back.
-    Refilling,
     Voting,
     /// It is no validator, and has heard of a finalization.
     Following,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::sync::Progress;
+use tollway_core::{history::Holdings, sync::Progress};
 use tollway_ledger::Restore;
 use tollway_protocol::{
     Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, Signature, SignedHeight, VoteScheme,
@@ -66,7 +66,7 @@ fn requests() {
         Request::FirstBlock,
         Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
-        Request::Kept { from: Height(3) },
+        Request::Holdings,
         Request::EnteredView,
         Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),
@@ -97,7 +97,10 @@ fn responses() {
             sync_ms: 7,
         }),
         Response::Compared(Box::new(finality.clone())),
-        Response::Kept(vec![(Height(3), Height(9))]),
+        Response::Holdings(Holdings {
+            blocks: vec![(Height(3), Height(9))],
+            shares: vec![(Height(1), Height(2))],
+        }),
         Response::SignedHeight(SignedHeight {
             validator: 1,
             voted: Height(9),

@@ -3,6 +3,7 @@
 //! Each file is named for the module whose bounds it holds.
 
 mod consensus;
+mod history;
 mod lanes;
 mod p2p;
 mod process;
@@ -10,4 +11,4 @@ mod rpc;
 mod store;
 mod sync;
 
-pub use self::{consensus::*, lanes::*, p2p::*, process::*, rpc::*, store::*, sync::*};
+pub use self::{consensus::*, history::*, lanes::*, p2p::*, process::*, rpc::*, store::*, sync::*};

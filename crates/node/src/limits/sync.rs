@@ -59,8 +59,7 @@ pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
 /// How much longer the last f of them have.
 pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
 
-/// Offers of a snapshot, or of one gap's blocks, that are tried in one attempt, so that false offers
-/// cost a bounded time.
+/// Offers of a snapshot that are tried in one attempt, so that false offers cost a bounded time.
 pub const OFFERS_TRIED: usize = 3;
 
 /// How long catching up waits for a snapshot before it tries blocks meanwhile.
@@ -84,12 +83,11 @@ pub const CHUNK_FAILURES_MAX: usize = 3;
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 
-/// The pace of filling in old history, and the pause between two looks for gaps in it.
-pub const BACKFILL_BYTES_A_SECOND: f64 = 40e6;
+/// The pause between two looks for gaps in history.
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
 
-/// Tries at filling gaps that take their first step at once.
-pub const FILLS_BEGUN_AT_ONCE: usize = 12;
+/// Stretches of missing blocks that are fetched at once.
+pub const FILLS_AT_ONCE: usize = 12;
 
 /// How often the file of headers is synced. It is well within [`RETENTION_SLACK`], so that a header is
 /// durable before its block can be pruned.
@@ -99,13 +97,8 @@ pub const LINEAGE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
 /// finalization. Each adds 236 bytes to every certificate of the block.
 pub const PROOF_DESCENDANTS_TOLERATED: u64 = 8;
 
-/// The runs of kept blocks in one answer to a peer, and the gaps in one status.
-pub const KEPT_RUNS_MAX: usize = 16;
-
-/// A validator that is fetching its history votes all the same once the chain has stood still for this
-/// long, and for so many block intervals more. Both are longer than replacing a leader takes.
-pub const REFILL_STALL: Duration = Duration::from_secs(2);
-pub const REFILL_STALL_INTERVALS: u32 = 4;
+/// The gaps in one status.
+pub const GAPS_SHOWN_MAX: usize = 16;
 
 // Serving peers
 

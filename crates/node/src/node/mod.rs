@@ -18,6 +18,7 @@ use crate::{
     Host, Leaders, Watch,
     chain::ChainHandle,
     consensus::{Oversight, Standing},
+    history::Poll,
     lanes::Lanes,
     metrics::Stages,
     old_blocks::OldBlocks,
@@ -36,6 +37,7 @@ pub struct Node {
     pub store: Store,
     pub(crate) old_blocks: Arc<dyn OldBlocks>,
     pub(crate) retention: Retention,
+    pub(crate) poll: Poll,
     pub live_ids: Arc<LiveIds>,
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,

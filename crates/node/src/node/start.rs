@@ -17,6 +17,7 @@ use crate::{
     consensus::{Consensus, Deriver, ENGINE_START, Oversight, Proposer, Standing, Voter},
     disk,
     executor::Executor,
+    history::{Poll, holdings},
     lanes::{Fetcher, Lanes},
     limits,
     metrics::Metrics,
@@ -24,8 +25,9 @@ use crate::{
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal, Proofs,
-        Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness, stop_if_abandoned,
+        Backfill, BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal,
+        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
+        stop_if_abandoned,
     },
 };
 
@@ -135,6 +137,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         store: store.clone(),
         old_blocks: Arc::new(store.clone()),
         retention,
+        poll: Poll::new(host.clone(), peers.clone()),
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),
         stages: metrics.stages.clone(),
@@ -208,13 +211,15 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         deriver,
         surveys,
     };
-    let (retention, refill) = (node.retention.clone(), Watch::default());
-    let upkeep = Upkeep { source: source.clone(), snapshots, retention, refill };
+    let (retention, poll) = (node.retention.clone(), node.poll.clone());
+    let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };
+    let (store, first_height) = (node.store.clone(), setup.first_height.max(Height(1)));
+    host.spawn("poll", poll.clone().run(node.chain(), first_height, move || holdings(&store)));
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
     host.spawn("sync", syncer.run(node.join.clone()));
-    host.spawn("upkeep", upkeep.clone().snapshot_and_prune(interval));
-    host.spawn("backfill", upkeep.clone().backfill());
+    host.spawn("upkeep", upkeep.snapshot_and_prune(interval));
+    host.spawn("backfill", Backfill { source: source.clone(), retention, poll }.run());
     let lineage = source.conflicts.lineage.clone();
     let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
@@ -248,7 +253,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         freshness,
         witness,
         resumer,
-        upkeep,
         may_begin,
         stage,
         is_behind: node.is_behind.clone(),

@@ -33,7 +33,7 @@ impl Node {
                     .or(lanes.read(|machine, _| machine.executed_by(validator))),
             }
         };
-        let gaps = self.retention.gaps().into_iter().take(limits::KEPT_RUNS_MAX);
+        let gaps = self.retention.gaps().into_iter().take(limits::GAPS_SHOWN_MAX);
         let (view, report) = (lanes.view().get(), self.oversight.report.get());
         let describe_ending = |ending: &Ending| api::Eviction {
             term: ending.term.0,
@@ -50,6 +50,7 @@ impl Node {
             settled_height: settled.unwrap_or_default(),
             earliest_height: history.map(|kept| *kept.start()),
             gaps: gaps.map(Into::into).collect(),
+            spare: self.poll.spare(),
             voting: condition.is_voting(),
             activity: self.describe(condition.activity()),
             conflicting_chain: self.is_halted(),
@@ -106,9 +107,6 @@ impl Node {
             }
             Activity::Recovering(step) => step,
             Activity::Diverged => "diverged".into(),
-            Activity::Refilling => {
-                format!("fetching the {} old blocks that it lacks", self.retention.missing_blocks())
-            }
             Activity::Voting => "voting".into(),
             Activity::Following => "following".into(),
             Activity::Fenced => "waiting out the views in which it may have voted".into(),

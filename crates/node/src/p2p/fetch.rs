@@ -125,14 +125,15 @@ mod tests {
     use crate::testbed::Testbed;
 
     async fn is_kept(response: Response) -> Option<()> {
-        matches!(response, Response::Kept(_)).then_some(())
+        matches!(response, Response::Holdings(_)).then_some(())
     }
 
     #[test]
     fn peers_that_stall_hold_a_fetch_up_for_less_than_a_timeout_and_only_once() {
         Testbed::run(13, 3, async |testbed| {
-            let peers = testbed
-                .peers(|peer, _| ready((peer == PeerId(12)).then_some(Response::Kept(Vec::new()))));
+            let peers = testbed.peers(|peer, _| {
+                ready((peer == PeerId(12)).then_some(Response::Holdings(Default::default())))
+            });
             for _ in 0..20 {
                 let began = testbed.host.clock();
                 let fetch = peers.fetch(Urgency::Recent, || Request::Progress, is_kept);
@@ -159,7 +160,7 @@ mod tests {
                         Request::Progress if is_slow => Duration::from_millis(700),
                         _ => HONEST_DELAY,
                     };
-                    host.sleep(delay).map(|()| Some(Response::Kept(Vec::new())))
+                    host.sleep(delay).map(|()| Some(Response::Holdings(Default::default())))
                 });
                 bed.keep_in_touch(&peers);
                 let began = bed.host.clock();
@@ -178,7 +179,9 @@ mod tests {
         Testbed::run(4, 3, async |bed| {
             let (host, delay) = (bed.host.clone(), limits::FETCH_TIMEOUT * 7 / 8);
             let peers = bed.peers(move |peer, _| match peer {
-                PeerId(1) => host.sleep(delay).map(|()| Some(Response::Kept(Vec::new()))).boxed(),
+                PeerId(1) => {
+                    host.sleep(delay).map(|()| Some(Response::Holdings(Default::default()))).boxed()
+                }
                 _ => ready(Some(Response::Nothing)).boxed(),
             });
             bed.host.sleep(2 * limits::PEER_SILENCE).await;
@@ -202,7 +205,7 @@ mod tests {
                 *free_at = now.max(*free_at) + crossing * others as u32;
                 wait = free_at.duration_since(now).unwrap();
             }
-            host.sleep(wait).map(|()| Some(Response::Kept(Vec::new())))
+            host.sleep(wait).map(|()| Some(Response::Holdings(Default::default())))
         });
         bed.keep_in_touch(&peers);
         bed.host.sleep(limits::PEER_SILENCE).await;

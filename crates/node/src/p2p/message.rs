@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_core::{lanes::Cut, sync::Progress};
+use tollway_core::{history::Holdings, lanes::Cut, sync::Progress};
 use tollway_protocol::{
     CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
     stream::FRAME_BYTES_MAX,
@@ -42,10 +42,8 @@ pub enum Request {
     /// One of the asker's committed blocks, for the peer to compare with its own chain.
     Compare(Box<Finality>),
     FirstBlock,
-    /// Which committed blocks the peer keeps, from this height up.
-    Kept {
-        from: Height,
-    },
+    /// Which heights the peer holds.
+    Holdings,
     /// What the peer has that takes a node past the operators' choice of a chain.
     Choice,
     /// The peer's own cut, as the leader of this view.
@@ -91,7 +89,7 @@ impl Request {
             | Self::Progress
             | Self::SignedHeight(_)
             | Self::FirstBlock
-            | Self::Kept { .. }
+            | Self::Holdings
             | Self::Choice
             | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
@@ -114,8 +112,7 @@ pub enum Response {
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
-    /// The first and last height of each unbroken run, ascending.
-    Kept(Vec<(Height, Height)>),
+    Holdings(Holdings),
     /// The latest finalization that the peer trusts, and its vote for the block after the chosen one.
     Choice {
         finalization: Option<Finalization>,

@@ -71,6 +71,10 @@ impl Collector for NetworkMetrics {
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
         ];
         let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
+        if let Some(spare) = node.poll.spare().map(|spare| ConstGauge::new(i64::from(spare))) {
+            let (name, help) = ("tollway_history_spare", "More disks that may be lost");
+            spare.encode(encoder.encode_descriptor(name, help, None, spare.metric_type())?)?;
+        }
         encode_gauges(&mut encoder, gauges)
     }
 }

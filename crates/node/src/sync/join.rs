@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, future::join_all};
 use tollway_core::sync::{Floor, Join, VoteGuard};
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
-use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Upkeep, Witness, fence};
+use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
     consensus::ENGINE_START,
@@ -25,7 +25,6 @@ pub struct Joiner {
     pub freshness: Freshness,
     pub witness: Witness,
     pub resumer: Resumer,
-    pub upkeep: Upkeep,
     pub may_begin: Watch<bool>,
     pub stage: Watch<Join>,
     pub is_behind: Watch<bool>,
@@ -104,9 +103,7 @@ impl Joiner {
 
         self.earlier_view.set(Some(earlier_view));
         let mut ordered = self.catch_up(Join::Fenced(floor)).await;
-        if floor != Floor::GENESIS || self.upkeep.has_lost_history() {
-            self.stage.set(Join::Refilling);
-            self.upkeep.until_refilled().await;
+        if floor != Floor::GENESIS {
             self.hear_what_was_missed().await;
             ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;
         }

@@ -1,6 +1,7 @@
 //! Committing what is finalized, and coming back from a crash, a lost disk or a divergence.
 //! `docs/recovery.md` has the arguments.
 
+mod backfill;
 mod catch_up;
 mod choice;
 mod commit;
@@ -19,6 +20,7 @@ mod surveys;
 mod unreadable_journal;
 mod upkeep;
 
+pub use backfill::Backfill;
 pub use catch_up::Syncer;
 pub use choice::{Resumer, stop_if_abandoned};
 pub use commit::Committer;

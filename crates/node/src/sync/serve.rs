@@ -1,7 +1,7 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that a
 //! few peers cannot use up either.
 
-use std::{ops::RangeInclusive, time::SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::{StreamExt, future::OptionFuture};
@@ -13,6 +13,7 @@ use super::{BlockSource, Freshness, Resumer, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
+    history::holdings,
     limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
     store::Store,
@@ -125,7 +126,7 @@ impl Server {
             Request::FirstBlock => {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
-            Request::Kept { from } => Some(kept(store, from)),
+            Request::Holdings => Some(Response::Holdings(holdings(store))),
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::EnteredView
@@ -157,12 +158,6 @@ impl Server {
         }
         Some(batches)
     }
-}
-
-/// The asker moves `from` up as it fills its gaps, and so learns of the runs left out here.
-fn kept(store: &Store, from: Height) -> Response {
-    let runs = store.runs(from).into_iter().take(limits::KEPT_RUNS_MAX);
-    Response::Kept(runs.map(RangeInclusive::into_inner).collect())
 }
 
 async fn headers(store: &Store, top: Height, count: u16) -> Response {

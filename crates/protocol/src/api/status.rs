@@ -26,6 +26,10 @@ pub struct Status {
     /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.
     #[serde(default)]
     pub gaps: Vec<Gap>,
+    /// How many more validators may lose their disks with no history lost, even if f others lie. It is
+    /// from a poll of the last few seconds, and null without one. Wipe a validator only if it is 1 or more.
+    #[serde(default)]
+    pub spare: Option<i32>,
     /// Whether its votes count now. If not, `activity` says why.
     pub voting: bool,
     /// Whether it can write in its lane. A follower has none, and a validator's is shut for a while after a start.

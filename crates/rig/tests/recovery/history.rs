@@ -5,7 +5,7 @@ use std::{fs, path::Path, time::Duration};
 use anyhow::{Result, ensure};
 use tollway_client::Client;
 use tollway_node::process::{Config, Retention};
-use tollway_protocol::{AccountId, Code, Height, api};
+use tollway_protocol::{AccountId, Code, Height};
 
 use crate::trial::{MARKED, Trial};
 
@@ -13,9 +13,6 @@ const FOLLOWER: usize = 4;
 const SHORT_RETENTION: [&str; 2] = ["--retention", "10s"];
 
 const MISSING: &str = "tollway_history_missing_blocks";
-
-/// What a validator logs when it votes without its history, since the chain needs it to.
-const NEEDED: &str = "the chain stands still";
 
 async fn prunes(
     trial: &Trial,
@@ -114,9 +111,8 @@ async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
         configure(&trial, node, "1s", trial.certified())?;
         wipe(&mut trial, node).await?;
         trial.recovers(node).await?;
-        let has_all = |status: &api::Status| status.earliest_height == Some(Height(1));
-        let has_all = async || trial.nodes[node].status().await.is_ok_and(|it| has_all(&it));
-        trial.network.until("the wiped validator has every block again", has_all).await?;
+        let status = trial.shows(node, |status| status.spare >= Some(1)).await?;
+        ensure!(status.earliest_height == Some(Height(1)), "a disk is spare too soon: {status:?}");
     }
     trial.network.start(FOLLOWER)?;
     let has_early = async || trial.nodes[FOLLOWER].block_transfers(early).await.is_ok();
@@ -125,49 +121,26 @@ async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_wiped_validator_says_that_it_votes_only_once_its_history_is_back() -> Result<()> {
+async fn a_wiped_validator_votes_before_its_history_is_back_and_no_disk_is_spare_until_it_is()
+-> Result<()> {
     let mut trial = with_a_long_refill().await?;
-    wipe(&mut trial, 0).await?;
-    trial.network.wait_for(0, |status| status.voting).await?;
-    let gaps = trial.nodes[0].status().await?.gaps;
-    let log = trial.network.log(0);
-    ensure!(log.contains("history has a gap"), "it skipped no block");
-    ensure!(gaps.is_empty() || log.contains(NEEDED), "it votes, and lacks {gaps:?}");
-    trial.audit().await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it() -> Result<()> {
-    let mut trial = with_a_long_refill().await?;
-    let times_needed = |trial: &Trial| trial.network.log(0).matches(NEEDED).count();
     let mut misses = 0;
-    let before = loop {
-        // The longer the chain, the more it will lack.
-        trial.certifies(30).await?;
-        let before = times_needed(&trial);
+    loop {
         wipe(&mut trial, 0).await?;
-        let is_refilling = async || {
-            let status = trial.nodes[0].status().await;
-            status.is_ok_and(|status| status.voting || status.activity.contains("old blocks"))
-        };
-        trial.network.until("it waits for its history", is_refilling).await?;
-        trial.crash(1).await?;
-        // On a crowded machine it may have fetched most of them by now. This many take it five seconds.
-        let missing = trial.network.probe(0).count(MISSING).await?;
-        println!("it lacks {missing} blocks");
-        if missing >= 100 {
-            break before;
+        let status = trial.shows(0, |status| status.voting).await?;
+        ensure!(status.gaps.is_empty() || status.spare < Some(1), "{status:?}");
+        let whole = trial.shows(0, |status| status.spare >= Some(1)).await?;
+        ensure!(whole.gaps.is_empty() && whole.spare == Some(1), "{whole:?}");
+        if !status.gaps.is_empty() {
+            break;
         }
+        // On a crowded machine it may have fetched them all before it was seen to vote.
         misses += 1;
-        ensure!(misses < 5, "it never lacked enough blocks when the chain came to need it");
-        trial.network.start(1)?;
-        trial.recovers(0).await?;
-        trial.recovers(1).await?;
-    };
-    trial
-        .network
-        .until("it says that it is needed", async || times_needed(&trial) > before)
-        .await?;
+        ensure!(misses < 5, "it never voted while it lacked blocks");
+    }
+    ensure!(trial.network.probe(0).count(MISSING).await? == 0);
+    trial.crash(1).await?;
+    trial.shows(0, |status| status.spare == Some(0)).await?;
     trial.certifies(5).await?;
     trial.network.start(1)?;
     trial.audit().await
@@ -182,8 +155,9 @@ async fn a_gap_that_nobody_can_fill_keeps_no_validator_from_voting() -> Result<(
     config.history.retention = Retention::Forever;
     config.write(&folder)?;
     wipe(&mut trial, 0).await?;
-    trial.network.wait_for(0, |status| status.voting).await?;
-    ensure!(!trial.nodes[0].status().await?.gaps.is_empty(), "it has no gap");
+    trial.shows(0, |status| status.voting).await?;
+    let status = trial.shows(0, |status| status.spare.is_some()).await?;
+    ensure!(!status.gaps.is_empty() && status.spare < Some(0), "{status:?}");
     Ok(())
 }
 

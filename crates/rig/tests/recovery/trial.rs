@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tollway_client::{Client, Node};
-use tollway_protocol::{AccountId, Amount, ChainSpec, Height};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Height, api};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -98,6 +98,21 @@ impl Trial {
             .wait_for(node, |status| status.voting && status.executed_height >= goal)
             .await?;
         self.network.until("the node answers", async || self.answers(node, MARKED).await).await
+    }
+
+    /// The first status of the node that satisfies `condition`.
+    pub async fn shows(
+        &self,
+        node: usize,
+        condition: fn(&api::Status) -> bool,
+    ) -> Result<api::Status> {
+        let mut found = None;
+        let look = async || {
+            found = self.nodes[node].status().await.ok().filter(condition);
+            found.is_some()
+        };
+        self.network.until(&format!("node {node} has the awaited status"), look).await?;
+        Ok(found.expect("the wait is over"))
     }
 
     /// Proves that the node has recovered, by crashing another so that no block commits without it.

@@ -1,0 +1,167 @@
+//! What the nodes say that they hold. No claim is checked, so f of the validators' may be false.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_protocol::Height;
+
+use super::Thresholds;
+
+type Run = RangeInclusive<Height>;
+
+/// One node's claim. Each list has the first and last height of each unbroken run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdings {
+    /// Whole blocks.
+    pub blocks: Vec<(Height, Height)>,
+    /// Heights of which it has the headers and a share.
+    pub shares: Vec<(Height, Height)>,
+}
+
+/// The answers to one poll, the asker's own included.
+#[derive(Clone, Debug, Default)]
+pub struct Census {
+    pub validators: Vec<Holdings>,
+    pub followers: Vec<Holdings>,
+}
+
+/// Heights that all have the same holders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub heights: Run,
+    /// Validators with the blocks or a share.
+    pub holders: usize,
+    /// Validators with a share.
+    pub with_shares: usize,
+    /// Nodes with the blocks, followers included.
+    pub with_blocks: usize,
+}
+
+impl Census {
+    /// How many more validators may lose their disks, by the worst held of these heights. Lower ones were
+    /// given up, and count only if an honest validator holds them, so that no setting loses a block.
+    pub fn spare(&self, thresholds: Thresholds, heights: &Run) -> i32 {
+        let mut stretches = self.stretches(&(Height(1)..=*heights.end()));
+        stretches
+            .retain(|it| it.heights.end() >= heights.start() || it.holders > thresholds.faults());
+        let fewest = stretches.iter().map(|stretch| stretch.holders).min();
+        thresholds.spare(fewest.unwrap_or(self.validators.len()))
+    }
+
+    /// `heights`, cut wherever a claim begins or ends. A false claim can only cut them finer.
+    pub fn stretches(&self, heights: &Run) -> Vec<Stretch> {
+        if heights.is_empty() {
+            return Vec::new();
+        }
+        let (validators, nodes) = (self.validators.iter(), self.validators.iter());
+        let either = validators.clone().map(|it| [&it.blocks[..], &it.shares].concat());
+        let holders = Tally::of(heights, either);
+        let with_shares = Tally::of(heights, validators.map(|it| it.shares.clone()));
+        let with_blocks =
+            Tally::of(heights, nodes.chain(&self.followers).map(|it| it.blocks.clone()));
+
+        let edges = with_shares.0.keys().chain(with_blocks.0.keys()).copied();
+        let mut firsts = Vec::from_iter(edges.filter(|edge| heights.contains(edge)));
+        firsts.sort_unstable();
+        firsts.dedup();
+        let lasts = firsts.iter().skip(1).map(|next| next.minus(1)).chain([*heights.end()]);
+        let stretch = |(&first, last)| Stretch {
+            heights: first..=last,
+            holders: holders.at(first),
+            with_shares: with_shares.at(first),
+            with_blocks: with_blocks.at(first),
+        };
+        firsts.iter().zip(lasts).map(stretch).collect()
+    }
+}
+
+/// How many nodes claim the heights from each key up to the next.
+struct Tally(BTreeMap<Height, isize>);
+
+impl Tally {
+    /// A node counts once, however its runs overlap.
+    fn of(within: &Run, claims: impl Iterator<Item = Vec<(Height, Height)>>) -> Self {
+        let mut steps = BTreeMap::from([(*within.start(), 0)]);
+        for mut runs in claims {
+            runs.sort_unstable();
+            let mut uncounted = *within.start();
+            for (first, last) in runs {
+                let (first, last) = (first.max(uncounted), last.min(*within.end()));
+                if first <= last {
+                    uncounted = last.next();
+                    *steps.entry(first).or_default() += 1;
+                    *steps.entry(uncounted).or_default() -= 1;
+                }
+            }
+        }
+        let mut count = 0;
+        for step in steps.values_mut() {
+            count += *step;
+            *step = count;
+        }
+        Self(steps)
+    }
+
+    fn at(&self, height: Height) -> usize {
+        self.0.range(..=height).next_back().map_or(0, |(_, &count)| count as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holdings(blocks: &[(u64, u64)], shares: &[(u64, u64)]) -> Holdings {
+        let runs =
+            |runs: &[(u64, u64)]| runs.iter().map(|&(a, b)| (Height(a), Height(b))).collect();
+        Holdings { blocks: runs(blocks), shares: runs(shares) }
+    }
+
+    #[test]
+    fn spare_goes_by_the_worst_held_height_and_counts_each_validator_once_and_no_follower() {
+        let whole = holdings(&[(1, 100)], &[]);
+        for (fourth, spare) in [
+            (Some(whole.clone()), 1),
+            (Some(holdings(&[(51, 100)], &[(1, 50)])), 1),
+            (Some(holdings(&[(52, 100)], &[(1, 50)])), 0),
+            (Some(holdings(&[(1, 99)], &[])), 0),
+            (Some(holdings(&[(0, u64::MAX), (1, 100), (9, 2)], &[(1, 100), (1, 100)])), 1),
+            (None, 0),
+        ] {
+            let mut validators = vec![whole.clone(); 3];
+            validators.extend(fourth.clone());
+            let census = Census { validators, followers: vec![whole.clone()] };
+            let found = census.spare(Thresholds::among(4), &(Height(1)..=Height(100)));
+            assert_eq!(found, spare, "{fourth:?}");
+        }
+    }
+
+    #[test]
+    fn blocks_that_were_given_up_count_only_if_more_than_f_validators_hold_them() {
+        for (keepers, spare) in [(0, 1), (1, 1), (2, -1), (3, 0), (4, 1)] {
+            let claim = |number| holdings(&[(if number < keepers { 1 } else { 50 }, 100)], &[]);
+            let census = Census { validators: (0..4).map(claim).collect(), followers: Vec::new() };
+            assert_eq!(census.spare(Thresholds::among(4), &(Height(50)..=Height(100))), spare);
+        }
+    }
+
+    #[test]
+    fn a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one() {
+        let census = Census {
+            validators: vec![holdings(&[(0, u64::MAX)], &[]), holdings(&[(17, 30)], &[(1, 11)])],
+            followers: vec![holdings(&[(14, 14)], &[])],
+        };
+        let stretches = census.stretches(&(Height(10)..=Height(20))).into_iter();
+        let found = stretches.map(|it| {
+            (it.heights.start().0, it.heights.end().0, it.holders, it.with_shares, it.with_blocks)
+        });
+        let expected = [
+            (10, 11, 2, 1, 1),
+            (12, 13, 1, 0, 1),
+            (14, 14, 1, 0, 2),
+            (15, 16, 1, 0, 1),
+            (17, 20, 2, 0, 2),
+        ];
+        assert_eq!(Vec::from_iter(found), expected);
+    }
+}

@@ -1,0 +1,5 @@
+//! The history that the validators keep together.
+
+mod poll;
+
+pub use self::poll::{Poll, holdings};
