@@ -16,6 +16,7 @@ mod state;
 mod summary;
 pub mod throttle;
 mod tree;
+mod verified;
 
 pub use live_ids::{LiveIds, Ordered};
 pub use reserve::{Admission, Reserve};
@@ -24,3 +25,4 @@ pub use state::{
 };
 pub use summary::Summary;
 pub use throttle::Pace;
+pub use verified::{Verification, Verified};

@@ -40,3 +40,7 @@ pub const PACE_DURATION_MIN: Duration = Duration::from_millis(20);
 /// How many recent signature checks it takes the median of, and the fewest signatures that count.
 pub const CHECK_SAMPLES: usize = 31;
 pub const CHECK_SIGNATURES_MIN: usize = 512;
+
+/// A node remembers at least this many of the transfers that it has verified, and at most twice as many.
+/// It is what fits in a hash table of 4 MB.
+pub const VERIFIED_TRANSFERS: usize = 114_688;

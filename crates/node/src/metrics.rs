@@ -34,6 +34,7 @@ pub struct Metrics {
     pub stages: Stages,
     ordered_transfers: Counter,
     pub refused_transfers: Counter,
+    pub verified_signatures: Counter,
     pub executed_transfers: Counter,
     pub budget: Gauge,
     pub backlog: Gauge,
@@ -66,6 +67,10 @@ impl Metrics {
             refused_transfers: counter(
                 "refused_transfers",
                 "Transfers that cuts named and blocks left out",
+            ),
+            verified_signatures: counter(
+                "verified_signatures",
+                "Transfers in other lanes whose signatures this node verified itself",
             ),
             executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),

@@ -77,7 +77,7 @@ impl ChainSpec {
         namespace(self.id, purpose)
     }
 
-    pub(crate) fn transfer_namespace(&self) -> &[u8] {
+    pub fn transfer_namespace(&self) -> &[u8] {
         &self.transfer_namespace
     }
 }

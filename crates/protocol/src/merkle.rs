@@ -26,6 +26,10 @@ impl Tree {
         Self { levels }
     }
 
+    pub fn leaves(&self) -> &[Hash] {
+        &self.levels[0]
+    }
+
     pub fn root(&self) -> Hash {
         let top = self.levels.last().and_then(|level| level.first());
         top.copied().unwrap_or(Hash::ZERO)

@@ -1,8 +1,9 @@
-//! Checking batches: that their gateways signed them, and that their senders signed every transfer.
+//! The two steps of checking a batch. *Opening* it shows that its gateway signed these bytes, and is cheap.
+//! *Verifying* it shows that its senders signed every transfer, and is not.
 
 use std::sync::Arc;
 
-use tollway_ledger::{DamagedKey, State};
+use tollway_ledger::{DamagedKey, State, Verification, Verified};
 use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader, ValidatorIndex};
 
 use super::{LaneBatch, log::Stage};
@@ -10,7 +11,7 @@ use crate::PeerId;
 
 /// Work for one thread. Signatures are cheaper by the thousand, so it spans lanes.
 #[derive(Debug)]
-pub struct Check(pub(super) Vec<Job>);
+pub struct Check(pub(super) Vec<Job>, pub(super) Arc<Verified>);
 
 #[derive(Debug)]
 pub(super) struct Job {
@@ -20,6 +21,17 @@ pub(super) struct Job {
     pub tip: LaneTip,
     pub from: PeerId,
     pub batch: LaneBatch,
+    /// `None` unless an earlier check has opened it.
+    pub opened: Option<Arc<Batch>>,
+    pub verify: Verify,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verify {
+    No,
+    Together,
+    /// For a lane that has held a forgery, which makes all that is verified with it be verified again.
+    Apart,
 }
 
 /// A [`Check`] that has been run.
@@ -27,39 +39,39 @@ pub(super) struct Job {
 pub struct Checked {
     /// `None` for a batch that is not what its gateway signed.
     pub(super) stages: Vec<(Job, Option<Stage>)>,
-    /// This node's copy of a key is wrong, so some batches were left unchecked.
+    /// This node's copy of a key is wrong, so some batches were left unverified.
     pub damage: Option<DamagedKey>,
+    /// How many transfers' signatures were verified and held, and how many more were copies of such.
+    pub signatures: usize,
+    pub copies: usize,
 }
 
 impl Check {
     /// `keys` is any committed state. An account's key never changes, so every node that has the
     /// senders' keys comes to the same verdict, whenever it checks.
     pub fn run(self, spec: &ChainSpec, keys: &State) -> Checked {
-        let all_signed = SignedBatchHeader::are_signed(spec, self.0.iter().map(Job::signed));
+        let Self(jobs, verified) = self;
+        let unopened = jobs.iter().filter(|job| job.opened.is_none());
+        let all_signed = SignedBatchHeader::are_signed(spec, unopened.map(Job::signed));
         let open = |job: Job| {
-            let is_signed = all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
-            let stage = job.decode().filter(|_| is_signed).map(|batch| {
+            let is_signed = || all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
+            let batch = job.opened.clone().or_else(|| job.decode().filter(|_| is_signed()));
+            let stage = batch.map(|batch| {
                 let senders = batch.transfers().iter().map(|signed| signed.transfer.signer());
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),
-                    _ => Stage::Checked(Arc::new(batch)),
+                    _ => Stage::Opened(batch),
                 }
             });
             (job, stage)
         };
-        let mut checked = Checked { stages: self.0.into_iter().map(open).collect(), damage: None };
+        let stages = jobs.into_iter().map(open).collect();
+        let mut checked = Checked { stages, damage: None, signatures: 0, copies: 0 };
 
-        let transfers = checked.sound().flat_map(|(_, batch)| batch.transfers());
-        if keys.are_signed(spec, transfers) == Ok(true) {
-            return checked;
-        }
-        for (_, stage) in &mut checked.stages {
-            let Some(Stage::Checked(batch)) = stage else { continue };
-            match keys.are_signed(spec, batch.transfers()) {
-                Ok(true) => {}
-                Ok(false) => *stage = Some(Stage::Failed),
-                Err(damage) => (*stage, checked.damage) = (Some(Stage::Unchecked), Some(damage)),
-            }
+        let together = checked.unverified(|verify| verify == Verify::Together);
+        checked.verify(&together, spec, keys, &verified);
+        for index in checked.unverified(|verify| verify != Verify::No) {
+            checked.verify(&[index], spec, keys, &verified);
         }
         checked
     }
@@ -71,13 +83,13 @@ impl Job {
     }
 
     /// `None` unless the header is this lane's, and the transfers are those that it names.
-    fn decode(&self) -> Option<Batch> {
+    fn decode(&self) -> Option<Arc<Batch>> {
         let (header, batch) =
             (self.signed().header, Batch::decode(self.batch.transfers.clone()).ok()?);
         let is_named = header.gateway == self.gateway
             && header.root == batch.digest()
             && self.batch.weight() == batch.weight();
-        is_named.then_some(batch)
+        is_named.then(|| Arc::new(batch))
     }
 }
 
@@ -88,11 +100,48 @@ impl Checked {
         failed.map(|(job, _)| job.lane)
     }
 
-    /// The batches that passed, each with its lane.
-    pub fn sound(&self) -> impl Iterator<Item = (ValidatorIndex, &Arc<Batch>)> {
-        self.stages.iter().filter_map(|(job, stage)| match stage {
-            Some(Stage::Checked(batch)) => Some((job.lane, batch)),
-            _ => None,
-        })
+    /// The batches that this check has opened and found no fault with, each with its lane.
+    pub fn opened(&self) -> impl Iterator<Item = (ValidatorIndex, &Arc<Batch>)> {
+        self.passed().filter(|(job, _)| job.opened.is_none()).map(|(job, batch)| (job.lane, batch))
+    }
+
+    /// How many transfers it has dealt with, by which a node measures its speed. Copies do not count, or
+    /// a liar could raise that speed with them.
+    pub fn transfers(&self) -> usize {
+        self.passed().map(|(_, batch)| batch.transfers().len()).sum::<usize>() - self.copies
+    }
+
+    fn passed(&self) -> impl Iterator<Item = (&Job, &Arc<Batch>)> {
+        self.stages.iter().filter_map(|(job, stage)| Some((job, stage.as_ref()?.opened()?)))
+    }
+
+    /// The indexes of the batches that are only opened, among those that `is_wanted`.
+    fn unverified(&self, is_wanted: impl Fn(Verify) -> bool) -> Vec<usize> {
+        let is_due = |&index: &usize| {
+            let (job, stage) = &self.stages[index];
+            is_wanted(job.verify) && matches!(stage, Some(Stage::Opened(_)))
+        };
+        (0..self.stages.len()).filter(is_due).collect()
+    }
+
+    /// A forgery among several batches says nothing about any one of them.
+    fn verify(&mut self, indexes: &[usize], spec: &ChainSpec, keys: &State, verified: &Verified) {
+        let opened = |&index: &usize| self.stages[index].1.as_ref()?.opened().cloned();
+        let batches: Option<Vec<_>> = indexes.iter().map(opened).collect();
+        let batches = batches.expect("only opened batches are verified");
+        let verdict = verified.verify(spec, keys, &Vec::from_iter(batches.iter().map(Arc::as_ref)));
+        match (verdict, indexes) {
+            (Ok(Verification::Signed { copies }), _) => {
+                let count: usize = batches.iter().map(|batch| batch.transfers().len()).sum();
+                self.signatures += count - copies;
+                self.copies += copies;
+                for (&index, batch) in indexes.iter().zip(batches) {
+                    self.stages[index].1 = Some(Stage::Checked(batch));
+                }
+            }
+            (Ok(Verification::Forged), &[index]) => self.stages[index].1 = Some(Stage::Failed),
+            (Ok(Verification::Forged), _) => {}
+            (Err(damage), _) => self.damage = Some(damage),
+        }
     }
 }

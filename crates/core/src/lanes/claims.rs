@@ -135,12 +135,14 @@ impl Claims {
     }
 
     /// Starts the clock of the batches that this node and so many `others` have newly called ready.
+    /// No leader owes one that may hold a forgery.
     pub fn note_owed(&mut self, log: &Log, others: usize, now: SystemTime) {
         let committed = log.committed().number;
         self.owed.retain(|&(number, _)| number > committed);
         let last = self.owed.back().map_or(committed, |&(number, _)| number);
-        if self.ready > last {
-            let owed = self.reached_by(others, |holding| holding.ready).min(self.ready);
+        let ready = self.ready.min(log.checked().number);
+        if ready > last {
+            let owed = self.reached_by(others, |holding| holding.ready).min(ready);
             self.owed.extend((owed > last).then_some((owed, now)));
         }
     }
@@ -156,10 +158,10 @@ impl Claims {
         self.lapses = 0;
     }
 
-    /// The last batch that this node may put in a cut: it is held here, and ready here or for so many
+    /// The last batch that this node may put in a cut: it is checked here, and ready here or for so many
     /// `others` that one of them is honest.
     pub fn cuttable(&self, log: &Log, others: usize) -> u64 {
-        self.reached_by(others, |holding| holding.ready).min(log.held().number).max(self.ready)
+        self.reached_by(others, |holding| holding.ready).max(self.ready).min(log.checked().number)
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.

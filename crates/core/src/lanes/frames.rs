@@ -19,9 +19,12 @@ pub(super) type News = (Room, Stance, Vec<(LaneTip, u64)>);
 
 impl Lanes {
     pub(super) fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
-        let Frame { batch, capacity, stance, salt, claims } = frame;
-        let Some(sender) = self.roster.index_of(from).filter(|_| claims.len() == self.lanes.len())
-        else {
+        let Frame { batch, capacity, stance, salt, claims, vouches } = frame;
+        let count = self.lanes.len();
+        let fits = claims.len() == count
+            && vouches.len() <= count
+            && vouches.iter().all(|vouch| usize::from(vouch.lane) < count);
+        let Some(sender) = self.roster.index_of(from).filter(|_| fits) else {
             return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
         };
         let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
@@ -31,6 +34,7 @@ impl Lanes {
         if let Some(batch) = batch.filter(|_| !self.lanes[sender.index()].is_closed_at(self.time)) {
             self.receive(sender, Slot::new(batch, from, now, Stage::Unchecked), now);
         }
+        vouches.into_iter().for_each(|vouch| self.on_vouch(sender, vouch, now));
         let (mut mismatches, mut is_lacking) = (0, false);
         for ((id, lane), claim) in (0..).map(ValidatorIndex).zip(&mut self.lanes).zip(claims) {
             let end = lane.log.end().number;
@@ -53,6 +57,7 @@ impl Lanes {
     /// Without a batch it goes only if it has news, or as a heartbeat. A follower sends none.
     pub(super) fn send_frame(&mut self, batch: Option<LaneBatch>, now: SystemTime) {
         self.advance_ready(now);
+        self.take_over_duties(now);
         self.frame_at = now + self.frame_pause(now);
         let load = self.load(now);
         let queued = self.queued.filter(|_| !load.is_closed);
@@ -65,9 +70,9 @@ impl Lanes {
         let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
         let news: News = (kind, self.stance, holdings.collect());
         let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
-        if !self.is_validator()
-            || (batch.is_none() && self.last_frame.as_ref().is_some_and(is_told))
-        {
+        let vouches = self.take_vouches(now);
+        let is_empty = batch.is_none() && vouches.is_empty();
+        if !self.is_validator() || (is_empty && self.last_frame.as_ref().is_some_and(is_told)) {
             return;
         }
         let salt = Salt(self.rng.random());
@@ -77,7 +82,8 @@ impl Lanes {
             tag: salt.tag(held.hash),
         });
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let frame = Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect() };
+        let frame =
+            Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect(), vouches };
         self.actions.push(Action::Broadcast(frame));
         self.last_frame = Some((news, now));
     }

@@ -37,6 +37,9 @@ pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 
+/// What a cut waits for is spread over the free threads, in checks of at least this many signatures.
+pub const CHECK_APART_TRANSFERS: u64 = 128;
+
 /// A batch waits for others to be checked with for the pause between frames over this.
 pub const CHECK_DELAY_DIVISOR: u32 = 4;
 
@@ -134,6 +137,22 @@ impl LaneLimits {
     /// The least time between two frames that have no full batch.
     pub fn tick(&self) -> Duration {
         (TICK_A_VALIDATOR * self.lanes as u32).clamp(TICK_MIN, TICK_MAX)
+    }
+
+    /// The longest that a validator holds back its vouches. They are long, and a large network has many.
+    pub fn vouch_pause(&self) -> Duration {
+        (9 * TICK_A_VALIDATOR * self.lanes as u32).min(self.interval / 4)
+    }
+
+    /// How long a node waits for others to vouch for a batch that it has opened. They have to verify it,
+    /// wait for a frame, and send that.
+    pub fn vouch_patience(&self) -> Duration {
+        self.vouch_pause() + 3 * FRAME_PAUSE_MAX
+    }
+
+    /// For this long before its cut, a leader waits for no vouch.
+    pub fn leader_rush(&self) -> Duration {
+        self.tick() + self.interval / 16
     }
 
     /// Transfers a second, at one window in each interval.

@@ -6,8 +6,9 @@ use std::{
     time::SystemTime,
 };
 
+use fixedbitset::FixedBitSet;
 use tollway_protocol::{
-    AccountId, Batch, Hash, LaneTip, Rules, SignedBatchHeader, Timestamp,
+    AccountId, Batch, Hash, LaneTip, Rules, SignedBatchHeader, Timestamp, ValidatorIndex,
     limits::TRANSFER_BYTES_MAX,
 };
 
@@ -26,7 +27,8 @@ pub struct Log {
     /// Each follows the one before.
     slots: VecDeque<Slot>,
     transfers: u64,
-    /// How many of the first slots are [`Stage::Checked`].
+    /// How many of the first slots are opened, and how many of those are [`Stage::Checked`].
+    opened: usize,
     checked: usize,
     /// By number: batches from the gateway that did not follow the last slot when they came. They
     /// only save asking again, so nothing counts them as received.
@@ -43,13 +45,21 @@ pub struct Slot {
     pub from: PeerId,
     pub arrived_at: SystemTime,
     pub stage: Stage,
+    /// When its stage last changed.
+    pub staged_at: SystemTime,
+    /// The validators that have vouched for this very batch, apart from its gateway.
+    pub vouchers: FixedBitSet,
 }
 
 #[derive(Clone, Debug)]
 pub enum Stage {
     Unchecked,
     Checking,
-    /// Its gateway signed it, and every transfer in it is signed by its sender.
+    /// Its gateway signed it, and its senders are known here. It may hold a forgery.
+    Opened(Arc<Batch>),
+    Verifying(Arc<Batch>),
+    /// It is opened, and every transfer in it is signed by its sender. Either this node has verified
+    /// that, or more than f validators have vouched for it.
     Checked(Arc<Batch>),
     /// It is checked again once this node has executed the opening of this account.
     UnknownSender(AccountId),
@@ -57,9 +67,27 @@ pub enum Stage {
     Failed,
 }
 
+impl Stage {
+    pub fn opened(&self) -> Option<&Arc<Batch>> {
+        match self {
+            Self::Opened(batch) | Self::Verifying(batch) | Self::Checked(batch) => Some(batch),
+            Self::Unchecked | Self::Checking | Self::UnknownSender(_) | Self::Failed => None,
+        }
+    }
+}
+
 impl Slot {
     pub fn new(batch: LaneBatch, from: PeerId, arrived_at: SystemTime, stage: Stage) -> Self {
-        Self { tip: batch.signed.header.tip(), batch, from, arrived_at, stage }
+        let vouchers = FixedBitSet::new();
+        Self {
+            tip: batch.signed.header.tip(),
+            batch,
+            from,
+            arrived_at,
+            stage,
+            staged_at: arrived_at,
+            vouchers,
+        }
     }
 
     pub fn birth(&self) -> Timestamp {
@@ -80,6 +108,7 @@ impl Log {
             time: Timestamp(0),
             slots: VecDeque::new(),
             transfers: 0,
+            opened: 0,
             checked: 0,
             early: BTreeMap::new(),
             early_transfers: 0,
@@ -91,8 +120,13 @@ impl Log {
         self.committed
     }
 
-    /// The last batch of the checked prefix.
+    /// The last batch of the opened prefix.
     pub fn held(&self) -> LaneTip {
+        self.opened.checked_sub(1).map_or(self.committed, |index| self.slots[index].tip)
+    }
+
+    /// The last batch of the checked prefix.
+    pub fn checked(&self) -> LaneTip {
         self.checked.checked_sub(1).map_or(self.committed, |index| self.slots[index].tip)
     }
 
@@ -227,11 +261,12 @@ impl Log {
         }
     }
 
-    /// The next batch to check, if this node's state has so many `accounts`. Checks go in order, and
+    /// The next batch to open, if this node's state has so many `accounts`. Checks go in order, and
     /// none follows a batch that has failed or has to wait.
     pub fn next_unchecked(&self, accounts: u32) -> Option<&Slot> {
-        let is_under_way = |slot: &&Slot| matches!(slot.stage, Stage::Checking | Stage::Checked(_));
-        let slot = self.slots.range(self.checked..).find(|slot| !is_under_way(slot))?;
+        let is_under_way =
+            |slot: &&Slot| matches!(slot.stage, Stage::Checking) || slot.stage.opened().is_some();
+        let slot = self.slots.range(self.opened..).find(|slot| !is_under_way(slot))?;
         match slot.stage {
             Stage::Unchecked => Some(slot),
             Stage::UnknownSender(sender) if sender.0 < accounts => Some(slot),
@@ -239,10 +274,24 @@ impl Log {
         }
     }
 
-    pub fn set_stage(&mut self, number: u64, stage: Stage) {
+    pub fn set_stage(&mut self, number: u64, stage: Stage, now: SystemTime) {
         let index = self.index_of(number).expect("the batch is in the log");
-        self.slots[index].stage = stage;
+        (self.slots[index].stage, self.slots[index].staged_at) = (stage, now);
+        (self.opened, self.checked) = (self.opened.min(index), self.checked.min(index));
         self.extend_checked();
+    }
+
+    /// Notes a validator's vouch for `tip`, and so for every batch before it, if `tip` is here.
+    pub fn note_vouch(&mut self, voucher: ValidatorIndex, tip: LaneTip) {
+        let Some(index) = self.index_of(tip.number).filter(|_| self.passes_through(tip)) else {
+            return;
+        };
+        for slot in self.slots.range_mut(..=index).rev() {
+            if slot.vouchers.contains(voucher.index()) {
+                break;
+            }
+            slot.vouchers.grow_and_insert(voucher.index());
+        }
     }
 
     fn is_next(&self, slot: &Slot) -> bool {
@@ -294,11 +343,13 @@ impl Log {
 
     fn recount(&mut self) {
         self.transfers = self.slots.iter().map(|slot| slot.batch.weight()).sum();
-        self.checked = 0;
+        (self.opened, self.checked) = (0, 0);
         self.extend_checked();
     }
 
     fn extend_checked(&mut self) {
+        let unopened = self.slots.range(self.opened..);
+        self.opened += unopened.take_while(|slot| slot.stage.opened().is_some()).count();
         let unknown = self.slots.range(self.checked..);
         self.checked += unknown.take_while(|slot| slot.checked().is_some()).count();
     }

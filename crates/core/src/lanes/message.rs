@@ -39,6 +39,8 @@ pub struct Frame {
     pub salt: Salt,
     /// One for each lane.
     pub claims: Vec<Claim>,
+    /// At most one for each lane.
+    pub vouches: Vec<Vouch>,
 }
 
 /// What a validator thinks of the leader.
@@ -78,12 +80,28 @@ pub enum Room {
 /// How much of one lane a validator has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Claim {
-    /// It has checked every batch up to this one.
+    /// It has opened every batch up to this one.
     pub held: ShortNumber,
     /// It has seen a quorum hold every batch up to this one.
     pub ready: ShortNumber,
     /// Of the last batch that it holds.
     pub tag: [u8; 1],
+}
+
+/// A validator's word that no batch of a lane, up to this one, holds a forgery.
+///
+/// Validity rests on it, so it has the whole hash, and not a tag that two versions could share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouch {
+    pub lane: u16,
+    pub number: ShortNumber,
+    pub hash: Hash,
+}
+
+impl Vouch {
+    pub fn new(lane: u16, tip: LaneTip) -> Self {
+        Self { lane, number: ShortNumber::of(tip.number), hash: tip.hash }
+    }
 }
 
 /// The low bits of a batch's number. Nodes that are in step differ by far less than they can count.

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
 //! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `checking`, `check` |
+//! | Vouch | Verify a lane's signatures, unless enough others vouch for them | `vouching` |
 //! | Return | While catching up, keep what gateways send, and fetch only the rest of each block | `log`, `copies` |
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
 //! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `frames`, `claims` |
@@ -34,6 +35,7 @@ mod pace;
 mod repair;
 #[cfg(test)]
 mod tests;
+mod vouching;
 mod writer;
 
 use std::{
@@ -43,7 +45,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::ChaCha8Rng};
-use tollway_ledger::throttle;
+use tollway_ledger::{Verified, throttle};
 use tollway_protocol::{
     Batch, Block, ChainSpec, Epoch, ForkProof, Height, Timestamp, ValidatorIndex,
 };
@@ -55,6 +57,7 @@ pub use self::{
     limits::LaneLimits,
     message::{
         Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber, Stance,
+        Vouch,
     },
     owed::Owed,
     pace::{Load, Queued},
@@ -67,6 +70,7 @@ use self::{
     log::{Log, Slot, Stage},
     owed::Expectation,
     repair::{Exchange, Sought},
+    vouching::Duty,
 };
 use crate::{PeerId, Roster, term::Term};
 
@@ -170,8 +174,11 @@ pub struct Lanes {
     expectation: Expectation,
 
     checks_free: usize,
-    /// The lane whose turn it is to have a batch checked.
-    check_turn: usize,
+    /// The clock of the fair queue of checks, in transfers.
+    check_turn: u64,
+    verified: Arc<Verified>,
+    /// When this node last sent vouches.
+    vouched_at: SystemTime,
     /// The transfers that have come since checks last caught up, and when they stop waiting for more.
     unchecked: u64,
     check_at: Option<SystemTime>,
@@ -194,6 +201,11 @@ struct Heard {
 struct Lane {
     log: Log,
     claims: Claims,
+    duty: Duty,
+    /// When its next batch is due, by [`Lanes::check_turn`].
+    check_turn: u64,
+    /// Whether this node has ever found a forgery in it.
+    has_forged: bool,
     /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
     sought: Option<Sought>,
@@ -231,6 +243,9 @@ impl Lanes {
         let lane = |_| Lane {
             log: Log::new(*epoch.rules(), limits),
             claims: Claims::new(&limits),
+            duty: Duty::new(),
+            check_turn: 0,
+            has_forged: false,
             closed_until: Timestamp(0),
             sought: None,
             overdue: 0,
@@ -262,6 +277,8 @@ impl Lanes {
             stance: Stance::Absent,
             expectation: Expectation::new(now),
             checks_free: checks_max,
+            verified: Arc::default(),
+            vouched_at: now,
             check_turn: 0,
             unchecked: 0,
             check_at: None,
@@ -313,7 +330,7 @@ impl Lanes {
                 self.request_missing(now);
             }
             while self.next_check_at().is_some_and(|at| at <= now) {
-                self.start_check(self.load_to_receive(now).checked_ahead());
+                self.start_check(now);
             }
             if self.next_frame_at() <= now {
                 self.send_frame(None, now);
@@ -328,6 +345,7 @@ impl Lanes {
         if std::mem::replace(&mut self.time, time) != time {
             self.began_at = now.checked_sub(age).unwrap_or(now);
             self.settle(&block, now);
+            self.review_duties(block.compact());
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {

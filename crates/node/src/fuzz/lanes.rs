@@ -13,7 +13,7 @@ use tollway_core::{
     chain::{self, Chain, Tip, ValidBlock},
     lanes::{
         Action, Capacity, ChainTip, Claim, Config, Cut, Event, Frame, LaneBatch, Lanes, Offer,
-        Reach, Repair, Room, Salt, ShortNumber, limits::REPAIR_TICK,
+        Reach, Repair, Room, Salt, ShortNumber, Vouch, limits::REPAIR_TICK,
     },
     mempool::{Mempool, Submission, limits::SIGNATURE_BATCH_MAX},
     voter::{Ballot, Need, Verdict, derive},
@@ -78,6 +78,7 @@ fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
         stance: tollway_core::lanes::Stance::Content,
         salt: SALT,
         claims,
+        vouches: vec![Vouch::new(LIAR.0, held)],
     }
 }
 

@@ -166,8 +166,7 @@ impl Lanes {
         let run = move || {
             let started = worker.0.host.clock();
             let checked = check.run(&spec, &keys);
-            let signatures = checked.sound().map(|(_, batch)| batch.transfers().len()).sum();
-            worker.0.executor.record_check(signatures, started);
+            worker.0.executor.record_check(checked.transfers(), started);
             checked
         };
         let checked = host.compute(Priority::Intake, run).await;
@@ -179,7 +178,8 @@ impl Lanes {
             tracing::warn!(%lane, "a lane is blocked until its batch expires: it holds a forgery");
             metrics.event("lane_forged");
         }
-        checked.sound().for_each(|(lane, batch)| store.stage(lane.0, batch));
+        metrics.verified_signatures.inc_by(checked.signatures as u64);
+        checked.opened().for_each(|(lane, batch)| store.stage(lane.0, batch));
         self.apply(Event::Checked(checked));
     }
 }

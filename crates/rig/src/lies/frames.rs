@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use tollway_core::{
-    lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber, Stance},
+    lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber, Stance, Vouch},
     term::Term,
 };
 use tollway_node::{
@@ -14,7 +14,7 @@ use tollway_node::{
 use tollway_protocol::{Height, SignedTransfer, decode, encode};
 
 use super::{
-    Liar, Lie,
+    Liar, Lie, Part,
     lane::are_lanes_denied,
     layer::{Layer, Tactic},
     liar::is_victim,
@@ -54,6 +54,8 @@ impl Tactic for Frames {
                 if is_honest {
                     liar.memory.lock().remember_transfers(batch.transfers);
                     liar.has_seen_load.set(true);
+                } else {
+                    vouch_blindly(liar, peer, &batch);
                 }
             }
         }
@@ -93,6 +95,21 @@ pub fn show(liar: &Liar, batch: &LaneBatch, audience: &[PeerId]) {
     let Some(frame) = memory.frame.clone() else { return };
     drop(memory);
     send_to(liar, Frame { batch: Some(batch.clone()), ..frame }, audience);
+    vouch_blindly(liar, liar.me, batch);
+}
+
+fn is_forger(liar: &Liar) -> bool {
+    liar.lies.contains(&Lie::Forged) || liar.lies.contains(&Lie::ForgeryFlood)
+}
+
+/// Forgers vouch for every batch of their own and their allies' as soon as they see it, and twice over.
+fn vouch_blindly(liar: &Liar, gateway: PeerId, batch: &LaneBatch) {
+    if !is_forger(liar) {
+        return;
+    }
+    let Some(frame) = liar.memory.lock().frame.clone() else { return };
+    let vouches = vec![Vouch::new(gateway.0, batch.signed.header.tip()); 2];
+    send_to(liar, Frame { vouches, ..frame }, &[liar.honest.as_slice(), &liar.allies].concat());
 }
 
 fn send_frame(liar: &Liar, mut frame: Frame) {
@@ -158,6 +175,10 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
         frame.capacity = Capacity { budget: 0, executed: Height::GENESIS, ..frame.capacity };
     } else if liar.tells(Lie::BoastHoldings) {
         boast(liar, &mut frame);
+    }
+    // Honest nodes then wait for its vouches, and verify more themselves.
+    if liar.lies.iter().any(|lie| matches!(lie.part(), Part::Lane | Part::Flood | Part::Joint)) {
+        frame.vouches.retain(|vouch| is_forger(liar) && !liar.honest.contains(&PeerId(vouch.lane)));
     }
     if liar.lies.contains(&Lie::Bury) {
         frame.capacity.room = Room::Spare(u32::MAX);

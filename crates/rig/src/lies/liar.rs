@@ -54,7 +54,7 @@ pub struct Liar {
     pub(super) has_seen_load: Watch<bool>,
     /// What it pays from when a lie needs transfers that are really valid.
     account: AccountId,
-    seed: TestSeed,
+    pub(super) seed: TestSeed,
     told: Family<[(&'static str, String); 1], Counter>,
 }
 

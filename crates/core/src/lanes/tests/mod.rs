@@ -6,6 +6,7 @@ mod network;
 mod owing;
 mod random;
 mod repairing;
+mod vouching;
 mod writing;
 
 use tollway_protocol::{
@@ -215,7 +216,7 @@ fn a_batch_whose_signatures_could_not_be_checked_does_not_count_as_sound() {
     while let Some(check) = network.held_checks.as_mut().unwrap().pop() {
         checked_lanes.extend(check.0.iter().map(|job| job.lane.0));
         let checked = check.run(&network.node.spec, network.node.chain.executed().unwrap());
-        sound_lanes.extend(checked.sound().map(|(lane, _)| lane.0));
+        sound_lanes.extend(checked.opened().map(|(lane, _)| lane.0));
         network.apply(0, Event::Checked(checked));
         network.run(50);
     }

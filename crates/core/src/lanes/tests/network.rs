@@ -29,6 +29,8 @@ pub struct Peer {
     pub writer: Writer<()>,
     /// The height of the last block that it has seen committed.
     pub height: usize,
+    /// How many it has verified.
+    pub signatures: usize,
 }
 
 /// The delay of a message from one node to another, or `None` if it is lost.
@@ -117,7 +119,7 @@ impl Network {
             checks_max: 1,
             seed,
         };
-        Peer { machine: Lanes::new(config, self.now()), writer, height: 0 }
+        Peer { machine: Lanes::new(config, self.now()), writer, height: 0, signatures: 0 }
     }
 
     pub fn now(&self) -> SystemTime {
@@ -132,7 +134,7 @@ impl Network {
         &self.peers[node].machine.lanes[lane].log
     }
 
-    /// The number of the last batch that is checked, and of the last that is ready.
+    /// The number of the last batch that is opened, and of the last that is ready.
     pub fn held(&self, node: usize, lane: usize) -> u64 {
         self.log(node, lane).held().number
     }
@@ -199,7 +201,14 @@ impl Network {
             Claim { held: ShortNumber::of(held.number), ready: ShortNumber::of(ready), tag }
         };
         let claims = (0..self.limits.lanes as usize).map(claim).collect();
-        Frame { batch, capacity: Capacity::default(), stance: Stance::Content, salt, claims }
+        Frame {
+            batch,
+            capacity: Capacity::default(),
+            stance: Stance::Content,
+            salt,
+            claims,
+            vouches: Vec::new(),
+        }
     }
 
     /// The batches arrive at once, each in a frame of their gateway's.
@@ -247,6 +256,7 @@ impl Network {
 
     pub fn check(&mut self, me: usize, check: Check) {
         let checked = check.run(&self.node.spec, self.node.chain.executed().unwrap());
+        self.peers[me].signatures += checked.signatures;
         self.apply(me, Event::Checked(checked));
     }
 

@@ -81,6 +81,7 @@ impl Offer {
                 stance: lanes::Stance::Content,
                 salt: Salt(0),
                 claims: vec![claim],
+                vouches: Vec::new(),
             };
             lanes::Event::Frame(PeerId(0), frame)
         });

@@ -22,7 +22,7 @@ const BATCHES_A_TICK_MAX: u64 = 64;
 /// How many batch lifetimes a liar keeps to one of its lies.
 const TURN_LIFETIMES: u32 = 2;
 
-/// Nodes check a signature however often they have seen it, so a few transfers serve for any flood.
+/// How many senders a flood has, at most.
 const STOCK_TRANSFERS: u32 = 4096;
 
 pub struct Filler {

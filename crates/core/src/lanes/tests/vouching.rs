@@ -1,0 +1,207 @@
+//! Who verifies which signatures, and what it takes for a node to leave them to others.
+
+use super::*;
+
+impl Network {
+    fn checked(&self, node: usize, lane: usize) -> u64 {
+        self.log(node, lane).checked().number
+    }
+
+    fn vouch(&mut self, from: usize, lane: u16, tip: LaneTip) {
+        let frame = Frame { vouches: vec![Vouch::new(lane, tip)], ..self.frame(from, None) };
+        self.apply(0, Event::Frame(peer(from), frame));
+    }
+
+    /// Ten validators, of which the first runs and is off duty for lane 1.
+    fn off_duty() -> Self {
+        let mut network = Self::new(10, 1);
+        network.peers[0].machine.lanes[1].duty.is_on = false;
+        network
+    }
+
+    /// Each running validator writes ten transfers, and a block takes them all. Returns how many nodes
+    /// verified a transfer, on average.
+    fn verifiers_of_a_block(&mut self) -> f64 {
+        let running = self.peers.len();
+        for lane in 0..running {
+            self.peers[lane].signatures = 0;
+            self.write(lane, 10).unwrap();
+        }
+        self.run(400);
+        let cut = self.choose(0, 10_000);
+        self.commit(running - 1, &cut);
+        self.show_all();
+        assert_eq!(self.top().header().transfers as usize, 10 * running);
+        self.peers.iter().map(|peer| peer.signatures).sum::<usize>() as f64 / (10 * running) as f64
+    }
+}
+
+#[test]
+fn little_more_than_f_validators_verify_a_batch_even_with_a_third_down() {
+    for (validators, running, verifiers) in [(4, 4, 1.0), (4, 3, 1.0), (25, 25, 9.0), (25, 17, 9.0)]
+    {
+        let mut network = Network::new(validators, running);
+        assert_eq!(network.verifiers_of_a_block(), running as f64 - 1.0);
+        for _ in 0..3 {
+            assert_eq!(network.verifiers_of_a_block(), verifiers, "{running} of {validators}");
+        }
+    }
+}
+
+#[test]
+fn the_duty_passes_over_validators_that_stop_vouching_and_no_batch_misses_its_block() {
+    let mut network = Network::new(7, 7);
+    network.verifiers_of_a_block();
+    network.peers.truncate(5);
+    assert!(network.verifiers_of_a_block() > 2.0);
+    assert_eq!(network.verifiers_of_a_block(), 2.0);
+}
+
+#[test]
+fn a_batch_is_checked_unverified_once_f_validators_beside_its_gateway_have_vouched() {
+    let mut network = Network::off_duty();
+    let batches = network.batches(1, 3, 2);
+    network.send(1, 0, &batches);
+    network.run(50);
+    for (from, last) in [(2, 2), (3, 1), (4, 2)] {
+        assert_eq!((network.held(0, 1), network.checked(0, 1)), (3, 0));
+        network.vouch(from, 1, tip(&batches[last]));
+    }
+    assert_eq!((network.checked(0, 1), network.peers[0].signatures), (2, 0));
+}
+
+#[test]
+fn a_forgery_that_f_liars_vouch_for_is_never_cut_owed_or_derived() {
+    let mut network = Network::off_duty();
+    let forgery = network.forgery();
+    let forged = network.batch(1, LaneTip::default(), &[forgery]);
+    let last = tip(&forged);
+    network.send(1, 0, &[forged]);
+    for liar in [1, 2, 3, 1, 2, 3] {
+        network.vouch(liar, 1, last);
+    }
+    // A follower is not one of the f.
+    network.vouch(10, 1, last);
+    (1..10).for_each(|from| network.claim(from, 1, last, 1));
+    network.run(100);
+    assert_eq!((network.ready(0, 1), network.checked(0, 1)), (1, 0));
+    assert_eq!(network.choose(0, 1000).reaches[1].batches, 0);
+    let Lane { claims, log, .. } = &network.peers[0].machine.lanes[1];
+    assert_eq!(claims.owed_since(log), None);
+
+    let cut = network.cut_to(&[(1, last)]);
+    assert!(network.named(0, &cut).is_none());
+    network.seek(0, 1, &cut);
+    assert_eq!(network.named(0, &cut).unwrap().err(), Some(Forgery));
+    assert_eq!((network.held(0, 1), network.ready(0, 1)), (0, 0));
+}
+
+#[test]
+fn vouches_for_one_version_of_a_batch_do_nothing_for_another() {
+    for has_expired in [false, true] {
+        let mut network = Network::off_duty();
+        let (sound, forgery) = (network.batches(1, 1, 1), network.forgery());
+        if has_expired {
+            network.send(1, 0, &sound);
+            (4..10).for_each(|from| network.vouch(from, 1, tip(&sound[0])));
+            network.pass_blocks(LIFETIME_BLOCKS);
+        }
+        let forged = network.batch(1, LaneTip::default(), &[forgery]);
+        network.send(1, 0, std::slice::from_ref(&forged));
+        (1..4).for_each(|liar| network.vouch(liar, 1, tip(&forged)));
+        (4..10).for_each(|from| network.vouch(from, 1, tip(&sound[0])));
+        network.run(50);
+        assert_eq!((network.held(0, 1), network.checked(0, 1)), (1, 0));
+    }
+}
+
+#[test]
+fn vouches_for_a_header_do_nothing_for_other_transfers_under_it() {
+    let mut network = Network::off_duty();
+    let (sound, forgery) = (network.batches(1, 1, 1).remove(0), network.forgery());
+    network.send(1, 0, &[LaneBatch::new(sound.signed, &Batch::new(&[forgery]))]);
+    (2..10).for_each(|from| network.vouch(from, 1, tip(&sound)));
+    network.run(50);
+    assert_eq!((network.kept(0, 1), &network.disconnects), (0, &vec![(0, 1)]));
+}
+
+#[test]
+fn a_node_vouches_for_nothing_that_it_has_only_opened_or_that_follows_a_forgery() {
+    let mut network = Network::off_duty();
+    let (forgery, fares) = (network.forgery(), network.fares(2));
+    let sound = network.batch(1, LaneTip::default(), &fares[..1]);
+    let forged = network.batch(1, tip(&sound), &[forgery]);
+    let (after, first) = (network.batch(1, tip(&forged), &fares[1..]), tip(&sound));
+    network.send(1, 0, &[sound, forged, after]);
+    let vouches = |network: &Network| {
+        Vec::from_iter(network.frames.iter().flat_map(|(.., frame)| frame.vouches.clone()))
+    };
+    network.run(100);
+    assert_eq!((network.held(0, 1), vouches(&network)), (3, Vec::new()));
+    network.run(300);
+    assert_eq!((network.held(0, 1), vouches(&network)), (1, vec![Vouch::new(1, first)]));
+}
+
+#[test]
+fn a_leader_waits_for_no_vouch_just_before_its_cut() {
+    let mut network = Network::off_duty();
+    network.seek(0, 0, &network.cut_to(&[]));
+    network.apply(0, Event::BlockDue(Duration::from_millis(60)));
+    let batches = network.batches(1, 1, 1);
+    network.send(1, 0, &batches);
+    (1..10).for_each(|from| network.claim(from, 1, tip(&batches[0]), 0));
+    network.run(59);
+    assert_eq!(network.choose(0, 1000).reaches[1].batches, 1);
+}
+
+#[test]
+fn a_copy_costs_no_second_check_and_other_bytes_are_no_copy() {
+    let mut network = Network::new(4, 1);
+    let fares = network.fares(10);
+    for lanes in [1..3, 3..4] {
+        lanes.for_each(|lane| {
+            network.send(lane, 0, &[network.batch(lane, LaneTip::default(), &fares)])
+        });
+        network.run(50);
+    }
+    assert_eq!([1, 2, 3].map(|lane| network.checked(0, lane)), [1; 3]);
+    assert_eq!(network.peers[0].signatures, 10);
+
+    // The first check must not leave the forgery behind as verified.
+    let forgery = SignedTransfer { signature: fares[1].signature, ..fares[0] };
+    for lane in [1, 2] {
+        network.send(lane, 0, &[network.batch(lane, network.log(0, lane).end(), &[forgery])]);
+        network.run(50);
+        assert_eq!((network.kept(0, lane), network.checked(0, lane)), (2, 1));
+    }
+}
+
+#[test]
+fn on_full_cores_a_lane_of_long_batches_gets_no_more_checks_than_one_of_short() {
+    let mut network = Network::new(4, 1);
+    network.held_checks = Some(Vec::new());
+    let (long, short) = (network.batches(1, 4, LONGEST), network.batches(2, 32, LONGEST / 16));
+    network.send(1, 0, &long);
+    network.send(2, 0, &short);
+    network.run(50);
+    let order = network.next_check();
+    let place = |job| order.iter().position(|&it| it == job).unwrap();
+    assert!(place((2, 16)) < place((1, 2)) && place((2, 32)) < place((1, 3)), "{order:?}");
+}
+
+#[test]
+fn a_lane_that_has_held_a_forgery_spoils_no_more_joint_checks() {
+    let mut network = Network::new(4, 1);
+    let forgery = network.forgery();
+    network.send(1, 0, &[network.batch(1, LaneTip::default(), &[forgery])]);
+    network.run(50);
+    network.pass_blocks(LIFETIME_BLOCKS);
+    network.held_checks = Some(Vec::new());
+    for lane in [1, 2] {
+        let batches = network.batches(lane, 1, 1);
+        network.send(lane, 0, &batches);
+    }
+    network.run(50);
+    let jobs = network.held_checks.unwrap().remove(0).0;
+    assert!(jobs.iter().map(|job| job.verify).eq([check::Verify::Apart, check::Verify::Together]));
+}

@@ -1,0 +1,120 @@
+//! Sharing the work of verifying signatures.
+//!
+//! A validator *vouches* only for batches that are checked there. A batch is checked once this node has
+//! verified it, or once its gateway has signed it and f other validators have vouched for it. Of those
+//! f + 1 one is honest, and the first honest node to call a batch checked has verified it.
+//!
+//! Who verifies what bears only on speed. The validators stand in a ring, and those that come just after
+//! a lane's gateway are *on duty* for it. Each goes by the vouches that it sees from those before it, so
+//! the duty passes over validators that are down, slow or lying.
+
+use std::time::SystemTime;
+
+use tollway_protocol::{CompactBlock, LaneTip, ValidatorIndex};
+
+use super::{Lane, Lanes, Vouch, log::Stage};
+
+/// This node's part in verifying one lane.
+pub(super) struct Duty {
+    /// Whether it verifies the lane without waiting for vouches.
+    pub is_on: bool,
+    /// The last batch that it has vouched for.
+    vouched: LaneTip,
+    /// Whether it has verified a batch since then.
+    pub has_verified: bool,
+}
+
+impl Duty {
+    pub fn new() -> Self {
+        Self { is_on: true, vouched: LaneTip::default(), has_verified: false }
+    }
+}
+
+impl Lanes {
+    /// How many validators beside its gateway must vouch for a batch. Where no liar is tolerated, a
+    /// gateway's word alone is still not enough.
+    pub(super) fn vouchers_needed(&self) -> usize {
+        self.epoch.faults().max(1)
+    }
+
+    pub(super) fn on_vouch(&mut self, voucher: ValidatorIndex, vouch: Vouch, now: SystemTime) {
+        let id = ValidatorIndex(vouch.lane);
+        // A gateway counts once, for its signature.
+        if id != voucher {
+            let log = &mut self.lanes[id.index()].log;
+            let number = vouch.number.near(log.committed().number);
+            log.note_vouch(voucher, LaneTip { number, hash: vouch.hash });
+            self.accept_vouched(id, now);
+        }
+    }
+
+    /// Calls checked the lane's next batches that are opened and have their vouches.
+    pub(super) fn accept_vouched(&mut self, id: ValidatorIndex, now: SystemTime) {
+        let (needed, log) = (self.vouchers_needed(), &mut self.lanes[id.index()].log);
+        while let Some(slot) = log.slot(log.checked().number + 1)
+            && slot.vouchers.count_ones(..) >= needed
+            && let Some(batch) = slot.stage.opened()
+        {
+            log.set_stage(slot.tip.number, Stage::Checked(batch.clone()), now);
+        }
+    }
+
+    /// Takes a block that has just been committed, while the logs still have its batches. This node is on
+    /// duty for a lane unless enough of those before it vouched for most of what the block took.
+    ///
+    /// An eighth more are on duty than are needed, so that nobody waits for the slowest.
+    pub(super) fn review_duties(&mut self, block: &CompactBlock) {
+        let (count, needed) = (self.lanes.len(), self.vouchers_needed());
+        for (gateway, Lane { log, duty, .. }) in self.lanes.iter_mut().enumerate() {
+            let (first, last) = (log.committed().number + 1, block.lane(gateway).number);
+            let Some(middle) = log.slot(first.midpoint(last)) else { continue };
+            let rank = |validator: usize| (validator + count - gateway) % count;
+            let own_rank = self.own_lane.map_or(count, |own| rank(own.index()));
+            let before = middle.vouchers.ones().filter(|&voucher| rank(voucher) < own_rank);
+            duty.is_on = before.count() < needed + needed / 8;
+        }
+    }
+
+    /// Goes on duty for each lane whose vouches are overdue.
+    pub(super) fn take_over_duties(&mut self, now: SystemTime) {
+        let is_about_to_cut = self.is_about_to_cut(now);
+        for Lane { log, duty, .. } in &mut self.lanes {
+            let Some(oldest) = log.between(log.checked().number, log.held().number).next() else {
+                continue;
+            };
+            duty.is_on |= now >= oldest.staged_at + self.limits.vouch_patience();
+            if duty.is_on || is_about_to_cut {
+                self.check_at.get_or_insert(now);
+            }
+        }
+    }
+
+    /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block.
+    pub(super) fn is_about_to_cut(&self, now: SystemTime) -> bool {
+        let left = self.next_block_in(now);
+        self.is_leading && !left.is_zero() && left <= self.limits.leader_rush()
+    }
+
+    /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins
+    /// two ticks before the block. Those vouches reach the voters about when the cut does.
+    pub(super) fn take_vouches(&mut self, now: SystemTime) -> Vec<Vouch> {
+        let last_call = self.next_block_at - 2 * self.limits.tick();
+        let pauses_to = |at: SystemTime| match at.duration_since(last_call) {
+            Ok(after) => after.div_duration_f64(self.limits.vouch_pause()).floor(),
+            Err(before) => -before.duration().div_duration_f64(self.limits.vouch_pause()).ceil(),
+        };
+        if pauses_to(now) == pauses_to(self.vouched_at) {
+            return Vec::new();
+        }
+        let mut vouches = Vec::new();
+        for (id, Lane { log, duty, .. }) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
+            let tip = log.checked();
+            let is_news = tip != duty.vouched && tip != log.committed();
+            if is_news && (duty.is_on || duty.has_verified) && Some(id) != self.own_lane {
+                (duty.vouched, duty.has_verified, self.vouched_at) = (tip, false, now);
+                vouches.push(Vouch::new(id.0, tip));
+            }
+        }
+        vouches
+    }
+}
