@@ -11,6 +11,7 @@ mod admission;
 pub mod burn;
 mod limits;
 mod live_ids;
+mod prefetch;
 mod reserve;
 mod state;
 mod summary;

@@ -22,6 +22,13 @@ pub const LIVE_SHARDS_SWEPT: usize = 4;
 /// How long an id outlives its expiry, for whoever is still judging a slightly earlier block.
 pub const LIVE_GRACE: Duration = Duration::from_secs(2);
 
+/// How many tiles or keys are prefetched and then worked on: enough to hash sixteen at once, and few
+/// enough to stay in a core's cache.
+pub const PREFETCHED_TOGETHER: usize = 32;
+
+/// The most cells in a tile's patch. Each edit copies the patch, and one that outgrows it copies all 80.
+pub const PATCH_CELLS_MAX: usize = 24;
+
 /// A snapshot chunk is a subtree of this many levels: 4,096 leaves, or 512 KiB.
 pub const CHUNK_LEVELS: usize = 6;
 

@@ -96,7 +96,7 @@ impl State {
         let balance = |(leaf, account): (Option<&Leaf>, &AccountId)| {
             leaf.map_or(Amount::ZERO, |leaf| balance_in(leaf, account.index() % LEAF_BALANCES))
         };
-        self.0.balances.each_leaf(&indexes).zip(accounts).map(balance).collect()
+        self.0.balances.each_leaf(&indexes).into_iter().zip(accounts).map(balance).collect()
     }
 
     /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.

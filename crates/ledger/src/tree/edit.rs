@@ -1,14 +1,20 @@
 //! Changes many leaves at once. It goes a level at a time rather than a path at a time, so that the
 //! processor can hash sixteen nodes together.
 
-use std::{hint::black_box, sync::Arc};
+use std::sync::Arc;
 
 use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
 
-use super::{Branch, Leaf, Node, Page, Row, Tree, depth, turn};
-use crate::{Damaged, limits::TASK_ITEMS_MIN};
-
-const CACHE_LINE_BYTES: usize = 64;
+use super::{
+    Branch, Leaf, Node, Row, Tree, depth,
+    tile::{self, CellSet, Tile},
+    turn,
+};
+use crate::{
+    Damaged,
+    limits::{PREFETCHED_TOGETHER, TASK_ITEMS_MIN},
+    prefetch::prefetch,
+};
 
 impl Tree {
     /// A tree of this many leaves, each written by `fill` from its index.
@@ -52,10 +58,12 @@ impl Tree {
     /// A leaf to change without updating the hashes above it.
     #[cfg(test)]
     pub fn leaf_unhashed(&mut self, index: usize) -> &mut Leaf {
-        let page = (2..=self.top_level())
+        let node = (tile::LEVEL + 1..=self.top_level())
             .rev()
             .fold(&mut self.top, |node, level| &mut node.own_branch().children[turn(index, level)]);
-        &mut page.own_page().leaves[turn(index, 1)]
+        *node = Node::Tile(Arc::new(node.tile().copy(CellSet::changing_with([index]))));
+        let Node::Tile(tile) = node else { unreachable!("it was just made") };
+        Arc::get_mut(tile).expect("it was just made").leaf_mut(index)
     }
 }
 
@@ -85,56 +93,76 @@ impl<LeafOf: Sync, Apply: Sync> Editor<LeafOf, Apply> {
             return Ok([halves.0?, halves.1?].concat());
         }
 
-        front.iter().for_each(|(node, _)| node.warm());
+        if level == tile::LEVEL {
+            let mut hashes = Vec::with_capacity(front.len());
+            for group in front.chunks_mut(PREFETCHED_TOGETHER) {
+                hashes.extend(self.rewrite_tiles(group)?);
+            }
+            return Ok(hashes);
+        }
+
+        // The cache misses of plain reads overlap, and those of changes to reference counts do not.
+        for (node, _) in &front {
+            if let Node::Branch(branch) = node {
+                branch.warm_children();
+            }
+        }
         let mut rows: Vec<&mut Row> = Vec::with_capacity(front.len());
         // For each child that changes, its parent's row and its slot in that row.
         let mut stale: Vec<(usize, usize)> = Vec::with_capacity(2 * front.len());
-        let hashes = if level == 1 {
-            let mut changed: Vec<&mut Leaf> = Vec::with_capacity(2 * front.len());
-            let mut shares: Vec<&[C]> = Vec::with_capacity(2 * front.len());
-            for (node, changes) in front {
-                let Page { hashes, leaves } = node.own_page();
-                for (turn, leaf, changes) in self.deal(level, leaves, changes) {
-                    stale.push((rows.len(), turn));
-                    changed.push(leaf);
-                    shares.push(changes);
-                }
-                rows.push(hashes);
+        let mut below: Front<C> = Vec::with_capacity(2 * front.len());
+        for (node, changes) in front {
+            let Branch { hashes, children } = node.own_branch();
+            for (turn, child, changes) in self.deal(level, children, changes) {
+                stale.push((rows.len(), turn));
+                below.push((child, changes));
             }
-            let recorded = stale.iter().map(|&(row, turn)| Hash(rows[row][turn]));
-            let is_sound = |(recorded, found)| recorded == found || recorded == Hash::ZERO;
-            if !recorded.zip(Hash::of_each(&changed)).all(is_sound) {
-                return Err(Damaged.into());
-            }
-            for (leaf, changes) in changed.iter_mut().zip(shares) {
-                changes.iter().try_for_each(|change| (self.apply)(change, leaf))?;
-            }
-            Hash::of_each(&changed)
-        } else {
-            let mut below: Front<C> = Vec::with_capacity(2 * front.len());
-            for (node, changes) in front {
-                let Branch { hashes, children } = node.own_branch();
-                for (turn, child, changes) in self.deal(level, children, changes) {
-                    stale.push((rows.len(), turn));
-                    below.push((child, changes));
-                }
-                rows.push(hashes);
-            }
-            self.rewrite(level - 1, below)?
-        };
-        for ((row, turn), hash) in stale.into_iter().zip(hashes) {
+            rows.push(hashes);
+        }
+        for ((row, turn), hash) in stale.into_iter().zip(self.rewrite(level - 1, below)?) {
             rows[row][turn] = hash.0;
         }
         Ok(Hash::of_each(&rows.iter().map(|row| row.as_flattened()).collect::<Vec<_>>()))
     }
 
+    fn rewrite_tiles<C, E: From<Damaged>>(
+        &self,
+        group: &mut [(&mut Node, &[C])],
+    ) -> Result<Vec<Hash>, E>
+    where
+        LeafOf: Fn(&C) -> usize,
+        Apply: Fn(&C, &mut Leaf) -> Result<(), E>,
+    {
+        group.iter().for_each(|(node, _)| prefetch(node.tile()));
+        let (mut leaves, mut shares, mut cell_sets) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, (node, changes)) in group.iter().enumerate() {
+            let first = leaves.len();
+            for share in changes.chunk_by(|one, next| (self.leaf_of)(one) == (self.leaf_of)(next)) {
+                leaves.push((number, (self.leaf_of)(&share[0])));
+                shares.push(share);
+            }
+            let changing = CellSet::changing_with(leaves[first..].iter().map(|&(_, index)| index));
+            node.tile().prefetch_for_copy(changing);
+            cell_sets.push(changing);
+        }
+        let copies = group.iter().zip(cell_sets).map(|((node, _), set)| node.tile().copy(set));
+        let mut tiles: Vec<Tile> = copies.collect();
+        let hashes = Tile::edit_each(&mut tiles, &leaves, |number, leaf| {
+            shares[number].iter().try_for_each(|change| (self.apply)(change, leaf))
+        })?;
+        for ((node, _), tile) in group.iter_mut().zip(tiles) {
+            **node = Node::Tile(Arc::new(tile));
+        }
+        Ok(hashes)
+    }
+
     /// The children that `changes` fall under, each with its number and its share of them.
-    fn deal<'a, Child, C>(
+    fn deal<'a, C>(
         &self,
         level: usize,
-        children: &'a mut [Child; BRANCH_CHILDREN],
+        children: &'a mut [Node; BRANCH_CHILDREN],
         mut changes: &'a [C],
-    ) -> impl Iterator<Item = (usize, &'a mut Child, &'a [C])>
+    ) -> impl Iterator<Item = (usize, &'a mut Node, &'a [C])>
     where
         LeafOf: Fn(&C) -> usize,
     {
@@ -147,33 +175,11 @@ impl<LeafOf: Sync, Apply: Sync> Editor<LeafOf, Apply> {
 }
 
 impl Node {
-    /// Prefetches all that copying this node will touch. The cache misses of plain reads overlap,
-    /// whereas those of atomic changes to reference counts come one after another.
-    fn warm(&self) {
-        match self {
-            Self::Empty => {}
-            Self::Page(page) => {
-                let lines = page.leaves.as_flattened().iter().step_by(CACHE_LINE_BYTES);
-                lines.for_each(|&byte| _ = black_box(byte));
-            }
-            Self::Branch(branch) => branch.warm_children(),
-        }
-    }
-
-    fn own_page(&mut self) -> &mut Page {
-        if let Self::Empty = self {
-            let leaves = [[0; size_of::<Leaf>()]; BRANCH_CHILDREN];
-            *self = Self::Page(Arc::new(Page { hashes: Row::default(), leaves }));
-        }
-        let Self::Page(page) = self else { unreachable!("level 1 holds only pages") };
-        Arc::make_mut(page)
-    }
-
     fn own_branch(&mut self) -> &mut Branch {
         if let Self::Empty = self {
             *self = Self::Branch(Arc::default());
         }
-        let Self::Branch(branch) = self else { unreachable!("only level 1 holds pages") };
+        let Self::Branch(branch) = self else { unreachable!("no tile is as high as a branch") };
         Arc::make_mut(branch)
     }
 }

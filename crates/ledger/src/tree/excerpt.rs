@@ -44,15 +44,20 @@ impl Tree {
         let indexes = span.first..span.first + span.leaves;
         let leaves = indexes.map(|index| self.leaf(index).copied()).collect::<Option<_>>()?;
         let mut siblings = Vec::new();
+        let mut add = |level, row: &[[u8; 32]]| {
+            if level > span.level && level <= span.depth {
+                let own = turn(span.first, level);
+                siblings.push(std::array::from_fn(|at| Hash(row[at + usize::from(at >= own)])));
+            }
+        };
         for (level, node) in self.path(span.first) {
-            let row = match node {
-                _ if level <= span.level || level > span.depth => continue,
+            match node {
                 Node::Empty => return None,
-                Node::Page(page) => &page.hashes,
-                Node::Branch(branch) => &branch.hashes,
-            };
-            let own = turn(span.first, level);
-            siblings.push(std::array::from_fn(|at| Hash(row[at + usize::from(at >= own)])));
+                Node::Branch(branch) => add(level, &branch.hashes),
+                Node::Tile(tile) => {
+                    (1..=level).rev().for_each(|level| add(level, tile.row(span.first, level)));
+                }
+            }
         }
         siblings.reverse();
         Some(Excerpt { leaves, siblings }).filter(|excerpt| excerpt.root(span) == root)

@@ -5,12 +5,14 @@
 
 mod edit;
 mod excerpt;
+mod tile;
 
 use std::{hint::black_box, sync::Arc};
 
 use tollway_protocol::{Hash, limits::BRANCH_CHILDREN};
 
 pub use self::excerpt::{Excerpt, Span};
+use self::tile::Tile;
 
 pub type Leaf = [u8; 128];
 
@@ -28,15 +30,8 @@ pub struct Tree {
 enum Node {
     #[default]
     Empty,
-    Page(Arc<Page>),
+    Tile(Arc<Tile>),
     Branch(Arc<Branch>),
-}
-
-/// A branch of level 1 with its leaves inside it, which saves four fifths of the allocations.
-#[derive(Clone)]
-struct Page {
-    hashes: Row,
-    leaves: [Leaf; BRANCH_CHILDREN],
 }
 
 #[derive(Clone, Default)]
@@ -45,13 +40,23 @@ struct Branch {
     children: [Node; BRANCH_CHILDREN],
 }
 
+impl Node {
+    fn tile(&self) -> &Tile {
+        match self {
+            Self::Empty => &tile::EMPTY,
+            Self::Tile(tile) => tile,
+            Self::Branch(_) => unreachable!("no branch is as low as a tile"),
+        }
+    }
+}
+
 impl Branch {
     /// Brings the children's reference counts into the cache, all at once.
     fn warm_children(&self) {
         for child in &self.children {
             black_box(match child {
                 Node::Empty => 0,
-                Node::Page(page) => Arc::strong_count(page),
+                Node::Tile(tile) => Arc::strong_count(tile),
                 Node::Branch(branch) => Arc::strong_count(branch),
             });
         }
@@ -72,8 +77,9 @@ impl Tree {
     }
 
     pub fn root(&self) -> Hash {
+        let depth = depth(self.leaves);
         match &self.top {
-            Node::Page(page) if self.leaves == 1 => Hash(page.hashes[0]),
+            Node::Tile(tile) if depth < tile::LEVEL => Hash(tile.row(0, depth + 1)[0]),
             _ => self.top_hash,
         }
     }
@@ -83,28 +89,26 @@ impl Tree {
     }
 
     /// The leaf at each index. Going down a level at a time lets their cache misses overlap.
-    pub fn each_leaf(&self, indexes: &[usize]) -> impl Iterator<Item = Option<&Leaf>> {
+    pub fn each_leaf(&self, indexes: &[usize]) -> Vec<Option<&Leaf>> {
         let mut nodes = vec![&self.top; indexes.len()];
-        for level in (2..=self.top_level()).rev() {
+        for level in (tile::LEVEL + 1..=self.top_level()).rev() {
             for (node, &index) in nodes.iter_mut().zip(indexes) {
                 if let Node::Branch(branch) = node {
                     *node = &branch.children[turn(index, level)];
                 }
             }
         }
-        nodes.into_iter().zip(indexes).map(|(node, &index)| self.leaf_in(node, index))
+        nodes.iter().for_each(|node| node.tile().prefetch_for_lookup());
+        nodes.into_iter().zip(indexes).map(|(node, &index)| self.leaf_in(node, index)).collect()
     }
 
     fn leaf_in<'a>(&self, node: &'a Node, index: usize) -> Option<&'a Leaf> {
-        match node {
-            Node::Page(page) if index < self.leaves => Some(&page.leaves[turn(index, 1)]),
-            _ => None,
-        }
+        (index < self.leaves).then(|| node.tile().leaf(index))
     }
 
-    /// The level of the top node. Leaves are level 0, but even a lone leaf lives in a page.
+    /// The level of the top node. Leaves are level 0, but even a lone leaf lives in a tile.
     fn top_level(&self) -> usize {
-        depth(self.leaves).max(1)
+        depth(self.leaves).max(tile::LEVEL)
     }
 
     /// The nodes above the leaf at `index`, from the top down, with their levels.
@@ -123,11 +127,66 @@ fn depth(leaves: usize) -> usize {
 }
 
 /// How many leaves fit under a node of this level.
-fn width(level: usize) -> usize {
+const fn width(level: usize) -> usize {
     1 << (level * BRANCH_CHILDREN.ilog2() as usize)
 }
 
 /// Which child of a node of this level leads to the leaf at `index`.
 fn turn(index: usize, level: usize) -> usize {
     (index >> width(level - 1).ilog2()) % BRANCH_CHILDREN
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+    use crate::Damaged;
+
+    fn root_of(leaves: &[Leaf]) -> Hash {
+        let mut level = leaves.as_flattened().to_vec();
+        while level.len() > size_of::<Hash>() {
+            level.resize(level.len().next_multiple_of(size_of::<Leaf>()), 0);
+            level = level.chunks(size_of::<Leaf>()).flat_map(|node| Hash::of(&[node]).0).collect();
+        }
+        Hash(level.try_into().unwrap())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        /// There are enough edits for most tiles' patches to fill up several times.
+        #[test]
+        fn every_version_keeps_its_own_leaves_root_and_proofs(
+            first_size in prop_oneof![1..6_usize, 1..300_usize],
+            edits in vec((vec(any::<usize>(), 0..20), 0..4_usize), 1..40),
+        ) {
+            let mut leaves: Vec<Leaf> = (0..first_size).map(|index| [index as u8; _]).collect();
+            let mut tree = Tree::build(first_size, |index, leaf| *leaf = leaves[index]);
+            let mut versions = vec![(tree.clone(), leaves.clone())];
+            for (step, (picks, added)) in edits.into_iter().enumerate() {
+                let mut indexes: Vec<usize> = picks.iter().map(|pick| pick % leaves.len()).collect();
+                indexes.sort_unstable();
+                indexes.extend(leaves.len()..leaves.len() + added);
+                leaves.resize(leaves.len() + added, [0; _]);
+                let change = |_: &usize, leaf: &mut Leaf| {
+                    leaf[step] = leaf[step].wrapping_add(1);
+                    Ok::<_, Damaged>(())
+                };
+                indexes.iter().try_for_each(|index| change(index, &mut leaves[*index]))?;
+                tree = tree.edit(&indexes, |&index| index, change)?;
+                versions.push((tree.clone(), leaves.clone()));
+            }
+            for (tree, leaves) in versions {
+                prop_assert_eq!(tree.root(), root_of(&leaves));
+                let indexes: Vec<usize> = (0..=leaves.len()).collect();
+                let expected: Vec<_> = indexes.iter().map(|&index| leaves.get(index)).collect();
+                prop_assert_eq!(tree.each_leaf(&indexes), expected);
+                for (index, leaf) in leaves.iter().enumerate() {
+                    let span = Span::new(leaves.len(), 0, index).unwrap();
+                    prop_assert_eq!(tree.excerpt(span, tree.root()).unwrap().leaves, [*leaf]);
+                }
+            }
+        }
+    }
 }
