@@ -11,7 +11,8 @@ use tollway_protocol::{AccountId, ChainSpec, Hash, PublicKey, SignedTransfer};
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
 use crate::{
-    limits::CHECKSUMMED_KEYS,
+    limits::{CHECKSUMMED_KEYS, PREFETCHED_TOGETHER},
+    prefetch::prefetch,
     tree::{Leaf, Span, Tree},
 };
 
@@ -38,6 +39,14 @@ pub enum DamagedKey {
 }
 
 impl GenesisKeys {
+    fn prefetch(&self, account: AccountId) {
+        let number = account.index() / CHECKSUMMED_KEYS;
+        if let Some(page) = self.bytes.chunks(PAGE_BYTES).nth(number) {
+            prefetch(page);
+            prefetch(&self.checksums[number]);
+        }
+    }
+
     fn confirms(&self, account: AccountId, key: PublicKey) -> bool {
         let (number, slot) =
             (account.index() / CHECKSUMMED_KEYS, account.index() % CHECKSUMMED_KEYS);
@@ -94,9 +103,13 @@ impl State {
         spec: &ChainSpec,
         transfers: impl IntoIterator<Item = &'a SignedTransfer>,
     ) -> Result<bool, DamagedKey> {
-        let mut keyed = Vec::new();
-        for signed in transfers {
-            keyed.extend(self.key(signed.transfer.signer())?.map(|key| (signed, key)));
+        let transfers: Vec<&SignedTransfer> = transfers.into_iter().collect();
+        let mut keyed = Vec::with_capacity(transfers.len());
+        for group in transfers.chunks(PREFETCHED_TOGETHER) {
+            group.iter().for_each(|signed| self.0.genesis_keys.prefetch(signed.transfer.signer()));
+            for &signed in group {
+                keyed.extend(self.key(signed.transfer.signer())?.map(|key| (signed, key)));
+            }
         }
         Ok(SignedTransfer::are_signed_by(spec, keyed))
     }
