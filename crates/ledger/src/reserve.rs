@@ -9,7 +9,7 @@ use crate::{
     LiveIds, Ordered, State, Summary,
     admission::{Facts, decide},
     limits::TASK_ITEMS_MIN,
-    summary::{Shard, by_sender},
+    summary::{LiveId, Shard, by_sender},
 };
 
 /// Judges transfers for the block at one height of one chain. It is derived and never mutated: a
@@ -130,17 +130,18 @@ impl Reserve {
     /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
     /// refused.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
-        // The lookups are the slow part, and need no order. Apart from the rest, they are spread
-        // evenly even when one sender fills the block.
-        let tasks = transfers.par_chunks(TASK_ITEMS_MIN).with_min_len(2);
-        let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
-
-        let (shards, refused) = by_sender(transfers, |earlier, indexes| {
+        let mut ids = LiveId::of_each(transfers);
+        let (shards, refused) = by_sender(transfers, &ids, |earlier, indexes, transfers| {
+            // The lookups are the slow part, and need no order. So they are spread over the cores even
+            // when one sender fills the block.
+            let tasks = transfers.par_chunks(2 * TASK_ITEMS_MIN);
+            let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
             let mut refused = Vec::new();
-            for index in indexes.iter().map(|&index| index as usize) {
-                let facts = all_facts[index / TASK_ITEMS_MIN][index % TASK_ITEMS_MIN];
-                if let Err(code) = self.admit_next(time, transfers[index], facts, earlier) {
-                    refused.push((index, code));
+            for ((&index, transfer), facts) in
+                indexes.iter().zip(transfers).zip(all_facts.into_iter().flatten())
+            {
+                if let Err(code) = self.admit_next(time, transfer, facts, earlier) {
+                    refused.push((index as usize, code));
                 }
             }
             refused
@@ -149,9 +150,13 @@ impl Reserve {
         refused.sort_unstable();
 
         let mut refused_indexes = refused.iter().map(|&(index, _)| index).peekable();
-        let kept = (0..transfers.len()).filter(|index| refused_indexes.next_if_eq(index).is_none());
-        let kept: Vec<&Transfer> = kept.map(|index| transfers[index]).collect();
-        Admission { summary: Summary::new(self.height, shards, &kept), refused }
+        let mut index = 0;
+        ids.retain(|_| {
+            let is_admitted = refused_indexes.next_if_eq(&index).is_none();
+            index += 1;
+            is_admitted
+        });
+        Admission { summary: Summary::new(self.height, shards, ids), refused }
     }
 
     /// Judges a transfer after the `earlier` ones of its block, and adds it to them if it passes.

@@ -6,7 +6,10 @@ use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 use tollway_protocol::{AccountId, Amount, Effect, Height, Timestamp, Transfer, TransferId};
 
-use crate::limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN};
+use crate::{
+    limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN},
+    prefetch::prefetch,
+};
 
 /// A block's worst-case debits by sender, and the ids that it takes.
 pub struct Summary {
@@ -34,19 +37,14 @@ pub(crate) struct Shard {
 impl Summary {
     /// The summary of a block that is known to be valid.
     pub fn of(height: Height, transfers: &[&Transfer]) -> Self {
-        let (shards, _) = by_sender(transfers, |shard, indexes| {
-            indexes.iter().for_each(|&index| shard.add(transfers[index as usize]));
+        let ids = LiveId::of_each(transfers);
+        let (shards, _) = by_sender(transfers, &ids, |shard, _, transfers| {
+            transfers.iter().for_each(|transfer| shard.add(transfer));
         });
-        Self::new(height, shards, transfers)
+        Self::new(height, shards, ids)
     }
 
-    pub(crate) fn new(height: Height, shards: Vec<Shard>, transfers: &[&Transfer]) -> Self {
-        let live_id = |transfer: &&Transfer| LiveId {
-            from: transfer.signer(),
-            id: transfer.id,
-            expires_at: transfer.expires_at,
-        };
-        let ids = transfers.par_iter().with_min_len(4 * TASK_ITEMS_MIN).map(live_id).collect();
+    pub(crate) fn new(height: Height, shards: Vec<Shard>, ids: Vec<LiveId>) -> Self {
         Self { height, shards, ids: Arc::new(ids) }
     }
 
@@ -71,6 +69,17 @@ impl Summary {
 impl fmt::Debug for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Summary({} transfers at {})", self.transfers(), self.height)
+    }
+}
+
+impl LiveId {
+    pub fn of_each(transfers: &[&Transfer]) -> Vec<Self> {
+        let of = |transfer: &&Transfer| Self {
+            from: transfer.signer(),
+            id: transfer.id,
+            expires_at: transfer.expires_at,
+        };
+        transfers.par_iter().with_min_len(2 * TASK_ITEMS_MIN).map(of).collect()
     }
 }
 
@@ -105,19 +114,25 @@ impl Shard {
     }
 }
 
-/// Has `fill` make each shard from the indexes, ascending, of its senders' transfers.
+/// Has `fill` make each shard from its senders' transfers, in order, and their indexes. `ids` are those
+/// of `transfers`.
+///
+/// Earlier blocks were divided in the same way, so a shard's lookups in them fall close together.
 pub(crate) fn by_sender<T: Send>(
     transfers: &[&Transfer],
-    fill: impl Fn(&mut Shard, &[u32]) -> T + Sync,
+    ids: &[LiveId],
+    fill: impl Fn(&mut Shard, &[u32], &[&Transfer]) -> T + Sync,
 ) -> (Vec<Shard>, Vec<T>) {
     let count = (transfers.len() / TASK_ITEMS_MIN).clamp(1, SENDER_SHARDS_MAX);
     let mut indexes = vec![Vec::new(); count];
-    for (index, transfer) in (0..).zip(transfers) {
-        indexes[shard_of(transfer.signer(), count)].push(index);
+    for (index, live_id) in (0..).zip(ids) {
+        indexes[shard_of(live_id.from, count)].push(index);
     }
     let make = |indexes: Vec<u32>| {
-        let mut shard = Shard::with_capacity(indexes.len());
-        let result = fill(&mut shard, &indexes);
+        let own: Vec<&Transfer> = indexes.iter().map(|&index| transfers[index as usize]).collect();
+        own.iter().for_each(|&transfer| prefetch(transfer));
+        let mut shard = Shard::with_capacity(own.len());
+        let result = fill(&mut shard, &indexes, &own);
         (shard, result)
     };
     indexes.into_par_iter().map(make).unzip()
