@@ -37,7 +37,7 @@ impl<T: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for T {}
 pub enum Priority {
     /// A vote or a certificate is waiting for it.
     Vote,
-    /// Checking what clients and peers send. Each job gets one thread.
+    /// Checking what clients and peers send.
     Intake,
     /// Execution, restoring snapshots, and history.
     Background,
@@ -122,17 +122,34 @@ impl Host {
         self.0.context.start(label, task.boxed());
     }
 
-    /// Runs `work` off the threads that serve sockets. Rayon calls inside it use the same pool,
-    /// and are not for [`Priority::Intake`].
+    /// Runs `work` off the threads that serve sockets. It may call rayon only if its priority is
+    /// [`Priority::Background`].
     pub async fn compute<T: Send + 'static>(
         &self,
         priority: Priority,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.run(priority, work, |pools, job| pools.run(priority, job)).await
+    }
+
+    /// The same with [`Priority::Vote`], for work that calls rayon.
+    pub async fn compute_on_all_cores<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run(Priority::Vote, work, |pools, job| pools.run_on_all_cores(job)).await
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+        start: impl FnOnce(&Pools, Box<dyn FnOnce() + Send>),
+    ) -> T {
         match &self.0.workers {
             Workers::Pools(pools) => {
                 let (done, result) = oneshot::channel();
-                pools.run(priority, move || drop(done.send(work())));
+                start(pools, Box::new(move || drop(done.send(work()))));
                 result.await.expect("a panic in a pool ends the process")
             }
             Workers::Simulated(cost) => {

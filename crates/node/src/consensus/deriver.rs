@@ -17,7 +17,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Block, ChainSpec, Hash, Timestamp, decode, encode};
 
 use crate::{
-    Host, Leaders, Priority, Watch,
+    Host, Leaders, Watch,
     chain::ChainHandle,
     lanes::Lanes,
     limits,
@@ -127,7 +127,7 @@ impl Deriver {
                         deriver.metrics.refused_transfers.inc_by(body.refused as u64);
                         Ok(body.seal(parent.compact(), &cut))
                     };
-                    ballot.derived = Some(host.compute(Priority::Vote, work).await);
+                    ballot.derived = Some(host.compute_on_all_cores(work).await);
                     metrics.stages.observe("derive", host.since(started));
                 }
                 Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,

@@ -12,7 +12,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Block, Hash, Height, ValidatorIndex};
 
 use super::{ENGINE_START, Oversight, Voter};
-use crate::{Priority, executor::Executor, limits};
+use crate::{executor::Executor, limits};
 
 #[derive(Clone)]
 pub struct Proposer {
@@ -109,7 +109,7 @@ impl Proposer {
         let named = lanes.named(self.me?, Arc::new(cut.clone()), parent.clone()).await.ok()?;
         let (deriver, before, block) = (deriver.clone(), reserve.base().clone(), parent.clone());
         let derive = move || deriver.derive(&reserve, &block, cut.time, &named);
-        let body = Arc::new(host.compute(Priority::Vote, derive).await.ok()?);
+        let body = Arc::new(host.compute_on_all_cores(derive).await.ok()?);
         let after = self.executor.execute(before, body.clone(), |body| body.unsigned()).await;
         let after = after.inspect_err(|breach| chain.report_damage(breach)).ok()?;
         let cut = Cut { carried: *after.summary(), ..cut };

@@ -12,7 +12,7 @@ use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
 use super::{Deriver, ENGINE_START, Standing};
 use crate::{
-    Host, Priority, Watch,
+    Host, Watch,
     chain::ChainHandle,
     lanes::{Fetcher, Lanes},
     limits,
@@ -142,7 +142,7 @@ impl Voter {
         while let Some(compact) = missing.pop() {
             let block = self.fetcher.assemble(compact, source).await?;
             let hash = block.hash();
-            let valid = self.host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            let valid = self.host.compute_on_all_cores(|| ValidBlock::notarized(block)).await;
             self.chain.apply(Event::Insert(valid, None)).await;
             // If the tree did not take it, it will not take its descendants.
             self.chain.snapshot().get(hash)?;

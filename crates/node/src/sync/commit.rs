@@ -10,7 +10,7 @@ use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height};
 
 use super::BlockSource;
-use crate::{Priority, disk_waits::DiskWaits};
+use crate::disk_waits::DiskWaits;
 
 pub struct Committer {
     source: BlockSource,
@@ -89,7 +89,7 @@ impl Committer {
         let add_ids = async {
             if height > self.ids_height {
                 let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
-                host.compute(Priority::Vote, move || live_ids.commit(&summary, time)).await;
+                host.compute_on_all_cores(move || live_ids.commit(&summary, time)).await;
                 self.ids_height = height;
             }
         };

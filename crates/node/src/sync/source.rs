@@ -87,7 +87,7 @@ impl BlockSource {
                 block = fetcher.block(&header, urgency) => block,
             };
             let Some(block) = block else { return };
-            let valid = host.compute(Priority::Vote, || ValidBlock::notarized(block)).await;
+            let valid = host.compute_on_all_cores(|| ValidBlock::notarized(block)).await;
             let _ = done.send(save(valid).await);
         });
         Either::Right(async { saved.await.ok().flatten() })

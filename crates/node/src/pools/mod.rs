@@ -3,15 +3,19 @@
 //! Each pool may use every core, and the operating system decides among them. A process that is started
 //! with a negative niceness keeps it only for votes, sockets and disks, which then go ahead of signatures.
 
+mod queue;
+
 use anyhow::Result;
 
+use self::queue::JobQueue;
 use crate::{Priority, limits::BACKGROUND_NICENESS};
 
 pub struct Pools {
     threads: usize,
-    vote: rayon::ThreadPool,
-    /// A thousand short jobs a second, none of them parallel. Rayon's threads would spin after each.
-    intake: futures::executor::ThreadPool,
+    vote: JobQueue,
+    /// For work on a whole block that a vote or a certificate waits for.
+    block: rayon::ThreadPool,
+    intake: JobQueue,
     background: rayon::ThreadPool,
 }
 
@@ -28,11 +32,9 @@ impl Pools {
         if let Err(error) = take_short_turns() {
             tracing::warn!(%error, "could not ask for short turns on the cores");
         }
-        let mut intake = futures::executor::ThreadPool::builder();
-        let give_way = giving_way(0);
-        intake.pool_size(threads).name_prefix("intake-").after_start(move |_| give_way());
-        let intake = intake.create()?;
-        Ok(Self { threads, vote: rayon("vote").build()?, intake, background })
+        let vote = JobQueue::start("vote", threads, || {})?;
+        let intake = JobQueue::start("intake", threads, giving_way(0))?;
+        Ok(Self { threads, vote, block: rayon("block").build()?, intake, background })
     }
 
     pub(crate) fn threads(&self) -> usize {
@@ -41,16 +43,20 @@ impl Pools {
 
     pub(crate) fn run(&self, priority: Priority, job: impl FnOnce() + Send + 'static) {
         match priority {
-            Priority::Vote => self.vote.spawn_fifo(job),
-            Priority::Intake => self.intake.spawn_ok(async { job() }),
+            Priority::Vote => self.vote.push(job),
+            Priority::Intake => self.intake.push(job),
             Priority::Background => self.background.spawn_fifo(job),
         }
+    }
+
+    pub(crate) fn run_on_all_cores(&self, job: impl FnOnce() + Send + 'static) {
+        self.block.spawn_fifo(job);
     }
 }
 
 /// What a new thread calls to drop any priority above the ordinary, and add `niceness`. It counts from
 /// this thread's, so one that is started by a thread that has given way does not give way twice.
-pub(crate) fn giving_way(niceness: i32) -> impl Fn() + Send + Sync {
+pub(crate) fn giving_way(niceness: i32) -> impl Fn() + Clone + Send + Sync {
     let own = rustix::process::getpriority_process(None);
     let lower = move |own: i32| rustix::process::setpriority_process(None, own.max(0) + niceness);
     move || {
