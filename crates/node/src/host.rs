@@ -57,6 +57,7 @@ pub struct Host(Arc<Shared>);
 struct Shared {
     context: Box<dyn Context>,
     wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
+    clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     workers: Workers,
     evidence: Box<dyn Disk>,
     rng: Mutex<ChaCha8Rng>,
@@ -74,15 +75,27 @@ impl Host {
 
     /// For a machine whose time of day can be set, while the clock of `context` runs on evenly.
     pub fn with_wall_clock(
+        context: impl Runtime,
+        workers: Workers,
+        wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static,
+    ) -> Self {
+        let clock = context.child("clock");
+        Self::with_clocks(context, workers, wall_clock, move || clock.current())
+    }
+
+    /// For a simulated machine on which [`Self::clock`] can stop, too.
+    pub fn with_clocks(
         mut context: impl Runtime,
         workers: Workers,
         wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static,
+        clock: impl Fn() -> SystemTime + Send + Sync + 'static,
     ) -> Self {
         Self(Arc::new(Shared {
             rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
             evidence: disk::partition(context.child("evidence"), "evidence"),
             context: Box::new(context),
             wall_clock: Box::new(wall_clock),
+            clock: Box::new(clock),
             workers,
             registry: Mutex::new(Registry::with_prefix("tollway")),
             collected: Mutex::default(),
@@ -97,7 +110,7 @@ impl Host {
 
     /// For timing things. It never jumps, so it drifts from [`Self::now`].
     pub fn clock(&self) -> SystemTime {
-        self.0.context.clock()
+        (self.0.clock)()
     }
 
     /// The time since `start`, which was read from [`Self::clock`].
@@ -216,16 +229,11 @@ impl Host {
 
 /// The part of a [`Runtime`] that a node needs, with its type erased.
 trait Context: Send + Sync {
-    fn clock(&self) -> SystemTime;
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn start(&self, label: &'static str, task: BoxFuture<'static, ()>);
 }
 
 impl<R: Runtime> Context for R {
-    fn clock(&self) -> SystemTime {
-        self.current()
-    }
-
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()> {
         self.sleep(duration).boxed()
     }

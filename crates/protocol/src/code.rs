@@ -49,6 +49,7 @@ codes! {
     SenderThrottled "sender_throttled" "the sender may have no more transfers under way at this node"
     Unauthorized "unauthorized" "the request has no token that this node accepts"
     Forbidden "forbidden" "the token's signer may not read this"
+    Unconfirmed "unconfirmed" "the node may have sent the transfers on, but cannot be sure that it is up to date"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -77,10 +78,10 @@ impl Code {
         )
     }
 
-    /// Whether a submission refused for this reason was not taken. The other two codes can follow
+    /// Whether a submission refused for this reason was not taken. The other codes can follow
     /// an acceptance, and may be about these very bytes in a block.
     pub fn rules_out_this_copy(self) -> bool {
-        !matches!(self, Self::Duplicate | Self::Pruned)
+        !matches!(self, Self::Duplicate | Self::Pruned | Self::Unconfirmed)
     }
 
     /// Whether it tells of the sender's balance or other transfers, and so is for signed bytes only
@@ -107,6 +108,7 @@ impl Code {
                 | Self::InsufficientReserve
                 | Self::Overloaded
                 | Self::NotReady
+                | Self::Unconfirmed
                 | Self::IdPending
                 | Self::SenderThrottled
         )

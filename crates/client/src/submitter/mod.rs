@@ -396,7 +396,8 @@ impl<T: Ticket> Submitter<T> {
         if kind == Kind::Submit && refusals.iter().any(|it| it.code == Code::Overloaded) {
             self.gateways.on_overloaded(node, now.elapsed);
         }
-        let is_down = refusals.len() == size && refusals[0].code == Code::NotReady;
+        let is_down = refusals.len() == size
+            && matches!(refusals[0].code, Code::NotReady | Code::Unconfirmed);
         if is_down {
             self.gateways.on_down(node, now.elapsed);
         }
@@ -598,5 +599,5 @@ impl<T: Ticket> Submitter<T> {
 
 /// Whether the node would have refused any other transfer in the same place.
 fn means_no_room(code: Code) -> bool {
-    matches!(code, Code::Overloaded | Code::NotReady)
+    matches!(code, Code::Overloaded | Code::NotReady | Code::Unconfirmed)
 }

@@ -1,8 +1,8 @@
 //! How far the chain has got, from the answers of a quorum. No wall clock is trusted.
 //!
-//! One question is put to every validator, and the answers serve two ends. A read or a submission waits
-//! for a round that began after it did. The latest answers are the lease, which shows without waiting
-//! that a node is cut off or far behind.
+//! One question is put to every validator, and the answers serve two ends. A client is answered only
+//! after a round that began after its request did. The latest answers are the lease, which shows without
+//! waiting that a node is cut off or far behind, or that it may [send transfers on](super::promise).
 
 use std::time::{Duration, SystemTime};
 
@@ -135,6 +135,18 @@ impl Lease {
     /// while some honest validator's answer does not count. `None` if the lease is not held.
     pub fn quorum_height(&self, now: SystemTime) -> Option<Height> {
         self.heights(now).get(self.quorum - 1).copied()
+    }
+
+    /// A height that no certificate is above now, by a quorum's promises. It counts on 15/16 of each one's
+    /// term, from when the question left, so it holds while the clocks' rates are within 6%.
+    pub fn promised_bound(&self, rules: &Rules, now: SystemTime) -> Option<Height> {
+        let term = super::promise::term(rules) * 15 / 16;
+        let binding = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + term);
+        let mut voted = Vec::from_iter(binding.map(|(_, answer)| answer.voted));
+        voted.sort_unstable();
+        voted
+            .get(self.quorum - 1)
+            .map(|voted| Height(voted.0.saturating_add(super::limits::PROMISED_BLOCKS)))
     }
 
     /// A height that some honest validator has committed.

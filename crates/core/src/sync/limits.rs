@@ -30,6 +30,13 @@ pub const UNHEARD_AFTER: Duration = Duration::from_secs(10);
 /// node to 1,000 such requests a second, however many reads it serves.
 pub const READ_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
 
+/// The same for rounds that only confirm transfers which are on their way already. It is capped at half an
+/// interval, so that the answer is nearly always there before their block is.
+pub const CONFIRMATION_GAP_A_VALIDATOR: Duration = Duration::from_micros(2500);
+
+/// How far above its answer a validator may vote while its promise binds.
+pub const PROMISED_BLOCKS: u64 = 2;
+
 /// With three, the lease outlasts one lost round, or round trips of up to two thirds of a period.
 pub const LEASE_ROUNDS_A_PERIOD: u32 = 3;
 

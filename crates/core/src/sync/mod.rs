@@ -14,6 +14,7 @@ mod freshness;
 mod history;
 mod join;
 pub mod limits;
+mod promise;
 mod votes;
 
 pub use self::{
@@ -26,5 +27,6 @@ pub use self::{
     freshness::{Lease, Progress, ReadRound, VotedHeight},
     history::{FillRound, Refill},
     join::Join,
+    promise::Promises,
     votes::{Kind, SeenVotes, Signed, VoteLog},
 };

@@ -266,8 +266,8 @@ impl CertifiableAutomaton for Adapter {
         let consensus = self.consensus.clone();
         self.consensus.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
-            consensus.freshness.voted.update(|voted| voted.raise(block.height()));
             consensus.oversight.note_saved(consensus.voter.host.clock());
+            consensus.freshness.prepare_vote(block.height()).await;
             Some(true)
         })
     }

@@ -101,6 +101,16 @@ impl Node {
         self.freshness.bound().await.filter(|_| !self.is_halted())
     }
 
+    /// The same, for a caller that is in no hurry.
+    pub(crate) async fn unhurried_bound(&self) -> Option<Height> {
+        self.freshness.unhurried_bound().await.filter(|_| !self.is_halted())
+    }
+
+    /// A looser bound, at once. It rests on this node's clock, so no answer may rest on it.
+    pub fn promised_bound(&self) -> Option<Height> {
+        self.freshness.promised_bound()
+    }
+
     /// The same bound with the quorum's signatures, for the client that drew `nonce`.
     pub async fn survey(&self, nonce: Nonce) -> Option<Survey> {
         self.surveys.survey(nonce).await.filter(|_| !self.is_halted())

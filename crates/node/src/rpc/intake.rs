@@ -1,8 +1,14 @@
 //! A submission's way in: from the request to the mempool, and its verdict back as the first event.
+//!
+//! A client is told that rows are accepted only once a quorum has shown that the node is within k blocks
+//! of every certificate (P4). If the quorum's promises already show that, the rows go on meanwhile.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
-use futures::{StreamExt, channel::mpsc};
+use futures::{FutureExt, StreamExt, channel::mpsc, future::try_join};
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use tollway_core::{
     Limit,
@@ -57,10 +63,31 @@ impl Intake {
         transfers: &[SignedTransfer],
         wait: Duration,
     ) -> Result<Events, Rejection> {
-        let arrived_at = self.node.host.clock();
-        let is_fresh = check_freshness(&self.node).await;
-        is_fresh.map_err(|code| self.reject(code, Limit::ExecutionLag, transfers))?;
+        let (node, arrived_at) = (&*self.node, self.node.host.clock());
+        let reject = |code| self.reject(code, Limit::ExecutionLag, transfers);
+        let offer = self.offer(holder, privacy, transfers, wait, arrived_at);
+        check_lasting_lag(node).map_err(reject)?;
+        if !is_fresh_by_promise(node) {
+            check_freshness(node, node.certified_bound().await).await.map_err(reject)?;
+            return offer.await;
+        }
+        let (bound, events) = try_join(node.unhurried_bound().map(Ok), offer).await?;
+        match check_freshness(node, bound).await {
+            Ok(()) => Ok(events),
+            Err(code) if events.new_transfers == 0 => Err(reject(code)),
+            Err(_) => Err(reject(Code::Unconfirmed)),
+        }
+    }
 
+    /// Hands the rows to the mempool, which sends on those that it accepts.
+    async fn offer(
+        &self,
+        holder: &Holder,
+        privacy: Privacy,
+        transfers: &[SignedTransfer],
+        wait: Duration,
+        arrived_at: SystemTime,
+    ) -> Result<Events, Rejection> {
         let parts = transfers.chunks(SIGNATURE_BATCH_MAX);
         let (verdicts, mut decided) = mpsc::unbounded();
         let (notices, inbox) = mpsc::unbounded();
@@ -149,16 +176,21 @@ impl Intake {
     }
 }
 
-/// Fails if some client may hold a certificate that is over k blocks ahead of this node (P4). The lease
-/// cannot tell, since it is up to a period old, so this takes a round of questions as a read does.
-async fn check_freshness(node: &Node) -> Result<(), Code> {
-    check_lasting_lag(node)?;
-    let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
-    let k = node.spec.k();
-    let lag_at = |tip: &Tip| {
-        let (ordered, executed) = (tip.ordered.height, tip.executed.height());
-        Lag { quorum: Some(bound), stored: ordered, ordered, executed }.check(k)
-    };
+fn is_fresh_by_promise(node: &Node) -> bool {
+    let is_near = |tip: Arc<Tip>| check_bound(node, &tip, node.promised_bound()).is_ok();
+    node.tip.get().is_some_and(is_near)
+}
+
+fn check_bound(node: &Node, tip: &Tip, bound: Option<Height>) -> Result<(), Code> {
+    let (ordered, executed) = (tip.ordered.height, tip.executed.height());
+    Lag { quorum: bound, stored: ordered, ordered, executed }.check(node.spec.k())
+}
+
+/// Fails if some client may have held a certificate that is over k blocks ahead of this node. `bound` is
+/// from a round of questions that began after the request did.
+async fn check_freshness(node: &Node, bound: Option<Height>) -> Result<(), Code> {
+    let (bound, k) = (bound.ok_or(Code::NotReady)?, node.spec.k());
+    let lag_at = |tip: &Tip| check_bound(node, tip, Some(bound));
     // The bound counts votes, so it can be of a block that is about to commit here.
     let caught_up = node.tip.until(|tip| tip.as_deref().is_some_and(|tip| lag_at(tip).is_ok()));
     node.host.timeout(node.epoch().rules().block_interval(), caught_up).await;

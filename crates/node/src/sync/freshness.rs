@@ -9,8 +9,10 @@ use tollway_core::{
     chain::Chain,
     leaders::{Delay, Syncs},
     sync::{
-        Lease, Progress, ReadRound, VotedHeight,
-        limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER},
+        Lease, Progress, Promises, ReadRound, VotedHeight,
+        limits::{
+            CONFIRMATION_GAP_A_VALIDATOR, QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR, UNHEARD_AFTER,
+        },
     },
 };
 use tollway_protocol::{ChainSpec, Height, ValidatorIndex};
@@ -40,6 +42,9 @@ pub struct Freshness {
     round_trip: Watch<Delay>,
     /// Reads for which nobody has been asked yet.
     reads: Watch<Vec<oneshot::Sender<Height>>>,
+    /// Submissions that wait likewise, but in no hurry.
+    confirmations: Watch<Vec<oneshot::Sender<Height>>>,
+    promises: Watch<Promises>,
 }
 
 impl Freshness {
@@ -67,6 +72,8 @@ impl Freshness {
             lease,
             round_trip,
             reads,
+            confirmations: Watch::default(),
+            promises: Watch::default(),
         }
     }
 
@@ -93,6 +100,34 @@ impl Freshness {
         let (read, bound) = oneshot::channel();
         self.reads.update(|reads| reads.push(read));
         bound.await.ok()
+    }
+
+    /// As [`Self::bound`], but shares a round with more callers, and so takes up to half an interval longer.
+    pub async fn unhurried_bound(&self) -> Option<Height> {
+        let (confirmation, bound) = oneshot::channel();
+        self.confirmations.update(|waiting| waiting.push(confirmation));
+        bound.await.ok()
+    }
+
+    /// A looser bound, at once. It is wrong if this node's clock has stopped.
+    pub fn promised_bound(&self) -> Option<Height> {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.promised_bound(self.peers.epoch().rules(), now))
+    }
+
+    /// Call it before a vote to finalize `height`. On a healthy chain it does not wait.
+    pub async fn prepare_vote(&self, height: Height) {
+        let answered = self.voted.update(|voted| {
+            let answered = voted.get();
+            voted.raise(height);
+            answered
+        });
+        let Some(answered) = answered else { return };
+        let (rules, now) = (*self.peers.epoch().rules(), self.host.clock());
+        let delay = self.promises.update(|promises| promises.delay(&rules, answered, height, now));
+        if !delay.is_zero() {
+            self.host.sleep(delay).await;
+        }
     }
 
     /// How far a quorum had lately committed. `None` if this node is out of touch with one.
@@ -142,22 +177,33 @@ impl Freshness {
         self.round_trip.read(Delay::median)
     }
 
-    /// Starts a round when a read waits, or when the lease is due and the node is current. Rounds
+    /// Starts a round when a client waits, or when the lease is due and the node is current. Rounds
     /// overlap, so that a validator that never answers delays no later one.
     pub async fn run(self, chain: ChainHandle) {
-        let (mut read_gap, mut lease_gap) = (Duration::ZERO, Duration::ZERO);
+        let [mut read_gap, mut confirmation_gap, mut lease_gap] = [Duration::ZERO; 3];
         loop {
             let for_reads = async {
                 self.host.sleep(read_gap).await;
                 self.reads.until(|reads| !reads.is_empty()).await;
             };
+            let for_confirmations = async {
+                self.host.sleep(confirmation_gap).await;
+                self.confirmations.until(|waiting| !waiting.is_empty()).await;
+            };
             let for_lease = async {
                 self.host.sleep(lease_gap).await;
                 chain.until(Chain::is_current).await;
             };
-            select! { () = for_reads => {}, () = for_lease => {} }
-            self.host.spawn("freshness", self.clone().round(self.reads.update(std::mem::take)));
-            read_gap = READ_GAP_A_VALIDATOR * self.peers.epoch().validators().len() as u32;
+            select! { () = for_reads => {}, () = for_confirmations => {}, () = for_lease => {} }
+            let mut waiting = self.reads.update(std::mem::take);
+            waiting.extend(self.confirmations.update(std::mem::take));
+            self.host.spawn("freshness", self.clone().round(waiting));
+            let epoch = self.peers.epoch();
+            let validators = epoch.validators().len() as u32;
+            read_gap = READ_GAP_A_VALIDATOR * validators;
+            confirmation_gap = (CONFIRMATION_GAP_A_VALIDATOR * validators)
+                .min(epoch.rules().block_interval() / 2)
+                .max(read_gap);
             lease_gap = self.lease.read(Lease::renewal_interval);
         }
     }

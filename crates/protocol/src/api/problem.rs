@@ -41,7 +41,7 @@ impl Problem {
             Code::Pruned => 410,
             Code::Oversized => 413,
             Code::Overloaded | Code::SenderThrottled => 429,
-            Code::NotReady => 503,
+            Code::NotReady | Code::Unconfirmed => 503,
             _ => 422,
         };
         Self {

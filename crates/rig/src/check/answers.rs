@@ -41,7 +41,7 @@ impl<'a> Answers<'a> {
             }
             Heard::Refused { ticket, code, is_certain, retry_after_ms } => {
                 self.refusal(exchange, diary.signed(ticket), code, is_certain);
-                if matches!(code, Code::Overloaded | Code::NotReady) {
+                if matches!(code, Code::Overloaded | Code::NotReady | Code::Unconfirmed) {
                     let has_hint = retry_after_ms.is_some_and(|wait_ms| wait_ms > 0);
                     self.require(exchange, Fresh, has_hint, || {
                         format!("{code:?} with no retry hint")

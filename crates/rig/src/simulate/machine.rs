@@ -166,8 +166,9 @@ async fn run_node(
 ) {
     let process = context.process.clone();
     let workers = Workers::Simulated(Arc::new(move |priority| process.compute_time(priority)));
-    let process = context.process.clone();
-    let host = Host::with_wall_clock(context.child("host"), workers, move || process.wall_clock());
+    let (process, timed) = (context.process.clone(), context.process.clone());
+    let (wall_clock, clock) = (move || process.wall_clock(), move || timed.clock());
+    let host = Host::with_clocks(context.child("host"), workers, wall_clock, clock);
     let machine = &world.machines[context.process.machine];
     let room_wanted_bytes = machine.room_wanted_bytes.clone();
     let setup = Setup {

@@ -35,6 +35,8 @@ pub struct Process {
 pub struct Ailments {
     pub pauses: u32,
     pub clock_ahead_ms: i64,
+    /// What its monotonic clock shows, if that has stopped.
+    pub clock_stopped_at: Option<SystemTime>,
     pub execution_delay: Duration,
     pub sync_delay: Duration,
     /// For the syncs that a new file takes.
@@ -116,6 +118,10 @@ impl Process {
                 .in_scope(|| task.as_mut().poll(context))
         })
         .await
+    }
+
+    pub fn clock(&self) -> SystemTime {
+        self.ailments.lock().clock_stopped_at.unwrap_or_else(|| self.true_clock.current())
     }
 
     pub fn wall_clock(&self) -> SystemTime {

@@ -30,6 +30,7 @@ class Code(StrEnum):
     SENDER_THROTTLED = auto()
     UNAUTHORIZED = auto()
     FORBIDDEN = auto()
+    UNCONFIRMED = auto()
 
     @property
     def is_certain(self) -> bool:

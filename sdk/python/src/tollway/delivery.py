@@ -209,7 +209,7 @@ class _Visit:
         try:
             return await self._ask("transfers", self.errands, limits.SUBMISSION_WAIT)
         except RefusedError as refusal:
-            if refusal.code != Code.NOT_READY:
+            if refusal.code not in (Code.NOT_READY, Code.UNCONFIRMED):
                 raise
         # A node without a quorum takes no submission, but still serves the certificates it has.
         # Those that may yet be ordered must not wait for that answer.

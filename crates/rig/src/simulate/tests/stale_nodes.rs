@@ -71,6 +71,45 @@ fn a_node_admits_nothing_once_a_certificate_is_more_than_k_blocks_ahead_of_it() 
     }
 }
 
+/// By its stopped clock the promises still bind, so it sends the fare on. The quorum's answers reach it, or
+/// nothing does.
+#[test]
+fn a_node_whose_clock_has_stopped_neither_accepts_nor_refuses_what_it_sent_on_while_behind() {
+    for is_deaf in [true, false] {
+        Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+            let [healthy, .., stale] = scene.by_turn();
+            assert!(scene.pays_within(PATIENCE, stale).await);
+            let node = scene.gateway(stale).node;
+            world.machines[stale].ailments.lock().clock_stopped_at = Some(node.host.clock());
+            world.sleep(world.interval()).await;
+            if is_deaf {
+                scene.deafen(stale);
+            } else {
+                world.machines[stale].ailments.lock().sync_delay = 2 * PATIENCE;
+            }
+            let is_behind = || scene.height(healthy) > scene.height(stale) + world.plan.rules.k;
+            assert!(scene.within(PATIENCE, is_behind).await);
+            assert!(node.promised_bound().is_some_and(|bound| bound.0 < scene.height(healthy)));
+            let said = scene.submit(stale, scene.fare()).await;
+            assert_eq!(said, Said::Refused(Code::Unconfirmed), "deaf: {is_deaf}");
+            assert_eq!(scene.status(stale).pending, 1);
+        });
+    }
+}
+
+#[test]
+fn a_fare_is_sent_on_before_the_quorum_answers_and_is_accepted_only_after() {
+    Scene::play(calm_network(0, Rules::default()), async |scene| {
+        let [healthy, .., gateway] = scene.by_turn();
+        assert!(scene.pays_within(PATIENCE, gateway).await);
+        scene.deafen(gateway);
+        let fare = scene.fare();
+        assert_eq!(scene.submit(gateway, fare).await, Said::Refused(Code::Unconfirmed));
+        assert_eq!(scene.look_up(healthy, fare).await, Said::Certified);
+        assert_eq!(scene.submit(gateway, scene.fare()).await, Said::Refused(Code::NotReady));
+    });
+}
+
 /// A node stores each block, syncs its disk, and only then publishes the block. Fares arrive all through that.
 #[test]
 fn with_k_0_a_node_that_is_publishing_a_block_turns_away_no_fare_and_drops_no_forwarded_one() {
