@@ -17,7 +17,12 @@ pub fn run(seed: u64, rounds: u64) -> u64 {
 }
 
 /// The result of every burn up to and including this block's, given that of those before it.
-pub(crate) fn chain(earlier: Hash, rounds: u64, transfers: &[&Transfer]) -> Hash {
+pub(crate) fn chain(
+    earlier: Hash,
+    rounds: u64,
+    transfers: &[&Transfer],
+    give_way: &(dyn Fn() + Sync),
+) -> Hash {
     if rounds == 0 || transfers.is_empty() {
         return earlier;
     }
@@ -28,6 +33,7 @@ pub(crate) fn chain(earlier: Hash, rounds: u64, transfers: &[&Transfer]) -> Hash
     let burns = transfers.par_iter().enumerate().with_min_len(task).with_max_len(4 * task);
     let sum = burns
         .map(|(index, transfer)| {
+            give_way();
             run(seed(mix(start, index as u64), transfer), rounds * u64::from(transfer.weight()))
         })
         .reduce(|| 0, u64::wrapping_add);

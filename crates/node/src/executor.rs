@@ -51,11 +51,12 @@ impl Executor {
         transfers: fn(&S) -> Vec<&Transfer>,
     ) -> Result<State, Breach> {
         let rules = *self.chain.snapshot().rules_at(before.height().next());
-        let started = self.host.clock();
+        let (host, started) = (self.host.clone(), self.host.clock());
         let work = move || -> Result<_, Breach> {
             let transfers = transfers(&source);
             let weight = transfers.iter().map(|transfer| transfer.weight()).sum();
-            Ok((before.execute(&rules, &transfers)?, transfers.len() as u32, weight))
+            let after = before.execute_giving_way(&rules, &transfers, &|| host.give_way())?;
+            Ok((after, transfers.len() as u32, weight))
         };
         let (after, count, weight) = self.host.compute(Priority::Background, work).await?;
         let took = self.host.since(started);

@@ -145,12 +145,20 @@ impl Host {
         self.run(priority, work, |pools, job| pools.run(priority, job)).await
     }
 
-    /// The same with [`Priority::Vote`], for work that calls rayon.
+    /// The same with [`Priority::Vote`], for work that calls rayon. Execution pauses meanwhile, so the
+    /// work must be short, and must not wait for it.
     pub async fn compute_on_all_cores<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.run(Priority::Vote, work, |pools, job| pools.run_on_all_cores(job)).await
+    }
+
+    /// Blocks this thread while any work is being [computed on all cores](Self::compute_on_all_cores).
+    pub fn give_way(&self) {
+        if let Workers::Pools(pools) = &self.0.workers {
+            pools.give_way();
+        }
     }
 
     async fn run<T: Send + 'static>(

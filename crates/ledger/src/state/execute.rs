@@ -50,17 +50,32 @@ struct BlockEffects {
 impl State {
     /// The state after the next block, which holds `transfers`.
     pub fn execute(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Self, Breach> {
+        self.execute_giving_way(rules, transfers, &|| {})
+    }
+
+    /// The same. Each thread calls `give_way` between transfers, and it may block to free the core.
+    pub fn execute_giving_way(
+        &self,
+        rules: &Rules,
+        transfers: &[&Transfer],
+        give_way: &(dyn Fn() + Sync),
+    ) -> Result<Self, Breach> {
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
-            || self.pay(rules, transfers),
-            || burn::chain(self.summary().burn, rules.burn_rounds, transfers),
+            || self.pay(rules, transfers, give_way),
+            || burn::chain(self.summary().burn, rules.burn_rounds, transfers, give_way),
         );
         let parts = parts?;
         Ok(Self(Arc::new(Parts { summary: StateSummary { burn, ..parts.summary }, ..parts })))
     }
 
     /// All of the next state but its burn.
-    fn pay(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Parts, Breach> {
+    fn pay(
+        &self,
+        rules: &Rules,
+        transfers: &[&Transfer],
+        give_way: &(dyn Fn() + Sync),
+    ) -> Result<Parts, Breach> {
         let BlockEffects { mut changes, openings, keys } = self.effects(rules, transfers)?;
         // An account's debits go first, so that no credit can cover for a breach of the reserve.
         let order = |change: &Change| u64::from(change.account.0) << 1 | change.is_credit as u64;
@@ -70,7 +85,11 @@ impl State {
             changes.par_sort_unstable_by_key(order);
         }
         let leaf_of = |change: &Change| change.account.index() / LEAF_BALANCES;
-        let balances = self.0.balances.edit(&changes, leaf_of, Change::apply)?;
+        let apply = |change: &Change, leaf: &mut Leaf| {
+            give_way();
+            change.apply(leaf)
+        };
+        let balances = self.0.balances.edit(&changes, leaf_of, apply)?;
         let opened_keys = self.with_keys(&keys)?;
         let summary = StateSummary {
             height: self.height().next(),

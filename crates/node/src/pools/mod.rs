@@ -4,10 +4,13 @@
 //! with a negative niceness keeps it only for votes, sockets and disks, which then go ahead of signatures.
 
 mod queue;
+mod right_of_way;
+
+use std::sync::Arc;
 
 use anyhow::Result;
 
-use self::queue::JobQueue;
+use self::{queue::JobQueue, right_of_way::RightOfWay};
 use crate::{Priority, limits::BACKGROUND_NICENESS};
 
 pub struct Pools {
@@ -15,6 +18,7 @@ pub struct Pools {
     vote: JobQueue,
     /// For work on a whole block that a vote or a certificate waits for.
     block: rayon::ThreadPool,
+    right_of_way: Arc<RightOfWay>,
     intake: JobQueue,
     background: rayon::ThreadPool,
 }
@@ -34,7 +38,8 @@ impl Pools {
         }
         let vote = JobQueue::start("vote", threads, || {})?;
         let intake = JobQueue::start("intake", threads, giving_way(0))?;
-        Ok(Self { threads, vote, block: rayon("block").build()?, intake, background })
+        let (block, right_of_way) = (rayon("block").build()?, Arc::default());
+        Ok(Self { threads, vote, block, right_of_way, intake, background })
     }
 
     pub(crate) fn threads(&self) -> usize {
@@ -50,7 +55,15 @@ impl Pools {
     }
 
     pub(crate) fn run_on_all_cores(&self, job: impl FnOnce() + Send + 'static) {
-        self.block.spawn_fifo(job);
+        let claim = self.right_of_way.claim();
+        self.block.spawn_fifo(move || {
+            job();
+            drop(claim);
+        });
+    }
+
+    pub(crate) fn give_way(&self) {
+        self.right_of_way.give_way();
     }
 }
 
