@@ -16,8 +16,8 @@ pub const SENDER_SHARDS_MAX: usize = 64;
 /// The parts of the index of live ids. Each is locked, grown and swept on its own.
 pub const LIVE_SHARDS: usize = 64;
 
-/// The parts of that index that one commit clears of expired ids.
-pub const LIVE_SHARDS_SWEPT: usize = 4;
+/// Each part of that index is cleared of expired ids once in so many commits.
+pub const LIVE_SWEEP_COMMITS: usize = 32;
 
 /// How long an id outlives its expiry, for whoever is still judging a slightly earlier block.
 pub const LIVE_GRACE: Duration = Duration::from_secs(2);

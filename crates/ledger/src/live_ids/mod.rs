@@ -4,6 +4,8 @@
 //! has expired. An index of eight bytes an id points into those lists. It only suggests where to
 //! look, so it can be cleaned at leisure, and every answer is checked against the whole id.
 
+mod table;
+
 use std::{
     collections::VecDeque,
     fmt,
@@ -15,16 +17,14 @@ use std::{
 };
 
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use parking_lot::RwLock;
 use rayon::prelude::*;
-use tollway_protocol::{
-    AccountId, Height, Position, Timestamp, Transfer, TransferId, limits::BLOCK_TRANSFERS_MAX,
-};
+use tollway_protocol::{AccountId, Height, Position, Timestamp, Transfer, TransferId};
 
+use self::table::{Slot, Table, Tag};
 use crate::{
     Summary,
-    limits::{LIVE_GRACE, LIVE_SHARDS, LIVE_SHARDS_SWEPT, TASK_ITEMS_MIN},
+    limits::{LIVE_GRACE, LIVE_SHARDS, LIVE_SWEEP_COMMITS, PREFETCHED_TOGETHER, TASK_ITEMS_MIN},
     summary::LiveId,
 };
 
@@ -39,11 +39,11 @@ pub struct Ordered {
 pub struct LiveIds {
     /// Secret, so that no client can choose ids that collide.
     hasher: RandomState,
-    index: Vec<RwLock<HashTable<Slot>>>,
+    index: Vec<RwLock<Table>>,
     blocks: RwLock<Blocks>,
     /// Every id that has been dropped or skipped expired before this time.
     complete_from: AtomicU64,
-    next_swept: AtomicUsize,
+    commits: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -59,30 +59,33 @@ struct BlockIds {
     ids: Arc<Vec<LiveId>>,
 }
 
-/// From the top: 24 bits of the id's hash, 20 of its block's number, and its index in the block.
-#[derive(Clone, Copy)]
-struct Slot(u64);
-
 impl LiveIds {
     /// Adds a committed block's ids, and drops some that expired well before its time.
     pub fn commit(&self, summary: &Summary, block_time: Timestamp) {
         self.expire(block_time.minus(LIVE_GRACE));
         let ids = summary.ids();
-        let Some(last_expiry) = ids.iter().map(|live_id| live_id.expires_at).max() else { return };
-        let block = BlockIds { height: summary.height(), last_expiry, ids: ids.clone() };
-        let number = self.blocks.write().push(block);
-
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
-        for (index, live_id) in (0..).zip(ids.iter()) {
-            let (shard, tag) = self.locate(live_id.from, live_id.id);
-            slots[shard].push(Slot::new(tag, number, index));
-        }
-        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / ids.len();
-        self.index.par_iter().zip(slots).with_min_len(shards_min).for_each(|(shard, slots)| {
-            let mut shard = shard.write();
-            for slot in slots {
-                shard.insert_unique(slot.hash(), slot, Slot::hash);
+        if let Some(last_expiry) = ids.iter().map(|live_id| live_id.expires_at).max() {
+            let block = BlockIds { height: summary.height(), last_expiry, ids: ids.clone() };
+            let number = self.blocks.write().push(block);
+            for (index, live_id) in (0..).zip(ids.iter()) {
+                let (shard, tag) = self.locate(live_id.from, live_id.id);
+                slots[shard].push(Slot::new(tag, number, index));
             }
+        }
+
+        let blocks = self.blocks.read();
+        let (first, kept) = (blocks.first, blocks.kept.len());
+        drop(blocks);
+        let turn = self.commits.fetch_add(1, Ordering::Relaxed) % LIVE_SWEEP_COMMITS;
+        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / ids.len().max(1);
+        let shards = self.index.par_iter().zip(slots).enumerate().with_min_len(shards_min);
+        shards.for_each(|(number, (shard, slots))| {
+            let mut shard = shard.write();
+            if number % LIVE_SWEEP_COMMITS == turn || !shard.has_room_for(slots.len()) {
+                shard.rebuild(slots.len(), |slot| slot.blocks_after(first) < kept);
+            }
+            shard.add(&slots);
         });
     }
 
@@ -125,18 +128,18 @@ impl LiveIds {
         transfers: &[&Transfer],
         height: Height,
     ) -> Vec<Option<Ordered>> {
-        let locate = |(index, transfer): (usize, &&Transfer)| {
-            let (shard, tag) = self.locate(transfer.signer(), transfer.id);
-            (shard, tag, index)
-        };
-        let mut sought: Vec<_> = transfers.iter().enumerate().map(locate).collect();
-        sought.sort_unstable_by_key(|&(shard, ..)| shard);
-        let mut found = vec![None; transfers.len()];
-        for run in sought.chunk_by(|one, other| one.0 == other.0) {
-            let shard = self.index[run[0].0].read();
-            for &(_, tag, index) in run {
-                let Transfer { from, id, .. } = *transfers[index];
-                found[index] = self.search(&shard, tag, (from, id), height);
+        let shards: Vec<_> = self.index.iter().map(RwLock::read).collect();
+        let (mut found, mut places) = (Vec::with_capacity(transfers.len()), Vec::new());
+        for group in transfers.chunks(PREFETCHED_TOGETHER) {
+            places.extend(group.iter().map(|transfer| self.locate(transfer.signer(), transfer.id)));
+            places.iter().for_each(|&(shard, tag)| shards[shard].prefetch(tag));
+            for (transfer, (shard, tag)) in group.iter().zip(places.drain(..)) {
+                found.push(self.search(
+                    &shards[shard],
+                    tag,
+                    (transfer.signer(), transfer.id),
+                    height,
+                ));
             }
         }
         found
@@ -145,13 +148,12 @@ impl LiveIds {
     #[inline]
     fn search(
         &self,
-        shard: &HashTable<Slot>,
-        tag: u64,
+        shard: &Table,
+        tag: Tag,
         (from, id): (AccountId, TransferId),
         below: Height,
     ) -> Option<Ordered> {
-        let slots = shard.iter_hash(Slot::spread(tag)).filter(|slot| slot.tag() == tag);
-        let found = slots.filter_map(|&slot| self.blocks.read().confirm(slot, from, id));
+        let found = shard.find(tag).filter_map(|slot| self.blocks.read().confirm(slot, from, id));
         found.filter(|found| found.position.height < below).max_by_key(|found| found.position)
     }
 
@@ -168,29 +170,14 @@ impl LiveIds {
             self.complete_from.fetch_max(block.last_expiry.0 + 1, Ordering::SeqCst);
         }
         blocks.first += count as u64;
-        let (first, kept) = (blocks.first, blocks.kept.len());
+        // Readers need not wait while the lists are freed.
         drop(blocks);
-
-        let start = self.next_swept.fetch_add(LIVE_SHARDS_SWEPT, Ordering::Relaxed) % LIVE_SHARDS;
-        for shard in &self.index[start..start + LIVE_SHARDS_SWEPT] {
-            let mut shard = shard.write();
-            shard.retain(|slot| slot.blocks_after(first) < kept);
-            if shard.len() < shard.capacity() / 4 {
-                shard.shrink_to_fit(Slot::hash);
-            }
-        }
     }
 
     /// The id's shard of the index, and its tag there.
-    ///
-    /// Shards get shares of the ids that differ by up to a factor of two. Equal ones would all fill
-    /// up, and be copied to tables of twice the size, in the same commit.
-    fn locate(&self, from: AccountId, id: TransferId) -> (usize, u64) {
-        const ONE: u64 = 1 << 16;
+    fn locate(&self, from: AccountId, id: TransferId) -> (usize, Tag) {
         let hash = self.hasher.hash_one((from, u128::from_le_bytes(id.0)));
-        let even = hash % ONE;
-        let skewed = even * (4 * ONE - even) / (3 * ONE);
-        ((skewed * LIVE_SHARDS as u64 / ONE) as usize, Slot(hash).tag())
+        (hash as usize % LIVE_SHARDS, Tag::of(hash))
     }
 }
 
@@ -198,10 +185,10 @@ impl Default for LiveIds {
     fn default() -> Self {
         Self {
             hasher: RandomState::default(),
-            index: (0..LIVE_SHARDS).map(|_| RwLock::default()).collect(),
+            index: (0..LIVE_SHARDS).map(|_| RwLock::new(Table::with_room_for(0))).collect(),
             blocks: RwLock::default(),
             complete_from: AtomicU64::new(0),
-            next_swept: AtomicUsize::new(0),
+            commits: AtomicUsize::new(0),
         }
     }
 }
@@ -227,36 +214,5 @@ impl Blocks {
         let position = Position { height: block.height, index: slot.index() };
         (live_id.from == from && live_id.id == id)
             .then_some(Ordered { position, expires_at: live_id.expires_at })
-    }
-}
-
-impl Slot {
-    const FIELD: u64 = 1 << 20;
-
-    fn new(tag: u64, block: u64, index: u64) -> Self {
-        const { assert!(BLOCK_TRANSFERS_MAX as u64 <= Self::FIELD) };
-        Self((tag * Self::FIELD + block % Self::FIELD) * Self::FIELD + index)
-    }
-
-    fn tag(self) -> u64 {
-        self.0 / Self::FIELD / Self::FIELD
-    }
-
-    /// Wraps, so that a block before `first` comes out as far beyond the last.
-    fn blocks_after(self, first: u64) -> usize {
-        ((self.0 / Self::FIELD).wrapping_sub(first) % Self::FIELD) as usize
-    }
-
-    fn index(self) -> u32 {
-        (self.0 % Self::FIELD) as u32
-    }
-
-    fn hash(&self) -> u64 {
-        Self::spread(self.tag())
-    }
-
-    /// The table uses both ends of a hash.
-    fn spread(tag: u64) -> u64 {
-        tag << 40 | tag
     }
 }
