@@ -30,8 +30,17 @@ pub(crate) struct LiveId {
 
 /// The part of a summary that concerns some of the senders.
 pub(crate) struct Shard {
-    debits: HashMap<AccountId, Amount>,
-    expiries: HashMap<(AccountId, TransferId), Timestamp>,
+    /// Each sender's place in `senders`. Only this small table is written at random.
+    places: HashMap<AccountId, u32>,
+    senders: Vec<Sender>,
+    /// Of each sender's transfers after its first. Most senders have none.
+    later_expiries: HashMap<(AccountId, TransferId), Timestamp>,
+}
+
+struct Sender {
+    debits: Amount,
+    first_id: TransferId,
+    first_expiry: Timestamp,
 }
 
 impl Summary {
@@ -86,13 +95,26 @@ impl LiveId {
 impl Shard {
     pub fn with_capacity(transfers: usize) -> Self {
         Self {
-            debits: HashMap::with_capacity(transfers),
-            expiries: HashMap::with_capacity(transfers),
+            places: HashMap::with_capacity(transfers),
+            senders: Vec::with_capacity(transfers),
+            later_expiries: HashMap::new(),
         }
     }
 
+    /// No block holds an id twice.
     pub fn add(&mut self, transfer: &Transfer) {
-        let total = self.debits.entry(transfer.signer()).or_default();
+        let (signer, Transfer { id, expires_at, .. }) = (transfer.signer(), *transfer);
+        let place = *self.places.entry(signer).or_insert(self.senders.len() as u32) as usize;
+        if place == self.senders.len() {
+            self.senders.push(Sender {
+                debits: Amount::ZERO,
+                first_id: id,
+                first_expiry: expires_at,
+            });
+        } else {
+            self.later_expiries.insert((signer, id), expires_at);
+        }
+        let total = &mut self.senders[place].debits;
         for effect in transfer.effects() {
             match effect {
                 Effect::Debit { amount, fee_limit } => {
@@ -101,16 +123,22 @@ impl Shard {
                 Effect::Credit { .. } | Effect::Open { .. } => {}
             }
         }
-        self.expiries.insert((transfer.signer(), transfer.id), transfer.expires_at);
     }
 
     /// `None` if the account sends nothing in this block.
     pub fn debits(&self, sender: AccountId) -> Option<Amount> {
-        self.debits.get(&sender).copied()
+        self.sender(sender).map(|sender| sender.debits)
     }
 
     pub fn expiry(&self, sender: AccountId, id: TransferId) -> Option<Timestamp> {
-        self.expiries.get(&(sender, id)).copied()
+        match self.sender(sender)? {
+            found if found.first_id == id => Some(found.first_expiry),
+            _ => self.later_expiries.get(&(sender, id)).copied(),
+        }
+    }
+
+    fn sender(&self, account: AccountId) -> Option<&Sender> {
+        self.places.get(&account).map(|&place| &self.senders[place as usize])
     }
 }
 
