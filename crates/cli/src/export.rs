@@ -17,7 +17,10 @@ use futures::{StreamExt, stream};
 use serde::Serialize;
 use tollway_client::{Error, Node};
 use tollway_node::process::durable::{NewFile, Readers};
-use tollway_protocol::{Code, Height, Payee, SignedTransfer, api::Block};
+use tollway_protocol::{
+    Code, Height, Payee, SignedTransfer,
+    api::{Block, Problem},
+};
 
 use crate::{
     credentials::{self, CredentialOption},
@@ -118,6 +121,19 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
             (height, Some(latest))
         }
     };
+
+    // A node that is recovering may have blocks whose changes it has yet to fetch again.
+    let last = with_retries(|| node.block(last_height)).await?;
+    let lanes = last.finality.map_or(0, |finality| usize::from(finality.0.header.lanes));
+    if lanes > node.spec().genesis().validators.len() {
+        let learn = async || {
+            if node.learn_epochs().await? < last_height {
+                return Err(Error::Refused(Problem::new(Code::NotReady, 0).into()));
+            }
+            Ok(())
+        };
+        with_retries(learn).await?;
+    }
 
     create_folder(out)?;
     let mut blocks_file =

@@ -81,7 +81,9 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     );
     let (network, summary, rules) =
         (spec.id(), *state.summary(), Some(*spec.epoch_at(state.height()).rules()));
-    let proof = Proof { network, state: summary, carrier, block, leaves_out_transfers, rules };
+    let epochs = spec.boundaries().cloned().map(Hex).collect();
+    let proof =
+        Proof { network, state: summary, carrier, block, leaves_out_transfers, rules, epochs };
     write_json(&out.join(PROOF_FILE), &proof)?;
     accounts.finish()?;
 

@@ -5,7 +5,9 @@ use std::{fmt, path::Path};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_node::process::{durable, read_json};
-use tollway_protocol::{ChainSpec, Finality, Hash, Height, Rules, StateSummary, api::Hex};
+use tollway_protocol::{
+    Boundary, ChainSpec, Finality, Hash, Height, Rules, StateSummary, api::Hex,
+};
 
 use crate::{exit::Exit, payments::ended::Included, setup::accounts::Accounts};
 
@@ -40,6 +42,9 @@ pub struct Proof {
     pub leaves_out_transfers: Option<bool>,
     /// The network's rules, for the next one to keep. Older programs did not say.
     pub rules: Option<Rules>,
+    /// The changes that lead from genesis to those rules.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<Hex<Boundary>>,
 }
 
 #[derive(Serialize)]
@@ -116,11 +121,10 @@ impl Proof {
     }
 
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
+        self.epochs.iter().try_for_each(|Hex(boundary)| spec.extend(boundary.clone()))?;
         self.included(spec)?;
-        ensure!(
-            self.rules.is_none_or(|rules| rules == *spec.epoch_at(self.state.height).rules()),
-            "it has other rules"
-        );
+        let in_force = Rules { genesis_fees: None, ..*spec.epoch_at(self.state.height).rules() };
+        ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
         let are_same = accounts.are_those_of(&self.state, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         Ok(())

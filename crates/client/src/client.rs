@@ -86,9 +86,17 @@ impl Client {
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
         let rules = self.spec.newest_epoch().rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
-        let (id, fee_limit) = (TransferId::random(), Amount::ZERO);
-        let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
-        Transfer { fee_limit: transfer.fee(rules), ..transfer }
+        let (id, fee_limit) = (TransferId::random(), self.spec.fee_limit(&to));
+        Transfer { from, to, amount, fee_limit, id, expires_at }
+    }
+
+    /// Learns the changes that the network has made, from the first node to answer.
+    ///
+    /// Any other answer brings them too. Call this before the first [`Self::new_transfer`], which would
+    /// otherwise go by the fees of genesis.
+    pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
+        let read = |node: Node| async move { node.learn_epochs().await.map(drop) };
+        self.reader.any(timeout, Some(Code::NotFound), read).await
     }
 
     /// Gets each transfer ordered if it can be, and returns their outcomes in the same order.

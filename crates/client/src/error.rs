@@ -1,6 +1,6 @@
 //! Why a node gave no usable answer.
 
-use tollway_protocol::{Code, Malformed, ProofError, api::Problem};
+use tollway_protocol::{BoundaryError, Code, Malformed, ProofError, api::Problem};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -31,6 +31,8 @@ pub enum Error {
     Malformed(#[from] Malformed),
     #[error("the node's proof is false: {0}")]
     Proof(#[from] ProofError),
+    #[error("the node's epochs are false: {0}")]
+    Epochs(#[from] BoundaryError),
     #[error("the node's answer is false: {0}")]
     Contradiction(&'static str),
 }
@@ -46,7 +48,10 @@ impl Error {
 
     /// Whether the node said something that no honest node would.
     pub fn is_lie(&self) -> bool {
-        matches!(self, Self::Malformed(_) | Self::Proof(_) | Self::Contradiction(_))
+        matches!(
+            self,
+            Self::Malformed(_) | Self::Proof(_) | Self::Epochs(_) | Self::Contradiction(_)
+        )
     }
 }
 

@@ -1,5 +1,7 @@
 //! One node's HTTP API. What comes with a proof is checked, and the rest is the node's word.
 
+mod epochs;
+
 use std::{
     sync::{
         Arc,
@@ -11,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, Position, SignedTransfer,
     StateSummary, Timestamp, TransferId,
@@ -40,6 +42,8 @@ pub struct Node {
     verifier: Arc<Verifier>,
     /// Set when the node begins to answer a read.
     is_answering: Option<Arc<AtomicBool>>,
+    /// Held while epochs are fetched from this node, so that many answers cause one request.
+    learning: Arc<Mutex<()>>,
     single_use_permits: Arc<Semaphore>,
     /// While it has one, it asks over a connection that ends with the request.
     single_use: Option<Arc<OwnedSemaphorePermit>>,
@@ -78,6 +82,7 @@ impl Node {
             signer: None,
             verifier,
             is_answering: None,
+            learning: Arc::default(),
             single_use_permits,
             single_use: None,
         }
@@ -377,7 +382,17 @@ impl Node {
         require(is_ours, "it is of another network").map(|()| status)
     }
 
+    /// Whatever change the answer announces is known by the time that it is returned.
     async fn send(
+        &self,
+        request: impl Fn(&reqwest::Client) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        let response = self.exchange(request).await?;
+        self.follow_epochs(response.headers()).await;
+        accepted(response).await
+    }
+
+    async fn exchange(
         &self,
         request: impl Fn(&reqwest::Client) -> RequestBuilder,
     ) -> Result<Response, Error> {
@@ -388,7 +403,7 @@ impl Node {
             None => request(http),
         };
         let reuse = if self.single_use.is_some() { Reuse::SingleUse } else { Reuse::Shared };
-        accepted(self.route.send(reuse, request).await?).await
+        self.route.send(reuse, request).await
     }
 
     async fn get(&self, read: Read<'_, impl Serialize>) -> Result<Response, Error> {

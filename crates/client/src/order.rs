@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollway_protocol::{Certificate, Code, Order, Position, SecretKey, SignedTransfer};
+use tollway_protocol::{Certificate, Code, Order, Position, SecretKey, SignedTransfer, Transfer};
 
 use crate::{Client, Holder, Outcome};
 
@@ -58,9 +58,9 @@ impl Client {
     pub async fn pay(&self, order: &Order, key: &SecretKey, timeout: Duration) -> OrderOutcome {
         let (began_at, mut earlier_refusal) = (Instant::now(), None);
         for attempt in order.attempts(self.spec()) {
-            let signed = attempt.sign(self.spec(), key);
             let left = timeout.saturating_sub(began_at.elapsed());
-            let payment = match self.deliver(&[signed], left).await.remove(0) {
+            let (signed, outcome) = self.attempt(attempt, key, left).await;
+            let payment = match outcome {
                 // Only this outcome makes it safe to sign the next attempt.
                 Outcome::Expired { last_refusal } => {
                     earlier_refusal = last_refusal.or(earlier_refusal);
@@ -83,5 +83,30 @@ impl Client {
             return OrderOutcome::of_payment(order, payment);
         }
         OrderOutcome::Expired { last_refusal: earlier_refusal }
+    }
+
+    /// Delivers one attempt. If the fee limit turns out to be out of date, it signs another version, which
+    /// is safe because the two share an id and an expiry.
+    async fn attempt(
+        &self,
+        mut transfer: Transfer,
+        key: &SecretKey,
+        timeout: Duration,
+    ) -> (SignedTransfer, Outcome) {
+        let (spec, began_at) = (self.spec(), Instant::now());
+        loop {
+            transfer.fee_limit = spec.fee_limit(&transfer.to);
+            let signed = [transfer.sign(spec, key)];
+            let outdated = async {
+                while spec.fee_limit(&transfer.to) == transfer.fee_limit {
+                    tokio::time::sleep(spec.newest_epoch().rules().block_interval()).await;
+                }
+            };
+            let left = timeout.saturating_sub(began_at.elapsed());
+            tokio::select! {
+                mut outcomes = self.deliver(&signed, left) => return (signed[0], outcomes.remove(0)),
+                () = outdated => {}
+            }
+        }
     }
 }

@@ -93,7 +93,15 @@ impl Turn {
     ) -> Cut {
         // Voters check the same, and would give up the view.
         assert!(time >= self.due());
-        Cut { view: self.view, parent: self.parent.hash(), time, carried, salt, reaches }
+        Cut {
+            view: self.view,
+            parent: self.parent.hash(),
+            time,
+            carried,
+            salt,
+            reaches,
+            change: None,
+        }
     }
 }
 

@@ -52,6 +52,10 @@ pub(crate) fn decide(
     if facts.id_taken_until.is_some_and(|expiry| expiry >= time) {
         return Err(Code::Duplicate);
     }
+    // After `Duplicate`, since the same bytes may have been ordered before the fee rose.
+    if transfer.fee_limit < transfer.fee(rules) {
+        return Err(Code::FeeRaised);
+    }
     match facts.balance.checked_sub(facts.reserved) {
         Some(available) if debit <= available => Ok(debit),
         _ => Err(Code::InsufficientReserve),

@@ -4,6 +4,7 @@ mod chain;
 mod consensus;
 mod disk;
 mod disk_waits;
+mod epochs;
 mod executor;
 #[cfg(test)]
 mod fuse;

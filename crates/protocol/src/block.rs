@@ -73,6 +73,7 @@ pub struct CompactBlock {
     pub header: Header,
     pub entries: Vec<Entry>,
     /// How far each validator's lane has been taken, by this block and its ancestors. Genesis lists none.
+    /// An epoch's [mark](Self::mark) may follow them.
     pub lanes: Vec<LaneTip>,
 }
 

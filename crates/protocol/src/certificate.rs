@@ -64,6 +64,7 @@ impl Finality {
         if spec.epoch_at(self.finalized_header().height).finalized(&self.finalization)? != hash {
             return Err(ProofError::Headers);
         }
+        spec.note_proved(self.header.height);
         Ok(&self.header)
     }
 }

@@ -1,16 +1,27 @@
 //! A checked genesis: the one thing that a client has to trust.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use crate::{Epoch, Genesis, GenesisError, Hash, Header, Height, Timestamp};
+use crate::{
+    Amount, Boundary, BoundaryError, Change, ChangeError, CompactBlock, Epoch, Genesis,
+    GenesisError, Hash, Header, Height, Payee, Timestamp,
+};
 
-/// A network's identity, which never changes, and its epochs.
+/// A network's identity, which never changes, and the epochs that are known so far.
 pub struct ChainSpec {
     genesis: Genesis,
     id: Hash,
     transfer_namespace: Vec<u8>,
-    /// Nothing can change the rules or the validators yet, so it never ends.
+    /// Each links to the next. The list only grows, so reading it takes no lock.
     first_epoch: Arc<Epoch>,
+    /// The highest block whose finality has been verified.
+    proved_height: AtomicU64,
 }
 
 impl ChainSpec {
@@ -19,7 +30,13 @@ impl ChainSpec {
         let id = Hash::tagged("tollway/genesis", &genesis);
         let first_epoch =
             Epoch::new(namespace(id, "vote"), genesis.rules, genesis.validators.clone())?.into();
-        Ok(Self { transfer_namespace: namespace(id, "transfer"), genesis, id, first_epoch })
+        Ok(Self {
+            transfer_namespace: namespace(id, "transfer"),
+            genesis,
+            id,
+            first_epoch,
+            proved_height: 0.into(),
+        })
     }
 
     pub fn id(&self) -> Hash {
@@ -32,13 +49,92 @@ impl ChainSpec {
 
     /// The rules by which the block at this height is admitted and executed, and the validators that
     /// commit it.
-    pub fn epoch_at(&self, _height: Height) -> &Arc<Epoch> {
-        &self.first_epoch
+    ///
+    /// It is right only if every change up to that height is known. A node knows them up to the child of
+    /// its last committed block. For any other block, see [`Self::agrees_with`].
+    pub fn epoch_at(&self, height: Height) -> &Arc<Epoch> {
+        self.last_epoch(|epoch| epoch.first_height() <= height)
     }
 
-    /// The last that is known. It is for clients, which follow no chain and so have no height to ask by.
+    /// The last that is known, which may not have begun. It is for clients, which follow no chain and so
+    /// have no height to ask by.
     pub fn newest_epoch(&self) -> &Arc<Epoch> {
-        &self.first_epoch
+        self.last_epoch(|_| true)
+    }
+
+    /// The newest epoch that the chain had recorded by this height. It may begin later.
+    pub fn recorded_by(&self, height: Height) -> &Arc<Epoch> {
+        self.last_epoch(|epoch| epoch.recorded_at() <= height)
+    }
+
+    fn last_epoch(&self, is_reached: impl Fn(&Epoch) -> bool) -> &Arc<Epoch> {
+        self.epochs().take_while(|epoch| is_reached(epoch)).last().unwrap_or(&self.first_epoch)
+    }
+
+    /// From epoch 0 up.
+    pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        std::iter::successors(Some(&self.first_epoch), |epoch| epoch.next.get())
+    }
+
+    /// From that of epoch 1 up. With genesis they are all that it takes to check any proof offline.
+    pub fn boundaries(&self) -> impl Iterator<Item = &Boundary> {
+        self.epochs().filter_map(|epoch| epoch.boundary())
+    }
+
+    /// Whether the changes that are known here, up to this block, are the ones that it has recorded.
+    pub fn agrees_with(&self, block: &CompactBlock) -> bool {
+        self.recorded_by(block.header.height).mark() == block.mark()
+    }
+
+    /// The epoch before the one that `change` begins.
+    pub fn ended_by(&self, change: &Change) -> Result<&Arc<Epoch>, ChangeError> {
+        let ended = self.epochs().find(|epoch| Some(epoch.number()) == change.epoch.checked_sub(1));
+        ended.ok_or_else(|| ChangeError::Sequence(self.newest_epoch().number()))
+    }
+
+    /// Verifies the start of the next epoch, and adds that. One that is known already changes nothing.
+    /// It takes a pairing.
+    pub fn extend(&self, boundary: Boundary) -> Result<(), BoundaryError> {
+        let (number, mark) = (boundary.signed.change.epoch, boundary.mark());
+        let ended = self.ended_by(&boundary.signed.change)?;
+        if ended.next.get().is_none() {
+            boundary.signed.verify(self, ended)?;
+            boundary.verify_record(self)?;
+        }
+        if ended.next.get_or_init(|| ended.after(boundary).into()).mark() != Some(mark) {
+            return Err(BoundaryError::Conflict(number));
+        }
+        Ok(())
+    }
+
+    /// The same network as known from genesis alone, without the cost of checking that again.
+    pub fn at_genesis(&self) -> Self {
+        Self {
+            genesis: self.genesis.clone(),
+            id: self.id,
+            transfer_namespace: self.transfer_namespace.clone(),
+            first_epoch: self.first_epoch.restart().into(),
+            proved_height: 0.into(),
+        }
+    }
+
+    /// The last epoch that a verified block shows to have begun.
+    pub fn begun_epoch(&self) -> &Arc<Epoch> {
+        self.epoch_at(Height(self.proved_height.load(Relaxed)))
+    }
+
+    pub(crate) fn note_proved(&self, height: Height) {
+        if self.proved_height.load(Relaxed) < height.0 {
+            self.proved_height.fetch_max(height.0, Relaxed);
+        }
+    }
+
+    /// The least fee limit that is admitted in every epoch that could order a transfer signed now. Only
+    /// the fee that is then in force is charged.
+    pub fn fee_limit(&self, payee: &Payee) -> Amount {
+        let open = self.epochs().skip(self.begun_epoch().number() as usize);
+        let fees = open.map(|epoch| epoch.rules().fees().of(payee));
+        fees.fold(self.genesis.rules.fees().of(payee), Amount::max)
     }
 
     /// How many blocks execution may trail ordering. It is the same in every epoch.

@@ -50,6 +50,8 @@ codes! {
     Unauthorized "unauthorized" "the request has no token that this node accepts"
     Forbidden "forbidden" "the token's signer may not read this"
     Unconfirmed "unconfirmed" "the node may have sent the transfers on, but cannot be sure that it is up to date"
+    FeeRaised "fee_raised" "the fee has been raised above the fee limit"
+    BadChange "bad_change" "the change cannot be recorded"
 }
 
 impl utoipa::ToSchema for Code {}

@@ -1,6 +1,9 @@
 //! An epoch: a run of heights with one set of rules and validators.
 
-use std::{collections::VecDeque, sync::Mutex};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, OnceLock},
+};
 
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::{
@@ -16,8 +19,8 @@ use commonware_parallel::Sequential;
 use commonware_utils::{Participant, ordered::BiMap};
 
 use crate::{
-    Finalization, GenesisError, Hash, ProofError, PublicKey, Rules, Validator, ValidatorIndex,
-    ValidatorSecret,
+    Boundary, Edit, EpochMark, Finalization, GenesisError, Hash, Height, ProofError, PublicKey,
+    Rules, Validator, ValidatorIndex, ValidatorSecret,
 };
 
 /// How the consensus engine signs and checks votes: BLS multisignatures.
@@ -32,6 +35,15 @@ const REMEMBERED_BLOCKS: usize = 256;
 
 pub struct Epoch {
     rules: Rules,
+    operators: Vec<Option<PublicKey>>,
+    committee: Arc<Committee>,
+    /// Epoch 0 has none.
+    start: Option<(EpochMark, Boundary)>,
+    pub(crate) next: OnceLock<Arc<Epoch>>,
+}
+
+/// The validators. Epochs that have the same ones share them, and one run of the engine.
+struct Committee {
     validators: Vec<Validator>,
     vote_namespace: Vec<u8>,
     vote_keys: BiMap<ed25519::PublicKey, G2>,
@@ -52,14 +64,69 @@ impl Epoch {
         let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
         let vote_keys = BiMap::try_from(keys).map_err(|_| GenesisError::SharedKey)?;
         let verifier = VoteScheme::verifier(&vote_namespace, vote_keys.clone());
-        Ok(Self {
-            rules,
-            validators,
-            vote_namespace,
-            vote_keys,
-            verifier,
-            proved: Mutex::default(),
-        })
+        let committee =
+            Committee { validators, vote_namespace, vote_keys, verifier, proved: Mutex::default() };
+        Ok(Self::first(rules, committee.into()))
+    }
+
+    fn first(rules: Rules, committee: Arc<Committee>) -> Self {
+        let operators = vec![None; committee.validators.len()];
+        Self { rules, operators, committee, start: None, next: OnceLock::new() }
+    }
+
+    /// A copy of epoch 0 that knows of no later one.
+    pub(crate) fn restart(&self) -> Self {
+        Self::first(self.rules, self.committee.clone())
+    }
+
+    /// The epoch that a verified boundary begins.
+    pub(crate) fn after(&self, boundary: Boundary) -> Self {
+        let (mut rules, mut operators) = (self.rules, self.operators.clone());
+        for edit in &boundary.signed.change.edits {
+            match edit {
+                Edit::Operator(new) => {
+                    let validator = self.index_of(&new.identity).expect("the change is verified");
+                    operators[validator.index()] = Some(new.key);
+                }
+                Edit::Fee(fee) => rules.fee = *fee,
+                Edit::OpeningFee(fee) => rules.opening_fee = *fee,
+            }
+        }
+        let genesis_fees = self.rules.least_fee_limits();
+        rules.genesis_fees = (rules.fees() != genesis_fees).then_some(genesis_fees);
+        let (committee, start) = (self.committee.clone(), Some((boundary.mark(), boundary)));
+        Self { rules, operators, committee, start, next: OnceLock::new() }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.boundary().map_or(0, |boundary| boundary.signed.change.epoch)
+    }
+
+    pub fn first_height(&self) -> Height {
+        self.mark().map_or(Height::GENESIS, |mark| mark.first_height)
+    }
+
+    /// The height of the block that recorded its change.
+    pub fn recorded_at(&self) -> Height {
+        let notice = self.boundary().map_or(0, |boundary| boundary.signed.change.notice_blocks);
+        self.first_height().minus(notice.into())
+    }
+
+    pub fn mark(&self) -> Option<EpochMark> {
+        self.start.as_ref().map(|(mark, _)| *mark)
+    }
+
+    pub fn boundary(&self) -> Option<&Boundary> {
+        self.start.as_ref().map(|(_, boundary)| boundary)
+    }
+
+    pub fn operator_of(&self, identity: &PublicKey) -> Option<PublicKey> {
+        self.operators[self.index_of(identity)?.index()]
+    }
+
+    /// By validator: its operator's offline key, if it has appointed one.
+    pub fn operators(&self) -> &[Option<PublicKey>] {
+        &self.operators
     }
 
     pub fn rules(&self) -> &Rules {
@@ -67,7 +134,7 @@ impl Epoch {
     }
 
     pub fn validators(&self) -> &[Validator] {
-        &self.validators
+        &self.committee.validators
     }
 
     pub fn index_of(&self, identity: &PublicKey) -> Option<ValidatorIndex> {
@@ -77,7 +144,7 @@ impl Epoch {
 
     /// The validator that the engine calls `participant`. The engine numbers them by key.
     pub fn voter(&self, participant: Participant) -> Option<ValidatorIndex> {
-        let key = self.verifier.participants().get(usize::from(participant))?;
+        let key = self.committee.verifier.participants().get(usize::from(participant))?;
         self.index_of(&PublicKey(key.as_ref().try_into().ok()?))
     }
 
@@ -98,12 +165,16 @@ impl Epoch {
     }
 
     pub fn vote_verifier(&self) -> &VoteScheme {
-        &self.verifier
+        &self.committee.verifier
     }
 
     /// `None` if the secret is not a validator's.
     pub fn vote_signer(&self, secret: &ValidatorSecret) -> Option<VoteScheme> {
-        VoteScheme::signer(&self.vote_namespace, self.vote_keys.clone(), secret.vote_key.clone())
+        VoteScheme::signer(
+            &self.committee.vote_namespace,
+            self.committee.vote_keys.clone(),
+            secret.vote_key.clone(),
+        )
     }
 
     /// Decodes a finalization without checking its signature.
@@ -111,7 +182,7 @@ impl Epoch {
         &self,
         finalization: &Finalization,
     ) -> Result<EngineFinalization, ProofError> {
-        let limits = self.verifier.certificate_codec_config();
+        let limits = self.committee.verifier.certificate_codec_config();
         EngineFinalization::decode_cfg(finalization.0.clone(), &limits)
             .map_err(|_| ProofError::Finalization)
     }
@@ -122,7 +193,7 @@ impl Epoch {
             return Ok(*hash);
         }
         let decoded = self.decode_finalization(finalization)?;
-        if !decoded.verify(&mut rand::rng(), &self.verifier, &Sequential) {
+        if !decoded.verify(&mut rand::rng(), &self.committee.verifier, &Sequential) {
             return Err(ProofError::Finalization);
         }
         let hash = decoded.proposal.payload.into();
@@ -143,7 +214,16 @@ impl Epoch {
     }
 
     fn proved(&self) -> std::sync::MutexGuard<'_, VecDeque<(Hash, Finalization)>> {
-        self.proved.lock().expect("nothing panics while holding the lock")
+        self.committee.proved.lock().expect("nothing panics while holding the lock")
+    }
+}
+
+impl Drop for Epoch {
+    /// One after another, since dropping a long list by recursion would overflow the stack.
+    fn drop(&mut self) {
+        while let Some(mut next) = self.next.take().and_then(Arc::into_inner) {
+            self.next = std::mem::take(&mut next.next);
+        }
     }
 }
 

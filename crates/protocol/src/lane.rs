@@ -24,7 +24,11 @@ impl Default for LaneTip {
 
 impl LaneTip {
     pub fn root(tips: &[Self]) -> Hash {
-        Tree::new(Hash::of_each(&tips.iter().map(encode).collect::<Vec<_>>())).root()
+        Self::tree(tips).root()
+    }
+
+    pub(crate) fn tree(tips: &[Self]) -> Tree {
+        Tree::new(Hash::of_each(&tips.iter().map(encode).collect::<Vec<_>>()))
     }
 }
 

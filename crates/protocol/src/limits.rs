@@ -49,6 +49,15 @@ pub const ACCOUNTS_MAX: u32 = 1 << 31;
 /// Validators in one network.
 pub const VALIDATORS_MAX: usize = 1024;
 
+/// Edits in one change.
+pub const CHANGE_EDITS_MAX: usize = 128;
+
+/// The longest encoding of a valid signed change: that many appointments, and every approval.
+pub const CHANGE_BYTES_MAX: usize = 65 + 193 * CHANGE_EDITS_MAX + 66 * VALIDATORS_MAX;
+
+/// The longest notice of a change, going by the block interval. No other can be made meanwhile.
+pub const NOTICE_MAX_MS: u64 = 24 * 60 * 60 * 1000;
+
 /// Balances in one leaf of the state tree.
 pub const LEAF_BALANCES: usize = 16;
 

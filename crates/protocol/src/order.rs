@@ -67,8 +67,7 @@ impl Order {
         let Self { transfer_id: id, from, to, amount, .. } = *self;
         (1..=ORDER_ATTEMPTS).map(move |number| {
             let expires_at = self.expiry(spec, number);
-            let transfer = Transfer { from, to, amount, fee_limit: Amount::ZERO, id, expires_at };
-            Transfer { fee_limit: transfer.fee(spec.newest_epoch().rules()), ..transfer }
+            Transfer { from, to, amount, fee_limit: spec.fee_limit(&to), id, expires_at }
         })
     }
 

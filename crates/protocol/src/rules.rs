@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Height, Timestamp,
+    Amount, Height, Payee, Timestamp,
     limits::{BATCH_LIFETIME_INTERVALS, BATCH_LIFETIME_MIN},
 };
 
@@ -39,6 +39,26 @@ pub struct Rules {
     /// window. The default is what a link of 1 Gbit/s sends to 99 peers in half a second, times 100.
     #[serde(default = "default_windows")]
     pub lanes_transfers_max: u32,
+    /// The fees in genesis, in an epoch that has others. It follows from the changes, so it is never encoded.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub genesis_fees: Option<Fees>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Fees {
+    pub fee: Amount,
+    pub opening_fee: Amount,
+}
+
+impl Fees {
+    /// The fee for a transfer to this payee.
+    pub fn of(self, payee: &Payee) -> Amount {
+        match payee {
+            Payee::Account(_) => self.fee,
+            Payee::New(_) => self.opening_fee,
+        }
+    }
 }
 
 fn default_floor() -> u32 {
@@ -64,11 +84,22 @@ impl Default for Rules {
             block_batches_max: 12_800,
             block_transfers_floor: 75_000,
             lanes_transfers_max: 480_000,
+            genesis_fees: None,
         }
     }
 }
 
 impl Rules {
+    pub fn fees(&self) -> Fees {
+        Fees { fee: self.fee, opening_fee: self.opening_fee }
+    }
+
+    /// No epoch admits a fee limit below these, even if it charges less. So a refusal for such a limit
+    /// is certain, whatever changes are made later.
+    pub fn least_fee_limits(&self) -> Fees {
+        self.genesis_fees.unwrap_or(self.fees())
+    }
+
     /// The height of the state that block `height` carries.
     pub fn carried_height(&self, height: Height) -> Height {
         height.minus(self.k)

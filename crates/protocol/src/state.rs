@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Certificate, ChainSpec, Finality, Hash, Height, Position, ProofError,
+    AccountId, Amount, Certificate, ChainSpec, Finality, Hash, Height, Position, ProofError, Rules,
     encode,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
 };
@@ -19,7 +19,8 @@ pub struct StateSummary {
     pub balances_root: Hash,
     /// Commits to the keys of the accounts opened since genesis.
     pub keys_root: Hash,
-    /// Commits to which transfers of this block opened accounts: see [`Self::hash_openings`].
+    /// Commits to which transfers of this block opened accounts, and to its fees: see
+    /// [`Self::hash_receipts`].
     pub openings: Hash,
     /// The result of every burn so far, so that no validator can skip one.
     pub burn: Hash,
@@ -34,6 +35,17 @@ impl StateSummary {
     /// `indexes` are those of a block's transfers that open accounts, ascending.
     pub fn hash_openings(indexes: &[u32]) -> Hash {
         Hash::tagged("tollway/openings", &indexes)
+    }
+
+    /// What `openings` is after a block that was executed by these rules.
+    ///
+    /// It covers the fees wherever they are not those of genesis. So a client that has missed a change
+    /// fails to verify a receipt, and never gives a wrong fee as proved.
+    pub fn hash_receipts(rules: &Rules, openings: &[u32]) -> Hash {
+        match rules.genesis_fees {
+            None => Self::hash_openings(openings),
+            Some(_) => Hash::tagged("tollway/receipts", &(rules.fees(), openings)),
+        }
     }
 
     /// The levels of branches above the leaves: the fewest that hold every account.
@@ -115,12 +127,12 @@ impl ReceiptProof {
     pub fn verify(&self, spec: &ChainSpec) -> Result<Vec<Receipt>, ProofError> {
         let positions = self.certificate.verify(spec)?;
         let state = &self.settlement.verify(spec)?.carried;
+        let rules = spec.epoch_at(state.height).rules();
         if state.height != self.certificate.inclusion.finality.header.height
-            || state.openings != StateSummary::hash_openings(&self.openings)
+            || state.openings != StateSummary::hash_receipts(rules, &self.openings)
         {
             return Err(ProofError::State);
         }
-        let rules = spec.epoch_at(state.height).rules();
         let fees = self.certificate.transfers.iter().map(|t| t.transfer.fee(rules));
         let receipt = |(position, fee)| Receipt::new(position, fee, state.accounts, &self.openings);
         Ok(positions.into_iter().zip(fees).map(receipt).collect())

@@ -1,6 +1,9 @@
 //! Keys for test networks. Whoever has the seed has every account and every validator.
 
-use crate::{AccountId, Hash, SecretKey, hash::hex_bytes};
+use crate::{
+    AccountId, Appointment, ChainSpec, Change, Edit, Epoch, Hash, SecretKey, SignedChange,
+    ValidatorSecret, hash::hex_bytes, limits::CHANGE_EDITS_MAX,
+};
 
 hex_bytes! {
     /// The one secret of a test network. Never use it for real money.
@@ -13,7 +16,33 @@ impl TestSeed {
         SecretKey::from_seed(Hash::of(&[b"tollway/test-account", &self.0, &number]).0)
     }
 
-    /// The seed for [`ValidatorSecret::from_seed`](crate::ValidatorSecret::from_seed).
+    /// The key with which a validator's operator approves changes.
+    pub fn operator_key(&self, validator: u16) -> SecretKey {
+        SecretKey::from_seed(Hash::tagged("tollway/test-operator", &(self, validator)).0)
+    }
+
+    /// What has to be in force before any other change: an operator's key for each validator that has none.
+    pub fn appointments(&self, spec: &ChainSpec, epoch: &Epoch) -> Vec<Edit> {
+        let lacking = (0..).zip(epoch.operators()).filter(|(_, operator)| operator.is_none());
+        let appoint = |(validator, _)| {
+            let (identity, key) = (self.identity(validator), self.operator_key(validator));
+            Edit::Operator(Appointment::sign(spec, &identity, &key))
+        };
+        lacking.take(CHANGE_EDITS_MAX).map(appoint).collect()
+    }
+
+    /// With the approval of every operator whose key comes from this seed.
+    pub fn approve(&self, spec: &ChainSpec, ended: &Epoch, change: Change) -> SignedChange {
+        let keys = |validator| [self.operator_key(validator), self.identity(validator)];
+        let approvals = change.approvals_by(spec, ended, keys);
+        SignedChange { change, approvals }
+    }
+
+    fn identity(&self, node: u16) -> SecretKey {
+        ValidatorSecret::from_seed(self.node_seed(node)).identity
+    }
+
+    /// The seed for [`ValidatorSecret::from_seed`].
     pub fn node_seed(&self, node: u16) -> [u8; 32] {
         Hash::tagged("tollway/test-node", &(self, node)).0
     }

@@ -76,10 +76,7 @@ impl Transfer {
 
     /// The fee that execution charges.
     pub fn fee(&self, rules: &Rules) -> Amount {
-        match self.to {
-            Payee::Account(_) => rules.fee,
-            Payee::New(_) => rules.opening_fee,
-        }
+        rules.fees().of(&self.to)
     }
 
     /// The most that the transfer can take from its sender, or why no block may ever hold it.
@@ -97,7 +94,7 @@ impl Transfer {
             Payee::Account(_) if self.amount == Amount::ZERO => return Err(Code::ZeroAmount),
             _ => {}
         }
-        if self.fee_limit < self.fee(rules) {
+        if self.fee_limit < rules.least_fee_limits().of(&self.to) {
             return Err(Code::FeeLimitTooLow);
         }
         self.amount.checked_add(self.fee_limit).ok_or(Code::Overflow)

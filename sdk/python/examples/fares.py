@@ -40,6 +40,7 @@ from tollway import (
     RefusedError,
     SignedTransfer,
     Unknown,
+    fee_limit,
 )
 
 SCHEMA = """
@@ -313,7 +314,7 @@ class BackEnd:
             account = await self.client.balance(fare.rider, timeout=self.timeout)
         except (RefusedError, TimeoutError):
             return False
-        return account.balance < fare.amount + self.folder.spec.rules.fee
+        return account.balance < fare.amount + fee_limit(self.folder.spec, self.collector)
 
 
 def prepare(database: sqlite3.Connection) -> None:

@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from dataclasses import dataclass
 
-from tollway import Certified, Client, Folder, Transfer, Unknown
+from tollway import Certified, Client, Folder, Transfer, Unknown, fee_limit
 
 AMOUNT = 10
 FIRST_RIDER = 100
@@ -60,7 +60,7 @@ class Service:
             if self.height > 0 and self.float_in_hand() < target:
                 # Not `spendable`, which is one node's word. This height takes in every refill.
                 treasury = await self.client.balance(self.treasury, self.height)
-                amount = min(target, treasury.balance - spec.rules.fee)
+                amount = min(target, treasury.balance - fee_limit(spec, self.account))
                 if amount <= 0:
                     return
                 print(f"the float is {self.float_in_hand()}: asking for {amount} more")
@@ -85,7 +85,7 @@ class Service:
 
     async def run(self, blocks: int, riders: range) -> None:
         rules = self.folder.spec.rules
-        outflow = len(riders) * (AMOUNT + rules.fee)
+        outflow = len(riders) * (AMOUNT + fee_limit(self.folder.spec, FIRST_RIDER))
         async with asyncio.TaskGroup() as tasks:
             watcher = tasks.create_task(self.watch_balance())
             refiller = tasks.create_task(self.refill_below(outflow * (rules.k + REFILL_BLOCKS)))
@@ -107,6 +107,7 @@ class Service:
 
 async def main(options: argparse.Namespace) -> None:
     async with options.dir.client() as client:
+        await client.learn_epochs()
         service = Service(options.dir, client, options.account, options.treasury)
         start = time.monotonic()
         await service.run(options.blocks, range(FIRST_RIDER, FIRST_RIDER + options.debits))

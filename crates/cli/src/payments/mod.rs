@@ -19,11 +19,16 @@ use serde::{Serialize, de::IgnoredAny};
 use tollway_client::Client;
 use tollway_node::{
     misbehaviour::Accusation,
-    process::{Folder, read_json, secret_file},
+    process::{EPOCHS_FILE, Folder, add_saved_epochs, read_json, secret_file},
 };
 use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
 
-use crate::{conviction, credentials::CredentialOption, output::Output, state_proof::Proof};
+use crate::{
+    conviction,
+    credentials::CredentialOption,
+    output::{Output, note},
+    state_proof::Proof,
+};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -122,11 +127,27 @@ pub struct Trust {
 }
 
 impl Trust {
-    fn folder(&self) -> Option<Folder> {
+    pub fn folder(&self) -> Option<Folder> {
         self.dir.as_ref().map(Folder::new)
     }
 
-    fn spec(&self) -> Result<ChainSpec> {
+    /// Where the epochs that are known are saved: beside genesis.
+    pub fn epochs_file(&self) -> Result<PathBuf> {
+        let beside = self.genesis.as_ref().map(|genesis| genesis.with_file_name(EPOCHS_FILE));
+        let in_folder = self.dir.as_ref().map(|dir| dir.join(EPOCHS_FILE));
+        beside.or(in_folder).context("give --dir or --genesis")
+    }
+
+    /// With any epochs that are saved beside genesis.
+    pub fn spec(&self) -> Result<ChainSpec> {
+        let spec = self.genesis()?;
+        if let Err(error) = add_saved_epochs(&self.epochs_file()?, &spec) {
+            note(format_args!("warning: {error:#}"));
+        }
+        Ok(spec)
+    }
+
+    fn genesis(&self) -> Result<ChainSpec> {
         let Some(path) = &self.genesis else {
             return self.folder().context("give --dir or --genesis")?.spec();
         };
@@ -146,9 +167,9 @@ impl Trust {
 
 #[derive(Args)]
 #[command(next_help_heading = "Network")]
-struct Connection {
+pub struct Connection {
     #[command(flatten)]
-    trust: Trust,
+    pub trust: Trust,
     /// Nodes to go through, in place of those in the folder. Give several, to outlast failures.
     #[arg(long = "node", env = "TOLLWAY_NODES", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
@@ -156,11 +177,11 @@ struct Connection {
     credential: CredentialOption,
     /// How long to keep trying.
     #[arg(long, default_value = "1m")]
-    timeout: humantime::Duration,
+    pub timeout: humantime::Duration,
 }
 
 impl Connection {
-    fn client(&self) -> Result<Client> {
+    pub fn client(&self) -> Result<Client> {
         self.client_as(None)
     }
 

@@ -182,6 +182,11 @@ async fn in_doubt_if_saved(file: &Path, run: impl Future<Output = Result<Paid>>)
     }
 }
 
+/// If no node answers in time, the payment goes by the fees of genesis, and is refused if those have risen.
+async fn learn_fees(client: &Client, options: &Options) {
+    let _ = client.learn_epochs(*options.connection.timeout / 10).await;
+}
+
 /// Makes the payment, or finishes the one that `file` holds.
 async fn send(
     to: Payee,
@@ -194,6 +199,7 @@ async fn send(
     let record = if file.try_exists()? {
         Record::read_to_send(file, client.spec())?
     } else {
+        learn_fees(&client, options).await;
         sign(&client, to, amount, options)?.create_or_read(file, client.spec())?
     };
     *claim = Claim::on(options.connection.trust.dir.as_deref(), client.spec(), &record);
@@ -208,6 +214,7 @@ async fn send_unnamed(
     claim: &mut Option<Claim>,
 ) -> Result<Paid> {
     let (client, dir) = (options.connection.client()?, options.connection.trust.dir.as_deref());
+    learn_fees(&client, options).await;
     // It comes round again only after it has removed a claim that another run left.
     loop {
         let new = sign(&client, to, amount, options)?;

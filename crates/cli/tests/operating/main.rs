@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod ceremony;
+mod changes;
 mod data_folder;
 mod deploy;
 mod devnet;

@@ -329,12 +329,24 @@ impl Chain {
         heights.is_some_and(|(parent, ordered)| parent.header().height >= ordered.height)
     }
 
-    /// Whether a child of `parent` would make the run of uncommitted blocks too long.
+    /// Whether [`Self::rules_at`] is right for a child of `parent`. An epoch is known only once its change
+    /// is committed, so no block of that epoch is derived or executed sooner.
+    pub fn knows_rules_after(&self, parent: Hash) -> bool {
+        let Some(height) = self.get(parent).map(|it| it.header().height.next()) else {
+            return true;
+        };
+        let blocks = self.ancestry(parent).map(|entry| entry.valid.block.compact());
+        let mut unknown = blocks.take_while(|block| !self.spec.agrees_with(block));
+        unknown.all(|block| block.mark().is_some_and(|mark| mark.first_height > height))
+    }
+
+    /// Whether a child of `parent` has to wait for a commit: it would make the run of uncommitted blocks
+    /// too long, or its rules are not known.
     pub fn is_run_full(&self, parent: Hash) -> bool {
         let ends = self.get(parent).zip(self.ordered());
         ends.is_some_and(|(parent, ordered)| {
             parent.header().height.above(ordered.height) >= UNCOMMITTED_MAX
-        })
+        }) || !self.knows_rules_after(parent)
     }
 
     /// The committed block at `height`, if it is still here and is not genesis.
@@ -387,6 +399,7 @@ impl Chain {
             Some(Job { block: entry.valid.block.clone(), before, resets: self.resets })
         };
         let ready = self.unexecuted().filter_map(with_state);
+        let ready = ready.filter(|job| self.knows_rules_after(job.block.header().parent));
         let job = ready.min_by_key(|job| (job.block.height(), Reverse(job.block.header().view)));
         job.filter(|_| self.divergence().is_none())
     }
@@ -396,8 +409,11 @@ impl Chain {
         self.ancestry(block).find(|entry| entry.header().height == height)?.state.as_ref()
     }
 
-    /// The reserve that judges a child of `parent`, once its base is executed.
+    /// The reserve that judges a child of `parent`, once its base is executed and its rules are known.
     pub fn reserve(&self, parent: Hash) -> Option<Reserve> {
+        if !self.knows_rules_after(parent) {
+            return None;
+        }
         let height = self.get(parent)?.header().height.next();
         let rules = *self.rules_at(height);
         let base = self.state_at(parent, rules.base_height(height))?.clone();

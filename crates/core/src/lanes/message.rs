@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 use tollway_protocol::{
-    Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, StateSummary, Timestamp,
+    Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, SignedChange, StateSummary,
+    Timestamp,
 };
 
 use crate::term::Term;
@@ -144,6 +145,8 @@ pub struct Cut {
     pub salt: Salt,
     /// One for each lane.
     pub reaches: Vec<Reach>,
+    /// A change for the block to record.
+    pub change: Option<Box<SignedChange>>,
 }
 
 /// How far a cut goes along one lane.

@@ -61,6 +61,8 @@ pub struct Facts {
     /// See [`crate::proposer::first_block_wait`].
     pub first_block_wait: Duration,
     pub owed: Owed,
+    /// The term whose leader was sent a valid change some blocks ago, and has recorded none.
+    pub change_omitted_in: Option<Term>,
     /// When the leader last sent a frame as a voter.
     pub leader_heard_at: Option<SystemTime>,
     /// How many other validators are complaining of this term.
@@ -89,6 +91,7 @@ pub enum Grievance {
     NoCommit,
     /// The oldest work that is overdue is a batch of this lane.
     Overdue(ValidatorIndex),
+    ChangeOmitted,
 }
 
 /// A term that ended before its last view.
@@ -193,6 +196,9 @@ impl Watchdog {
         let silent_at = heard_at + HEARTBEAT + frames_bound;
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
+            _ if facts.change_omitted_in == Some(self.tenure.term) => {
+                Some(Grievance::ChangeOmitted)
+            }
             _ if now < deadline => self.passed_over(facts).map(Grievance::Overdue),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
@@ -347,6 +353,9 @@ impl fmt::Display for Cause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Evicted(Some(Grievance::Silent)) => write!(formatter, "it was silent"),
+            Self::Evicted(Some(Grievance::ChangeOmitted)) => {
+                write!(formatter, "it did not record an approved change")
+            }
             Self::Evicted(Some(Grievance::NoCommit)) => {
                 write!(formatter, "it committed no block in time")
             }

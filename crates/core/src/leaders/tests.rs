@@ -33,6 +33,7 @@ impl Validator {
     fn new(k: u64) -> Self {
         let (view, rules) = (Term(3).first_view() + 10, Rules { k, ..Rules::default() });
         let facts = Facts {
+            change_omitted_in: None,
             view,
             committed_view: view - 1,
             committed_height: Height(10),

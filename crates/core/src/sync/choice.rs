@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU8;
 
-use tollway_protocol::{Block, ChainSpec, Hash, Header, Height, LaneTip, StateSummary};
+use tollway_protocol::{Block, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, StateSummary};
 
 /// A term that ends early skips the rest of its views. If one ended every second, this many would last
 /// 34 years.
@@ -55,7 +55,8 @@ impl Choice {
         assert_eq!((chosen.height, chosen.hash()), (self.height, self.hash));
         assert_eq!(carried.height, epoch.rules().carried_height(height));
         let hash = Hash::tagged("tollway/choice", &(self.view(), self.hash));
-        let lanes = vec![LaneTip { number: 0, hash }; epoch.validators().len()];
+        let mut lanes = vec![LaneTip { number: 0, hash }; epoch.validators().len()];
+        lanes.extend(spec.recorded_by(self.height).mark().map(EpochMark::to_tip));
         let time = chosen.time.plus(epoch.rules().block_interval());
         Block::seal(chosen, self.view(), time, carried, Vec::new(), lanes)
     }

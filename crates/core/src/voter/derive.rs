@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
-use tollway_protocol::{Batch, Block, Code, CompactBlock, LaneTip, Timestamp, Transfer};
+use tollway_protocol::{Batch, Block, Code, CompactBlock, EpochMark, LaneTip, Timestamp, Transfer};
 
 use super::{Doubt, Fault, Objection};
 use crate::{
@@ -102,13 +102,15 @@ impl Body {
     /// `parent` and the cut's time must be those that it was derived with.
     pub fn seal(&self, parent: &CompactBlock, cut: &Cut) -> ValidBlock {
         let Cut { view, time, carried, .. } = *cut;
+        let recorded = cut.change.as_ref().map(|change| change.mark(parent.header.height.next()));
+        let mark = recorded.or(parent.mark()).map(EpochMark::to_tip);
         let block = Block::seal(
             &parent.header,
             view,
             time,
             carried,
             self.batches.clone(),
-            self.lanes.clone(),
+            self.lanes.iter().copied().chain(mark).collect(),
         );
         ValidBlock { block: block.into(), summary: self.summary.clone() }
     }

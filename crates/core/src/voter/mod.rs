@@ -10,6 +10,7 @@
 //! The engine takes any answer but yes for a vote to end the term, which bars the voter from finalizing
 //! in it. So a voter with a [passing doubt](Objection::is_passing) gives no answer.
 
+mod change;
 mod derive;
 mod hindrance;
 mod repeat;
@@ -19,9 +20,10 @@ mod tests;
 use std::{sync::Arc, time::Duration};
 
 use tollway_ledger::{Damaged, Reserve};
-use tollway_protocol::{Block, ChainSpec, Hash, Header, Rules, Timestamp};
+use tollway_protocol::{Block, ChainSpec, ChangeError, Hash, Header, Rules, Timestamp};
 
 pub use self::{
+    change::judge_change,
     derive::{Body, derive},
     hindrance::Hindrance,
     repeat::{judge_repeat, may_repeat_in},
@@ -69,7 +71,7 @@ pub enum Need {
     Derivation(Reserve, Arc<Block>, Named),
     /// The block has to be in the tree before it gets a vote.
     Insertion(ValidBlock),
-    /// Too many of the block's ancestors are uncommitted.
+    /// Too many of the block's ancestors are uncommitted, or the one that decides its rules is.
     Commit,
     /// The block's time is this far beyond what the clock allows.
     Time(Duration),
@@ -86,6 +88,8 @@ pub enum Fault {
     Birth,
     #[error("it names batches that do not follow on from its parent's")]
     Link,
+    #[error("its change may not be recorded: {0}")]
+    Change(ChangeError),
 }
 
 /// What keeps this node from voting for a block that others may find valid.
@@ -136,6 +140,15 @@ impl Ballot {
         let Some(parent) = chain.get(*parent_hash).filter(|parent| parent.is_notarized) else {
             return Wait(Need::Parent);
         };
+        if !chain.knows_rules_after(*parent_hash) {
+            return Wait(Need::Commit);
+        }
+        if let Some(change) = &self.cut.change
+            && let Err(error) =
+                judge_change(spec, parent.valid.block.compact(), self.cut.time, change)
+        {
+            return Invalid(Fault::Change(error));
+        }
         if let Some(field) = self.wrong_field(spec, parent.header()) {
             return Invalid(Fault::Field(field));
         }

@@ -4,6 +4,8 @@
 //! view or a later one, so merely to stop voting at some length would halt the chain for good. Instead,
 //! once [`UNCOMMITTED_MAX`] blocks are uncommitted, each new leader proposes the last of them again, as
 //! its own parent. A finalization of that *repeat* names the same hash, and commits the whole run.
+//!
+//! The same goes for an epoch's last block, while the change that ends the epoch is uncommitted.
 
 use super::{Doubt, Fault, Need, Proposal, Verdict};
 use crate::{
@@ -24,10 +26,11 @@ pub fn judge_repeat(chain: &Chain, Proposal { view, parent, .. }: Proposal) -> V
     if !chain.is_current() {
         return Verdict::Abstain(Doubt::Stale);
     }
-    let Some(header) = chain.get(parent).filter(|it| it.is_notarized).map(|it| it.header()) else {
+    let Some(entry) = chain.get(parent).filter(|it| it.is_notarized) else {
         return Verdict::Wait(Need::Parent);
     };
-    if !may_repeat_in(view) || header.height.0 < UNCOMMITTED_MAX {
+    let (header, mark) = (entry.header(), entry.valid.block.compact().mark());
+    if !may_repeat_in(view) || (header.height.0 < UNCOMMITTED_MAX && mark.is_none()) {
         return Verdict::Invalid(Fault::Field("parent"));
     }
     match chain.state_at(parent, header.carried.height) {

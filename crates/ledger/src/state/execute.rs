@@ -96,7 +96,7 @@ impl State {
             accounts: self.accounts() + keys.len() as u32,
             balances_root: balances.root(),
             keys_root: opened_keys.root(),
-            openings: StateSummary::hash_openings(&openings),
+            openings: StateSummary::hash_receipts(rules, &openings),
             burn: self.summary().burn,
         };
         let genesis_keys = self.0.genesis_keys.clone();

@@ -14,7 +14,7 @@ use tollway_core::{
     voter::{Ballot, Body, Doubt, Need, Objection, Verdict, derive},
 };
 use tollway_ledger::Reserve;
-use tollway_protocol::{Block, ChainSpec, Hash, Timestamp, decode, encode};
+use tollway_protocol::{Block, ChainSpec, Hash, SignedChange, Timestamp, decode, encode};
 
 use crate::{
     Host, Leaders, Watch,
@@ -64,6 +64,12 @@ impl Deriver {
 
     pub fn cut(&self, view: u64) -> Option<Arc<Cut>> {
         self.cuts.read(|cuts| cuts.get(&view).cloned())
+    }
+
+    /// The change with this hash, if a recent cut holds it.
+    pub fn change(&self, hash: Hash) -> Option<SignedChange> {
+        let cuts = self.cuts.read(|cuts| Vec::from_iter(cuts.values().cloned()));
+        cuts.iter().filter_map(|cut| cut.change.as_deref()).find(|it| it.hash() == hash).cloned()
     }
 
     /// Returns once the cut of `view` is here. A cut is not signed, so only its leader is asked.
@@ -254,6 +260,7 @@ mod tests {
             let genesis = bed.spec.genesis_header();
             let kept_after = async |peer, salt| {
                 let cut = Cut {
+                    change: None,
                     view,
                     parent: genesis.hash(),
                     time: bed.host.now(),

@@ -66,6 +66,7 @@ impl Proposer {
             machine.choose(parent.compact(), machine.budget(now) >> halvings, salt, now)
         });
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
+        cut.change = self.voter.epochs.to_record(parent.compact(), time);
         if spec.k() == 0 {
             cut = self.execute_first(cut, reserve, parent).await?;
         }

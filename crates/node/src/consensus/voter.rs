@@ -14,6 +14,7 @@ use super::{Deriver, ENGINE_START, Standing};
 use crate::{
     Host, Watch,
     chain::ChainHandle,
+    epochs::Epochs,
     lanes::{Fetcher, Lanes},
     limits,
     metrics::Metrics,
@@ -29,6 +30,7 @@ pub struct Voter {
     pub chain: ChainHandle,
     pub lanes: Lanes,
     pub deriver: Deriver,
+    pub epochs: Epochs,
     pub fetcher: Fetcher,
     pub store: Store,
     pub finalized: Finalizations,
@@ -73,7 +75,9 @@ impl Voter {
     /// a leader can waste the room of only one block.
     pub fn start_saving(&self, hash: Hash) {
         let block = self.chain.snapshot().get(hash).map(|entry| entry.valid.block.clone());
+        // A change has to be on disk before the block that records it.
         if let Some(block) = block
+            && self.spec.agrees_with(block.compact())
             && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
         {
             let (store, saving) = (self.store.clone(), self.saving.clone());
@@ -99,6 +103,9 @@ impl Voter {
             }
         };
         self.saving.until(|&saving| saving != Some(hash)).await;
+        for uncommitted in ancestors.iter().chain([&block]) {
+            self.epochs.save_change(uncommitted.compact()).await;
+        }
         let puts = ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it));
         self.standing.disk_waits.during(join_all(puts)).await;
         self.chain.until(Chain::is_current).await;

@@ -176,6 +176,7 @@ impl Consensus {
             committed_age,
             first_block_wait: wait.unwrap_or_default(),
             owed: lanes.owed(),
+            change_omitted_in: voter.epochs.omitted_in(),
             leader_heard_at: lanes.voter_heard_at(leaders.of(view), now),
             complaints: lanes.complaints(term, now),
             is_block_under_way,

@@ -89,7 +89,15 @@ pub fn cut(samples: &Samples) -> Cut {
         let tip = write(samples, lane, LaneTip::default(), index).signed.header.tip();
         reaches[lane.index()] = Reach { batches: 1, tag: SALT.tag(tip.hash) };
     }
-    Cut { view: 3, parent: genesis(samples).hash(), time: TIME, carried, salt: SALT, reaches }
+    Cut {
+        view: 3,
+        parent: genesis(samples).hash(),
+        time: TIME,
+        carried,
+        salt: SALT,
+        reaches,
+        change: None,
+    }
 }
 
 fn genesis(samples: &Samples) -> Header {

@@ -6,6 +6,7 @@
 mod access;
 mod clients;
 mod edits;
+mod epochs;
 mod lanes;
 mod p2p;
 mod samples;

@@ -58,3 +58,6 @@ pub const UPDATES_QUEUED: usize = 64;
 
 /// No saved proof of a fork or of conflicting votes is longer.
 pub const ACCUSATION_BYTES_MAX: usize = 4096;
+
+/// A validator complains of a leader that was sent a change so many blocks ago, and has recorded none.
+pub const CHANGE_WAIT_BLOCKS_MAX: u64 = 16;

@@ -11,13 +11,16 @@ use tollway_core::{
     sync::{Join, Signed},
 };
 use tollway_ledger::{DamagedKey, LiveIds};
-use tollway_protocol::{ChainSpec, Epoch, Hash, Header, Height, Nonce, SecretKey, Survey};
+use tollway_protocol::{
+    ChainSpec, ChangeError, Epoch, Hash, Header, Height, Nonce, SecretKey, SignedChange, Survey,
+};
 
 pub use self::start::{Setup, start};
 use crate::{
     Host, Leaders, Watch,
     chain::ChainHandle,
     consensus::{Oversight, Standing},
+    epochs::Epochs,
     history::Poll,
     lanes::Lanes,
     metrics::Stages,
@@ -45,6 +48,7 @@ pub struct Node {
     chain: ChainHandle,
     pub(crate) peers: Peers,
     pub lanes: Lanes,
+    epochs: Epochs,
     /// Whether the gateway leaves its own lane alone, and forwards every transfer as a follower's does.
     pub forwards_all: Watch<bool>,
     /// On a validator: no block that it saw committed before this start is of a later view.
@@ -85,6 +89,11 @@ impl Node {
     /// The epoch of the next block to be committed.
     pub fn epoch(&self) -> &Arc<Epoch> {
         self.spec.epoch_at(ordered_height(&self.chain.snapshot(), &self.store).next())
+    }
+
+    /// Has a change recorded as soon as a leader will.
+    pub async fn offer_change(&self, signed: SignedChange) -> Result<(), ChangeError> {
+        self.epochs.offer(signed).await
     }
 
     pub(crate) fn chain(&self) -> ChainHandle {

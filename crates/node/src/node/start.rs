@@ -16,6 +16,7 @@ use crate::{
     chain::ChainHandle,
     consensus::{Consensus, Deriver, ENGINE_START, Oversight, Proposer, Standing, Voter},
     disk,
+    epochs::{self, Epochs, files::Files},
     executor::Executor,
     history::{Poll, holdings},
     lanes::{Fetcher, Lanes},
@@ -32,6 +33,7 @@ use crate::{
 };
 
 pub struct Setup {
+    /// The node adds epochs to it, so no other node may share it.
     pub spec: Arc<ChainSpec>,
     pub secret: ValidatorSecret,
     /// The first accounts' keys, which have been compared with genesis.
@@ -62,6 +64,11 @@ pub struct Setup {
 /// If the link's directory does not list the node.
 pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) -> Node {
     let spec = setup.spec.clone();
+    let epoch_files = Files(disk::partition(context.child("epochs"), epochs::files::PARTITION));
+    let saved_changes = match epoch_files.load(&spec).await {
+        Ok(changes) => changes,
+        Err(error) => disk::stop(&host, "read data/epochs", error).await,
+    };
     let identity = setup.secret.identity.clone();
     let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
     let peers = Peers::start(host.clone(), link, me, &spec);
@@ -129,7 +136,24 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         proof.decode_finalization(&spec).iter().for_each(|it| finalized.learn(it));
     }
     let signer = spec.epoch_at(ENGINE_START).vote_signer(&setup.secret);
+    let deriver = Deriver::start(
+        host.clone(),
+        spec.clone(),
+        chain.clone(),
+        lanes.clone(),
+        peers.clone(),
+        metrics.clone(),
+    );
+    let epochs = Epochs::new(
+        host.clone(),
+        peers.clone(),
+        chain.clone(),
+        deriver.clone(),
+        epoch_files,
+        saved_changes,
+    );
     let node = Node {
+        epochs: epochs.clone(),
         host: host.clone(),
         spec: spec.clone(),
         identity,
@@ -159,14 +183,6 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         join: Watch::default(),
         is_behind: Watch::default(),
     };
-    let deriver = Deriver::start(
-        host.clone(),
-        spec.clone(),
-        chain.clone(),
-        lanes.clone(),
-        peers.clone(),
-        metrics.clone(),
-    );
     let voter = Voter {
         saving: Watch::default(),
         host: host.clone(),
@@ -174,6 +190,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         chain: chain.clone(),
         lanes,
         deriver: deriver.clone(),
+        epochs: epochs.clone(),
         fetcher: fetcher.clone(),
         store: store.clone(),
         finalized: finalized.clone(),
@@ -188,7 +205,12 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         source: source.clone(),
         snapshots: snapshots.clone(),
         finalized: finalized.clone(),
-        committer: Committer::new(source.clone(), live_ids, node.standing.disk_waits.clone()),
+        committer: Committer::new(
+            source.clone(),
+            epochs.clone(),
+            live_ids,
+            node.standing.disk_waits.clone(),
+        ),
         catch_up: CatchUp::new(interval, burn / host.parallelism().max(1) as u32),
         genesis_keys: setup.genesis_keys,
         genesis_balances: setup.genesis_balances,
@@ -210,6 +232,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         resumer: resumer.clone(),
         deriver,
         surveys,
+        epochs: epochs.clone(),
     };
     let (retention, poll) = (node.retention.clone(), node.poll.clone());
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };
@@ -217,6 +240,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     host.spawn("poll", poll.clone().run(node.chain(), first_height, move || holdings(&store)));
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
+    host.spawn("epochs", epochs.run(finalized.clone()));
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.snapshot_and_prune(interval));
     host.spawn("backfill", Backfill { source: source.clone(), retention, poll }.run());

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
 use tollway_core::Roster;
-use tollway_protocol::{ChainSpec, Epoch, Height, PublicKey, Validator};
+use tollway_protocol::{ChainSpec, Epoch, Height, PublicKey, Validator, limits::CHANGE_BYTES_MAX};
 
 use super::unsent::BoundedOutbox;
 use crate::limits;
@@ -81,9 +81,9 @@ impl Channel {
         match self {
             Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
             Self::Entered => size_of::<u64>(),
-            Self::Cuts => limits::CUT_BYTES_MAX,
+            Self::Cuts => limits::CUT_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::Frames | Self::Forwards => limits::FRAME_BYTES_MAX,
-            Self::Requests => limits::REQUEST_BYTES_MAX,
+            Self::Requests => limits::REQUEST_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::Gaps | Self::Responses => limits::MESSAGE_BYTES_MAX,
         }
     }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollway_core::{history::Holdings, lanes::Cut, sync::Progress};
 use tollway_protocol::{
-    CompactBlock, Finality, Finalization, Hash, Header, Height, SignedHeight,
-    stream::FRAME_BYTES_MAX,
+    Boundary, CompactBlock, Finality, Finalization, Hash, Header, Height, SignedChange,
+    SignedHeight, limits::CHANGE_BYTES_MAX, stream::FRAME_BYTES_MAX,
 };
 
 use crate::limits::{self, FETCH_BATCHES_MAX};
@@ -57,6 +57,12 @@ pub enum Request {
     },
     /// The highest view that the peer has entered.
     EnteredView,
+    /// A signed change, by its hash.
+    Change(Hash),
+    /// The start of the epoch with this number.
+    Boundary(u32),
+    /// A change for the peer to record when it leads.
+    Record(Box<SignedChange>),
 }
 
 impl Request {
@@ -84,6 +90,9 @@ impl Request {
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
+            Self::Change(_) | Self::Boundary(_) | Self::Cut(_) => {
+                limits::ROUTINE_ANSWER_BYTES_MAX + CHANGE_BYTES_MAX
+            }
             Self::VoteReport
             | Self::EnteredView
             | Self::Progress
@@ -91,7 +100,7 @@ impl Request {
             | Self::FirstBlock
             | Self::Holdings
             | Self::Choice
-            | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
+            | Self::Record(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }
 }
@@ -121,6 +130,8 @@ pub enum Response {
     Cut(Box<Cut>),
     SignedHeight(SignedHeight),
     EnteredView(u64),
+    Change(Box<SignedChange>),
+    Boundary(Box<Boundary>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@
 //! genesis.json        the rules, the validators and the hashes of the next two files
 //! accounts.keys       32 bytes an account
 //! accounts.balances   8 bytes an account, little-endian
+//! epochs.json         the changes since genesis, for clients, as `tollway change` last saw them
 //! cluster.json        where the nodes' APIs are
 //! credential.json     on a private test network, with credential.key: it may read everything
 //! node-0/ ...         a node's own folder: node.toml, node.key, data/
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollway_ledger::GenesisKeys;
 use tollway_protocol::{
-    Amount, ChainSpec, Genesis, GenesisError, Hash, SecretKey, access::Credential,
+    Amount, ChainSpec, Genesis, GenesisError, Hash, SecretKey, access::Credential, api,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
@@ -31,6 +32,7 @@ use super::{
 };
 
 const GENESIS: &str = "genesis.json";
+pub const EPOCHS_FILE: &str = "epochs.json";
 const KEYS: &str = "accounts.keys";
 const BALANCES: &str = "accounts.balances";
 const CLUSTER: &str = "cluster.json";
@@ -158,6 +160,15 @@ impl Folder {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// Verifies the epochs in the file, if there is one, and adds them to `spec`.
+pub fn add_saved_epochs(path: &Path, spec: &ChainSpec) -> Result<()> {
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    let added = read_json::<api::Epochs>(path)?.add_to(spec);
+    added.with_context(|| format!("{} does not follow from genesis", path.display()))
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -29,6 +29,7 @@ use super::{Config, Folder, data_files, os};
 use crate::{
     Host, Pools, Priority, Runtime, Workers,
     consensus::ENGINE_START,
+    epochs::{self, files::Files},
     store::Store,
     sync::{Journal, Snapshots, highest_header},
     vote_store::FileName,
@@ -68,6 +69,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
         let host = Host::new(context.child("host"), workers);
         let read = async {
             let folder_of = |partition: &str| data_files::read_only(data.join(partition));
+            Files(folder_of(epochs::files::PARTITION)).load(&spec).await?;
             let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
             let snapshots =
                 Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
@@ -254,6 +256,10 @@ async fn replay(
     {
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
+        ensure!(
+            spec.agrees_with(block.compact()),
+            "data/epochs lacks a change that block {height} has recorded. Try another node"
+        );
         let rules = *spec.epoch_at(height).rules();
         let execute = move || state.execute(&rules, &unsigned(&block));
         let after = host.compute(Priority::Background, execute).await;

@@ -44,7 +44,7 @@ pub use access::{Access, Origin, revoke};
 pub use address::{Address, listen_address};
 pub use begin::{BeginOutcome, KeyHistory, consent_to_begin};
 pub use config::{Api, Config, Follower, History, Peer, TlsFiles};
-pub use folder::{Cluster, ClusterNode, Folder, read_json};
+pub use folder::{Cluster, ClusterNode, EPOCHS_FILE, Folder, add_saved_epochs, read_json};
 pub use logs::exit_with_failure;
 pub use os::{StopSignals, bind};
 use progress::Progress;

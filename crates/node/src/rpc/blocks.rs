@@ -70,13 +70,9 @@ pub async fn executed(
 ) -> Result<Option<ExecutedBlock>, Rejection> {
     let Some(block) = contents(history, height).await? else { return Ok(None) };
     let tip = history.node.tip.get();
-    let Execution { accounts, openings, .. } = history.execution(height, tip.as_deref()).await?;
-    Ok(Some(ExecutedBlock {
-        block,
-        rules: *history.node.spec.epoch_at(height).rules(),
-        accounts,
-        openings,
-    }))
+    let Execution { rules, accounts, openings, .. } =
+        history.execution(height, tip.as_deref()).await?;
+    Ok(Some(ExecutedBlock { block, rules, accounts, openings }))
 }
 
 pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, Payee, SignedTransfer, StateSummary,
-    Transfer, api::Gap,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, Payee, Rules, SignedTransfer,
+    StateSummary, Transfer, api::Gap,
 };
 
 use super::Rejection;
@@ -31,6 +31,7 @@ pub struct Excerpt {
 
 /// What a block's receipts depend on.
 pub struct Execution {
+    pub rules: Rules,
     /// How many accounts exist after the block.
     pub accounts: u32,
     /// The indexes of the transfers that opened one.
@@ -94,29 +95,45 @@ impl History {
         }
     }
 
-    /// Fails for a committed block that the tip has not executed yet.
+    /// Fails for a committed block that the tip has not executed yet, and while the node lacks its epoch.
     pub async fn execution(
         &self,
         height: Height,
         tip: Option<&Tip>,
     ) -> Result<Execution, Rejection> {
-        match self.state_after(height, tip).await? {
+        let after = self.state_after(height, tip).await?;
+        let rules = *self.node.spec.epoch_at(height).rules();
+        match after {
             Some((state, settlement)) => {
-                let has_none = state.openings == StateSummary::hash_openings(&[]);
+                let has_none = state.openings == StateSummary::hash_receipts(&rules, &[]);
                 let openings = if has_none { Vec::new() } else { self.openings(height).await? };
-                Ok(Execution { accounts: state.accounts, openings, settlement })
+                if state.openings != StateSummary::hash_receipts(&rules, &openings) {
+                    return Err(Code::NotReady.into());
+                }
+                Ok(Execution { rules, accounts: state.accounts, openings, settlement })
             }
             None if tip.is_some_and(|tip| tip.executed.height() < height) => {
                 Err(Code::NotReady.into())
             }
             None => {
                 // Every opening succeeds, so counting them from the block's base gives the number.
-                let base = self.of_block(height, |block| block.header().carried).await?;
+                let (base, mark) = self
+                    .of_block(height, |block| (block.header().carried, block.compact().mark()))
+                    .await?;
+                if self.node.spec.recorded_by(height).mark() != mark {
+                    return Err(Code::NotReady.into());
+                }
+                let rules = *self.node.spec.epoch_at(height).rules();
                 let mut accounts = base.accounts;
                 for later in base.height.next().0..=height.0 {
                     accounts += self.openings(Height(later)).await?.len() as u32;
                 }
-                Ok(Execution { accounts, openings: self.openings(height).await?, settlement: None })
+                Ok(Execution {
+                    rules,
+                    accounts,
+                    openings: self.openings(height).await?,
+                    settlement: None,
+                })
             }
         }
     }

@@ -91,8 +91,9 @@ async fn report_ordered(
     if height > tip.executed.height() {
         return Ok(report);
     }
-    let Execution { accounts, openings, settlement } = history.execution(height, Some(tip)).await?;
-    let fee = signed.transfer.fee(node.spec.epoch_at(height).rules());
+    let Execution { rules, accounts, openings, settlement } =
+        history.execution(height, Some(tip)).await?;
+    let fee = signed.transfer.fee(&rules);
     report.receipt = Some(Receipt::new(position, fee, accounts, &openings));
     report.status = if settlement.is_some() { Stage::Settled } else { Stage::Executed };
     report.receipt_proof =

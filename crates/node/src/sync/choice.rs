@@ -94,15 +94,16 @@ impl Resumer {
     async fn sign(&self, choice: Choice) {
         let BlockSource { host, spec, store, chain, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
-        let epoch = spec.epoch_at(choice.height.next());
-        let rules = *epoch.rules();
         let with_base = |chain: &Chain| {
             let chosen = chain.ordered().filter(|header| header.hash() == choice.hash)?;
-            let base = chain.state_at(choice.hash, rules.base_height(chosen.height.next()))?;
+            let next = chosen.height.next();
+            let base = chain.state_at(choice.hash, chain.rules_at(next).base_height(next))?;
             let is_sound = chain.lag() == 0 && chain.divergence().is_none();
             (is_sound && chosen.height == choice.height).then(|| (chosen.clone(), base.clone()))
         };
         let (chosen, base) = chain.find(with_base).await;
+        let epoch = spec.epoch_at(choice.height.next());
+        let rules = *epoch.rules();
         // With k = 0 a block carries its own root.
         let carried = move || if rules.k == 0 { base.execute(&rules, &[]) } else { Ok(base) };
         let carried = host.compute(Priority::Background, carried).await;

@@ -10,10 +10,11 @@ use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height};
 
 use super::BlockSource;
-use crate::disk_waits::DiskWaits;
+use crate::{disk_waits::DiskWaits, epochs::Epochs};
 
 pub struct Committer {
     source: BlockSource,
+    epochs: Epochs,
     live_ids: Arc<LiveIds>,
     disk_waits: DiskWaits,
     /// The highest block whose ids are in the live ids. They outlast any state.
@@ -23,8 +24,13 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(source: BlockSource, live_ids: Arc<LiveIds>, disk_waits: DiskWaits) -> Self {
-        Self { source, live_ids, disk_waits, ids_height: Height::GENESIS, start: None }
+    pub fn new(
+        source: BlockSource,
+        epochs: Epochs,
+        live_ids: Arc<LiveIds>,
+        disk_waits: DiskWaits,
+    ) -> Self {
+        Self { source, epochs, live_ids, disk_waits, ids_height: Height::GENESIS, start: None }
     }
 
     /// The height after which blocks have to be executed.
@@ -94,6 +100,7 @@ impl Committer {
             }
         };
         let record = async {
+            self.epochs.learn(valid.block.compact(), &finality).await;
             store.commit(valid.block.header(), own).await;
             // Clients get certificates next. A node that is catching up copies what others have synced.
             if !is_synced && chain.snapshot().is_current() {

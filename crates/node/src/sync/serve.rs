@@ -13,6 +13,7 @@ use super::{BlockSource, Freshness, Resumer, Snapshots, Surveys, Witness};
 use crate::{
     Host,
     consensus::Deriver,
+    epochs::Epochs,
     history::holdings,
     limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
@@ -29,6 +30,7 @@ pub struct Server {
     pub resumer: Resumer,
     pub deriver: Deriver,
     pub surveys: Surveys,
+    pub epochs: Epochs,
 }
 
 impl Server {
@@ -102,6 +104,11 @@ impl Server {
                 usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
             }
             Request::Batches { block, .. } => self.source.store.contents_bytes(*block),
+            Request::Record(signed) => {
+                (signed.approvals.len() + 2 * signed.change.edits.len())
+                    * limits::REQUEST_COST_BYTES
+                    / 4
+            }
             _ => 0,
         };
         reading.max(limits::REQUEST_COST_BYTES)
@@ -127,6 +134,13 @@ impl Server {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
             Request::Holdings => Some(Response::Holdings(holdings(store))),
+            Request::Change(hash) => self.epochs.change(hash).map(Box::new).map(Response::Change),
+            Request::Boundary(epoch) => {
+                self.epochs.boundary(epoch).map(Box::new).map(Response::Boundary)
+            }
+            Request::Record(signed) => {
+                self.epochs.offer(*signed).await.ok().map(|()| Response::Nothing)
+            }
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::EnteredView

@@ -22,8 +22,14 @@ use crate::served::*;
 const ORIGIN: &str = "https://pay.example";
 
 /// All other paths that can be read must refuse a stranger.
-const PUBLIC_PATHS: [&str; 5] =
-    ["/v1/blocks/{height}", "/v1/freshness", "/v1/genesis", "/v1/ready", "/v1/status"];
+const PUBLIC_PATHS: [&str; 6] = [
+    "/v1/epochs",
+    "/v1/blocks/{height}",
+    "/v1/freshness",
+    "/v1/genesis",
+    "/v1/ready",
+    "/v1/status",
+];
 
 struct Private {
     served: Served,

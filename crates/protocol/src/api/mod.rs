@@ -17,6 +17,8 @@
 //! | `GET /v1/status` | [`Status`], always |
 //! | `GET /v1/ready` | [`Status`] while the node can give fresh answers and take submissions, else `not_ready` |
 //! | `GET /v1/genesis` | [`Genesis`](crate::Genesis) |
+//! | `GET /v1/epochs?`[`EpochsQuery`] | [`Epochs`] |
+//! | `POST /v1/changes` | Takes a [`NewChange`], and answers 202 |
 //! | `GET /v1/openapi.json`, `/metrics`, `/` | The OpenAPI document, Prometheus metrics, the dashboard |
 //!
 //! A request that fails as a whole gets a [`Problem`]. Otherwise a `POST` gets 200, with a result
@@ -34,6 +36,7 @@
 //!   `u64` for each of its accounts.
 
 mod activity;
+mod epochs;
 mod history;
 mod problem;
 mod reads;
@@ -43,7 +46,9 @@ mod submission;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-pub use self::{activity::*, history::*, problem::*, reads::*, status::*, submission::*};
+pub use self::{
+    activity::*, epochs::*, history::*, problem::*, reads::*, status::*, submission::*,
+};
 
 /// A value that JSON carries as the hexadecimal of its one encoding.
 #[derive(Clone, Debug, PartialEq, Eq)]

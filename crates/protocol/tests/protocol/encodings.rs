@@ -119,7 +119,7 @@ fn codes_keep_their_numbers_and_names() {
     let names = "malformed oversized wrong_network self_transfer zero_amount weak_key \
         fee_limit_too_low overflow expired expiry_too_far unknown_account duplicate \
         insufficient_reserve bad_signature accounts_full overloaded not_ready pruned not_found \
-        expiry_too_near id_pending sender_throttled unauthorized forbidden";
+        expiry_too_near id_pending sender_throttled unauthorized forbidden unconfirmed fee_raised bad_change";
     for (number, name) in (0..).zip(names.split(' ')) {
         assert_eq!(decode::<Code>(&[number]).map(Code::name), Ok(name));
     }

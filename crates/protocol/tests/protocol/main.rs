@@ -3,6 +3,7 @@
 mod access;
 mod blocks;
 mod certificates;
+mod changes;
 mod committee;
 mod encodings;
 mod lanes;

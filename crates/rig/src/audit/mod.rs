@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, fmt, path::Path};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use tollway_node::process::{EPOCHS_FILE, add_saved_epochs};
 use tollway_protocol::{Height, Rules, api};
 
 pub use self::{
@@ -62,7 +63,9 @@ pub struct Verdict {
 /// Audits the run whose files are in `out`.
 pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdict> {
     let run = Run::read(out)?;
-    let rules = *folder.spec()?.newest_epoch().rules();
+    let spec = folder.spec()?;
+    add_saved_epochs(&folder.path().join(EPOCHS_FILE), &spec)?;
+    let rules = spec.genesis().rules;
     let replayed = ledger.first <= Height(1);
     let opening = folder.opening_balances()?;
 
@@ -77,7 +80,7 @@ pub async fn audit(folder: &Folder, out: &Path, ledger: &Ledger) -> Result<Verdi
             anyhow::Ok(matching.finish(&run))
         },
         || {
-            let replay = || replayed.then(|| replay::check(ledger, &rules, &opening));
+            let replay = || replayed.then(|| replay::check(ledger, &spec, &opening));
             rayon::join(replay, || answers::duplicates(ledger))
         },
     );

@@ -1,6 +1,6 @@
 //! The ledger's arithmetic done again, the plain way, sharing no code with the validators'.
 
-use tollway_protocol::{AccountId, Height, Rules};
+use tollway_protocol::{AccountId, ChainSpec, Height};
 
 use super::{
     Findings, Wrong,
@@ -17,19 +17,19 @@ struct Account {
 }
 
 struct Books<'a> {
-    rules: &'a Rules,
+    spec: &'a ChainSpec,
     accounts: Vec<Account>,
 }
 
 /// Checks each transfer against the reserve, and the last balances. The ledger starts at block 1.
-pub fn check(ledger: &Ledger, rules: &Rules, opening: &[u64]) -> Findings {
+pub fn check(ledger: &Ledger, spec: &ChainSpec, opening: &[u64]) -> Findings {
     let mut findings = Findings::default();
     let account = |&balance: &u64| Account { balance: balance.into(), reserved: 0 };
-    let mut books = Books { rules, accounts: opening.iter().map(account).collect() };
+    let mut books = Books { spec, accounts: opening.iter().map(account).collect() };
 
-    let mut unsettled = ledger.blocks.iter();
+    let mut unsettled = ledger.by_height();
     for (height, block) in ledger.by_height() {
-        if height.0 > rules.k.max(1) {
+        if height.0 > spec.k().max(1) {
             books.settle(unsettled.next().expect("the base is an earlier block"));
         }
         if !books.admit(height, block, &mut findings) {
@@ -52,14 +52,15 @@ pub fn check(ledger: &Ledger, rules: &Rules, opening: &[u64]) -> Findings {
 impl Books<'_> {
     /// Whether every transfer was valid, so that the replay can go on.
     fn admit(&mut self, height: Height, block: &Block, findings: &mut Findings) -> bool {
+        let rules = self.spec.epoch_at(height).rules();
         for (index, entry) in block.transfers.iter().enumerate() {
             let terms = entry.terms;
             let example = || format!("block {height}, index {index}: {terms:?}");
             let exists = |account: AccountId| account.index() < self.accounts.len();
             let debit = match terms.to {
-                OPENED if terms.fee_limit < self.rules.opening_fee => None,
+                OPENED if terms.fee_limit < rules.opening_fee => None,
                 OPENED => terms.amount.0.checked_add(terms.fee_limit.0),
-                payee => terms.worst_case_debit(self.rules.fee).filter(|_| exists(payee)),
+                payee => terms.worst_case_debit(rules.fee).filter(|_| exists(payee)),
             };
             let (Some(debit), true) = (debit, exists(terms.from)) else {
                 findings.add(Wrong::Invalid, example);
@@ -74,16 +75,17 @@ impl Books<'_> {
         true
     }
 
-    fn settle(&mut self, block: &Block) {
+    fn settle(&mut self, (height, block): (Height, &Block)) {
+        let rules = self.spec.epoch_at(height).rules();
         for entry in &block.transfers {
             let terms = entry.terms;
             let amount = i128::from(terms.amount.0);
             let fee = if terms.to == OPENED {
                 self.accounts.push(Account { balance: amount, reserved: 0 });
-                i128::from(self.rules.opening_fee.0)
+                i128::from(rules.opening_fee.0)
             } else {
                 self.accounts[terms.to.index()].balance += amount;
-                i128::from(self.rules.fee.0)
+                i128::from(rules.fee.0)
             };
             let sender = &mut self.accounts[terms.from.index()];
             sender.reserved -= amount + i128::from(terms.fee_limit.0);

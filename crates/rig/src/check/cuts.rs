@@ -42,7 +42,7 @@ pub fn check_cuts(
     for (block, in_ledger) in blocks.iter().zip(&history.ledger) {
         let (height, time) = (block.height(), block.header().time);
         let blame = |flaw| format!("a block is what its cut gives: block {height} {flaw}");
-        if block.compact().lanes.len() != lanes {
+        if block.compact().lanes.len() != lanes + block.compact().mark().iter().count() {
             return Err(blame("does not list every lane".to_owned()));
         }
         let (mut derived, mut spent) = (Vec::new(), HashMap::default());

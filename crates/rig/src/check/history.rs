@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{
-    AccountId, Amount, Code, Genesis, Hash, Header, Height, Position, Receipt, SignedTransfer,
-    StateSummary, api, encode, test_seed::TestSeed,
+    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Header, Height, Position, Receipt,
+    SignedTransfer, StateSummary, api, encode, test_seed::TestSeed,
 };
 
 use super::{FeedPage, StatementPage};
@@ -26,6 +26,8 @@ pub struct History {
     /// Gives the keys of the first accounts.
     pub seed: TestSeed,
     pub first_balances: Vec<Amount>,
+    /// Each epoch after the first: its first height, its fee and its opening fee.
+    pub fees: Vec<(Height, Amount, Amount)>,
     /// Their word and their votes are not judged. Their certificates are.
     pub liars: BTreeSet<NodeNumber>,
     /// The nodes that are set to keep every block.
@@ -203,11 +205,17 @@ pub enum Act {
 }
 
 impl History {
+    pub fn note_epochs(&mut self, spec: &ChainSpec) {
+        let later = spec.epochs().skip(1).map(|epoch| (epoch.first_height(), epoch.rules()));
+        self.fees = later.map(|(first, rules)| (first, rules.fee, rules.opening_fee)).collect();
+    }
+
     pub fn new(genesis: Genesis, seed: TestSeed, first_balances: Vec<Amount>) -> Self {
         Self {
             genesis,
             seed,
             first_balances,
+            fees: Vec::new(),
             liars: BTreeSet::new(),
             archives: BTreeSet::new(),
             ledger: Vec::new(),

@@ -85,10 +85,16 @@ impl<'a> Model<'a> {
         height.minus(self.rules.k.max(1))
     }
 
-    pub fn fee(&self, transfer: &Transfer) -> Amount {
+    /// The fee and the opening fee in block `height`.
+    fn fees(&self, height: Height) -> (Amount, Amount) {
+        let epoch = self.history.fees.iter().rfind(|(first, ..)| *first <= height);
+        epoch.map_or((self.rules.fee, self.rules.opening_fee), |&(_, fee, opening)| (fee, opening))
+    }
+
+    pub fn fee(&self, transfer: &Transfer, height: Height) -> Amount {
         match transfer.to {
-            Payee::Account(_) => self.rules.fee,
-            Payee::New(_) => self.rules.opening_fee,
+            Payee::Account(_) => self.fees(height).0,
+            Payee::New(_) => self.fees(height).1,
         }
     }
 
@@ -135,7 +141,11 @@ impl<'a> Model<'a> {
             (transfer.to == Payee::Account(transfer.from), "pays its own sender"),
             (is_empty, "moves nothing"),
             (is_weak, "opens an account with a weak key"),
-            (transfer.fee_limit < self.fee(transfer), "has a fee limit below the fee"),
+            (transfer.fee_limit < self.fee(transfer, height), "has a fee limit below the fee"),
+            (
+                transfer.fee_limit < self.fee(transfer, Height::GENESIS),
+                "has a fee limit below the first fee",
+            ),
             (worst_case(transfer) > u64::MAX.into(), "overflows"),
             (transfer.expires_at < time, "has expired"),
             (transfer.expires_at.since(time) > self.rules.lifetime_max(), "expires too late"),
@@ -152,7 +162,7 @@ impl<'a> Model<'a> {
         let mut reserved = HashMap::<AccountId, u128>::default();
         let existing = self.balances.len();
         for (index, SignedTransfer { transfer, .. }) in (0..).zip(&block.transfers) {
-            let fee = self.fee(transfer);
+            let fee = self.fee(transfer, self.top().next());
             let payer = self.balances[..existing].get(transfer.from.index());
             let left = payer.and_then(|held| held.checked_sub(transfer.amount)?.checked_sub(fee));
             let has_payee = !matches!(transfer.to, Payee::Account(to) if to.index() >= existing);
@@ -204,8 +214,15 @@ impl<'a> Model<'a> {
         self.state(summary.height).is_some_and(|state| {
             (summary.accounts, summary.balances_root) == (state.accounts, state.balances_root)
                 && summary.keys_root == state.keys_root
-                && summary.openings == StateSummary::hash_openings(&state.openings)
+                && summary.openings == self.hash_receipts(summary.height, &state.openings)
         })
+    }
+
+    fn hash_receipts(&self, height: Height, openings: &[u32]) -> Hash {
+        match self.fees(height) {
+            fees if fees == self.fees(Height::GENESIS) => StateSummary::hash_openings(openings),
+            fees => Hash::tagged("tollway/receipts", &(fees, openings)),
+        }
     }
 
     /// The committed header that carries the state after block `height`.
@@ -215,7 +232,11 @@ impl<'a> Model<'a> {
 
     /// What a report on the transfer at `position` says once it is executed.
     pub fn receipt(&self, transfer: &Transfer, position: Position) -> Progress {
-        Progress::Executed { position, fee: self.fee(transfer), opened: self.opened(position) }
+        Progress::Executed {
+            position,
+            fee: self.fee(transfer, position.height),
+            opened: self.opened(position),
+        }
     }
 
     /// The account that the transfer at `position` opened.

@@ -161,7 +161,7 @@ fn statements(
         };
         let mut fees = Amount::ZERO;
         for (index, SignedTransfer { transfer, .. }) in (0..).zip(transfers) {
-            let (Transfer { from, id, amount, .. }, fee) = (*transfer, model.fee(transfer));
+            let (Transfer { from, id, amount, .. }, fee) = (*transfer, model.fee(transfer, height));
             let to = match transfer.to {
                 Payee::Account(to) => Some(to),
                 Payee::New(_) => model.opened(Position { height, index }),

@@ -136,6 +136,7 @@ impl Recording {
         }
         history.diaries.push(recorder.notebook.close(healed_at));
         history.ledger = ledger::complete(&recorder).await;
+        history.note_epochs(recorder.client.spec());
         history.liars.clone_from(&recorder.liars);
         history.archives = recorder.followers().collect();
         Ok(history)

@@ -172,7 +172,7 @@ async fn run_node(
     let machine = &world.machines[context.process.machine];
     let room_wanted_bytes = machine.room_wanted_bytes.clone();
     let setup = Setup {
-        spec: world.spec.clone(),
+        spec: world.spec.at_genesis().into(),
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
@@ -202,7 +202,7 @@ async fn run_node(
         if world.plan.is_honest(peer) {
             let voting = world.watch_voting(context.process.machine, &node);
             let headers = world.watch_headers(context.process.machine, &node);
-            futures::join!(voting, headers, world.copy_ledger(&node.store));
+            futures::join!(voting, headers, world.copy_ledger(&node.store, &node.spec));
         }
     };
     let watch = async {

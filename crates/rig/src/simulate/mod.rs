@@ -11,6 +11,7 @@ mod lanes;
 #[cfg(test)]
 mod lost_disks;
 mod machine;
+mod operators;
 mod overload;
 mod payers;
 mod plan;

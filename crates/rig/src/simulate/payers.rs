@@ -246,7 +246,12 @@ impl World {
     ) -> Transfer {
         let id = TransferId(self.rng().random());
         let expires_at = self.now().plus(self.plan.rules.lifetime_max() * 9 / 10);
-        Transfer { from, to, amount: Amount(amount), fee_limit: Amount(fee_limit), id, expires_at }
+        // A limit that is below the first fee is meant to be refused.
+        let mut fee_limit = Amount(fee_limit);
+        if fee_limit >= self.plan.rules.fees().of(&to) {
+            fee_limit = fee_limit.max(self.spec.fee_limit(&to));
+        }
+        Transfer { from, to, amount: Amount(amount), fee_limit, id, expires_at }
     }
 
     pub fn sign(&self, unsigned: Transfer) -> SignedTransfer {

@@ -53,6 +53,9 @@ pub struct Plan {
     pub workload: Workload,
     #[serde(default)]
     pub overload: Option<Overload>,
+    /// If set, the operators make one change after another, each with a notice of up to so many blocks.
+    #[serde(default)]
+    pub notice_max: Option<u32>,
     /// How long faults go on for, if the last does not outlast it.
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
@@ -249,6 +252,8 @@ impl Plan {
                 stunts: draw.one_of([0, 1, 2]),
             },
             overload: None,
+            notice_max: (seed % CHANGING_ONE_IN == 2)
+                .then(|| 1 + (seed / CHANGING_ONE_IN % 6) as u32),
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,
@@ -433,6 +438,8 @@ const WARM_UP: Duration = Duration::from_secs(2);
 
 /// A run under overload costs several ordinary ones.
 const OVERLOADED_ONE_IN: u64 = 20;
+
+const CHANGING_ONE_IN: u64 = 4;
 
 impl Draw {
     fn new(seed: u64) -> Self {

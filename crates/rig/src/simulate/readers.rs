@@ -8,7 +8,8 @@ use tollway_node::{
     store::Store,
 };
 use tollway_protocol::{
-    AccountId, Amount, Code, Height, ProofError, SignedTransfer, Transfer, api::AccountQuery,
+    AccountId, Amount, ChainSpec, Code, Height, ProofError, SignedTransfer, Transfer,
+    api::AccountQuery,
 };
 
 use super::{
@@ -127,17 +128,19 @@ impl World {
     }
 
     /// Copies the blocks that a node commits.
-    pub async fn copy_ledger(&self, store: &Store) {
+    pub async fn copy_ledger(&self, store: &Store, known: &ChainSpec) {
         loop {
-            while self.copy_next_block(store).await.is_some() {}
+            self.learn_epochs(known);
+            while self.copy_next_block(store, known).await.is_some() {}
             self.sleep(SHADOW_POLL).await;
         }
     }
 
-    async fn copy_next_block(&self, store: &Store) -> Option<()> {
+    async fn copy_next_block(&self, store: &Store, known: &ChainSpec) -> Option<()> {
         let height = self.ledger_height().next();
         store.history().filter(|kept| height <= *kept.end())?;
-        let block = store.block_at(height).await?;
+        let block = store.block_at(height).await.filter(|it| known.agrees_with(it.compact()))?;
+        self.learn_epochs(known);
         let Record { history, blocks, .. } = &mut *self.record.lock();
         // Another node's copy may have come first.
         if blocks.len() as u64 + 1 == height.0 {

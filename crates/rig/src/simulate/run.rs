@@ -113,6 +113,7 @@ fn run_and_check(plan: Plan) -> Outcome {
         acts.filter(|[(at, act), (next_at, _)]| *act == Act::Voting(false) && at < next_at);
     let counts = [
         ("withdrawal_seen_between_votes", withdrawals.count() as u64),
+        ("epoch_recorded", record.history.fees.len() as u64),
         ("block_committed", findings.blocks),
         ("transfer_committed", findings.transfers),
         ("transfer_at_its_senders_limit", findings.transfers_at_limit),
@@ -145,6 +146,9 @@ impl World {
     async fn live(self: &Arc<Self>) -> Vec<String> {
         self.spawn(self.wires.clone().deliver());
         self.spawn(self.clone().observe());
+        if let Some(notice_max) = self.plan.notice_max {
+            self.spawn(self.clone().keep_changing(notice_max));
+        }
         let punctual = self.machines.iter().filter(|it| !self.plan.starts_late(it.number));
         punctual.for_each(|machine| machine.launch(self));
         let failures = select! {

@@ -110,6 +110,7 @@ impl Attack {
             latency: LATENCY,
             workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
             overload: None,
+            notice_max: None,
             // Time for any row of liars to be evicted, and for the next leader to be attacked.
             storm: LIES_FROM + Duration::from_secs(validators as u64),
             episodes: Vec::new(),

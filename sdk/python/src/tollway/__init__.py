@@ -2,9 +2,10 @@
 
 from .access import Credential, Signer
 from .certificate import Absence, Certificate, Position
-from .chain_spec import ChainSpec, Rules
+from .chain_spec import ChainSpec, Epoch, Rules
 from .client import Account, Client
 from .codes import Code
+from .epochs import add_epochs
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
@@ -23,7 +24,7 @@ from .outcome import (
     Unknown,
 )
 from .state import BalanceProof, Receipt, ReceiptProof
-from .transfer import NewAccount, SignedTransfer, Transfer
+from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit
 
 __all__ = [
     "Absence",
@@ -36,6 +37,7 @@ __all__ = [
     "Conflict",
     "Credential",
     "Duplicate",
+    "Epoch",
     "Expired",
     "FeedPage",
     "Folder",
@@ -63,4 +65,6 @@ __all__ = [
     "TollwayError",
     "Transfer",
     "Unknown",
+    "add_epochs",
+    "fee_limit",
 ]

@@ -33,6 +33,7 @@ class Finality(Decodable):
         if any(child.parent != parent.hash() for parent, child in pairwise(chain)):
             raise ProofError("the headers do not form a chain")
         spec.check_finalized(chain[-1].hash(), self.finalization)
+        spec.proved_height = max(spec.proved_height, self.header.height)
         return self.header
 
     def cheapened(self, spec: ChainSpec) -> Self:

@@ -39,11 +39,25 @@ class Rules:
         return b"".join([*map(u64, wide), *map(u32, narrow)])
 
 
+@dataclass(frozen=True, slots=True)
+class Epoch:
+    """A run of heights with one set of rules."""
+
+    number: int
+    first_height: int
+    #: The hash of the signed change that began it. Epoch 0 has none.
+    change: bytes | None
+    rules: Rules
+    #: By validator: its operator's key, if it has appointed one.
+    operators: tuple[bytes | None, ...]
+
+
 class ChainSpec:
     def __init__(self, genesis: Mapping[str, Any]) -> None:
         """`genesis` is the parsed genesis.json. Get it from someone you trust, not from a node."""
         if genesis.get("version") != limits.PROTOCOL_VERSION:
             raise MalformedError(f"genesis is not of protocol version {limits.PROTOCOL_VERSION}")
+        #: Those of genesis. Later epochs may have other fees.
         self.rules = Rules(**{name: int(value) for name, value in genesis["rules"].items()})
         validators = [
             [bytes.fromhex(validator[part]) for part in ("identity", "vote_key", "possession")]
@@ -70,10 +84,27 @@ class ChainSpec:
             StateSummary(state["height"], state["accounts"], *map(bytes.fromhex, roots)).encode(),
         )
         self._proved: OrderedDict[bytes, bytes] = OrderedDict()
+        #: By number. It only grows.
+        self._epochs = {0: Epoch(0, 0, None, self.rules, (None,) * len(validators))}
+        #: The highest block whose finality has been verified.
+        self.proved_height = 0
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
         return cls(json.loads(Path(path).read_bytes()))
+
+    @property
+    def epochs(self) -> list[Epoch]:
+        """Those that are known, from epoch 0. The last may not have begun."""
+        return list(self._epochs.values())
+
+    def epoch_at(self, height: int) -> Epoch:
+        return next(epoch for epoch in reversed(self.epochs) if epoch.first_height <= height)
+
+    def add_epoch(self, epoch: Epoch) -> None:
+        """Only for one that has been verified: see `add_epochs`."""
+        if self._epochs.setdefault(epoch.number, epoch) != epoch:
+            raise ProofError(f"another change is known to begin epoch {epoch.number}")
 
     def namespace(self, purpose: str) -> bytes:
         return purpose.encode() + self.id

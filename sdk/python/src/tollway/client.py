@@ -6,7 +6,7 @@ import secrets
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, Self
 
@@ -20,6 +20,7 @@ from .chain_spec import ChainSpec
 from .codes import Code
 from .delivery import Delivery
 from .endpoints import Endpoints
+from .epochs import add_epochs
 from .errors import ProofError, RefusedError
 from .freshness import NONCE_BYTES, FreshnessProof
 from .header import Header
@@ -31,7 +32,7 @@ from .outcome import Certified, Conflict, Duplicate, Expired, OrderOutcome, Outc
 from .pending import Pending
 from .reading import Reader
 from .state import BalanceProof, Receipt, ReceiptProof
-from .transfer import NewAccount, SignedTransfer
+from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit
 from .uplink import Uplink
 
 
@@ -109,8 +110,7 @@ class Client:
         order = Order(order_id, placed_at, sender, payee, amount)
         deadline, last_refusal = time.monotonic() + timeout, None
         for attempt in order.attempts(self.spec):
-            signed = attempt.sign(self.spec, key)
-            [outcome] = await self.deliver([signed], deadline - time.monotonic())
+            signed, outcome = await self._attempt(attempt, key, deadline)
             match outcome:
                 case Expired(refusal):
                     # Only this outcome makes it safe to sign the next attempt.
@@ -125,6 +125,40 @@ class Client:
                 case _:
                     return outcome
         return Expired(last_refusal)
+
+    async def _attempt(
+        self, transfer: Transfer, key: SecretKey, deadline: float
+    ) -> tuple[SignedTransfer, Outcome]:
+        """If the fee limit turns out to be out of date, it signs another version of the attempt.
+
+        That is safe, because the two share an id and an expiry.
+        """
+        while True:
+            limit = fee_limit(self.spec, transfer.payee)
+            signed = replace(transfer, fee_limit=limit).sign(self.spec, key)
+            delivery = asyncio.create_task(self.deliver([signed], deadline - time.monotonic()))
+            try:
+                while fee_limit(self.spec, transfer.payee) == limit:
+                    done, _ = await asyncio.wait([delivery], timeout=self._endpoints.interval)
+                    if done:
+                        return signed, delivery.result()[0]
+            finally:
+                delivery.cancel()
+                await asyncio.wait([delivery])
+
+    async def learn_epochs(self, timeout: float = 30) -> None:
+        """Learns the changes that the network has made, from the first node to answer.
+
+        Any other answer brings them too. Call this before the first `Transfer.new`, which would
+        otherwise go by the fees of genesis.
+        """
+        check = partial(add_epochs, self.spec, most=limits.EPOCHS_MAX)
+        async with self._within(timeout):
+            while True:
+                known = len(self.spec.epochs)
+                await self._read("epochs", {"from": known}, check, timeout, Code.NOT_FOUND)
+                if len(self.spec.epochs) < known + limits.EPOCHS_MAX:
+                    return
 
     async def deliver(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60

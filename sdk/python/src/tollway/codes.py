@@ -31,6 +31,8 @@ class Code(StrEnum):
     UNAUTHORIZED = auto()
     FORBIDDEN = auto()
     UNCONFIRMED = auto()
+    FEE_RAISED = auto()
+    BAD_CHANGE = auto()
 
     @property
     def is_certain(self) -> bool:

@@ -7,6 +7,7 @@ from pathlib import Path
 from .access import Signer
 from .chain_spec import ChainSpec
 from .client import Client
+from .epochs import add_epochs
 from .keys import SecretKey
 from .wire import sha256, u32
 
@@ -15,6 +16,8 @@ class Folder:
     def __init__(self, path: str | Path) -> None:
         self.path = Path(path)
         self.spec = ChainSpec.load(self.path / "genesis.json")
+        if (epochs := self.path / "epochs.json").exists():
+            add_epochs(self.spec, json.loads(epochs.read_bytes()))
         nodes = json.loads((self.path / "cluster.json").read_bytes())["nodes"]
         self.urls: list[str] = [node["api"] for node in nodes]
 

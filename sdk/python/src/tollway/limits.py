@@ -126,3 +126,6 @@ ORDER_ATTEMPTS = 20
 
 #: When an order may be placed. A time in seconds or microseconds is outside it.
 ORDER_TIMES_MS = range(10**12, 10**13)
+
+#: Epochs in one answer.
+EPOCHS_MAX = 16

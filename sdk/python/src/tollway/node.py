@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import anyio
@@ -12,7 +13,8 @@ from . import limits, stream
 from .access import Signer
 from .chain_spec import ChainSpec
 from .codes import Code
-from .errors import MalformedError, NodeError, RefusedError
+from .epochs import add_epochs
+from .errors import MalformedError, NodeError, RefusedError, TollwayError
 from .transfer import SignedTransfer
 
 T = TypeVar("T")
@@ -34,6 +36,7 @@ class Node:
         self.url = url
         self._signer = signer
         self._closes_next = False
+        self._learning = asyncio.Lock()
 
     def change_connection(self) -> None:
         """Has the next request close its connection once it is answered. No other is disturbed."""
@@ -88,6 +91,29 @@ class Node:
         request = httpx.Request("GET", f"{self.url}/v1/{path}", params=query, headers=headers)
         return await self._exchange(request, 0, read)
 
+    async def learn_epochs(self) -> None:
+        """Adds the epochs that this node knows to the spec. It may withhold the newest."""
+        while True:
+            known = len(self.spec.epochs)
+            add_epochs(self.spec, await self.get("epochs", {"from": known}), limits.EPOCHS_MAX)
+            if len(self.spec.epochs) < known + limits.EPOCHS_MAX:
+                return
+
+    async def _follow_epochs(self, headers: httpx.Headers) -> None:
+        """A false announcement holds up only the liar's own answers."""
+
+        def is_news() -> bool:
+            begun = self.spec.epoch_at(self.spec.proved_height).number
+            newest = int(headers.get("tollway-newest-epoch", 0))
+            return newest >= len(self.spec.epochs) or int(headers["tollway-epoch"]) > begun
+
+        # If it fails, the next answer announces the change again.
+        with suppress(TollwayError, TimeoutError, ValueError):
+            if "tollway-epoch" in headers and is_news():
+                async with self._learning:
+                    if is_news():
+                        await self.learn_epochs()
+
     async def _exchange(
         self,
         request: httpx.Request,
@@ -107,6 +133,8 @@ class Node:
             with scope:
                 response = await self._http.handle_async_request(request)
                 try:
+                    if not request.url.path.endswith("/epochs"):
+                        await self._follow_epochs(response.headers)
                     if not response.is_success:
                         raise _refusal(await _json(response))
                     return await use(response, scope)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 from . import limits
 from .chain_spec import ChainSpec
-from .transfer import ID_BYTES, NewAccount, Transfer, check_number
+from .transfer import ID_BYTES, NewAccount, Transfer, check_number, fee_limit
 from .wire import sha256, sized, u32, u64
 
 
@@ -41,7 +41,7 @@ class Order:
         terms = Transfer(self.sender, self.payee, self.amount, 0, self.transfer_id, 0)
         for number in range(1, limits.ORDER_ATTEMPTS + 1):
             expires_at = self._expiry(spec, number)
-            yield replace(terms, fee_limit=terms.fee(spec.rules), expires_at=expires_at)
+            yield replace(terms, fee_limit=fee_limit(spec, self.payee), expires_at=expires_at)
 
     def expires_at(self, spec: ChainSpec) -> int:
         """The latest block time at which it can be paid."""

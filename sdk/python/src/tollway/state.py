@@ -66,7 +66,12 @@ class ReceiptProof(Decodable):
         """A receipt for each of the certificate's transfers."""
         positions = self.certificate.verify(spec)
         state = self.settlement.verify(spec).carried
-        openings_hash = sha256(b"tollway/openings", vector(self.openings, u32))
+        rules, first = spec.epoch_at(state.height).rules, spec.rules
+        # Fees other than the first are hashed too, so a missed change never gives a wrong fee.
+        tag = b"tollway/openings"
+        if (rules.fee, rules.opening_fee) != (first.fee, first.opening_fee):
+            tag = b"tollway/receipts" + u64(rules.fee) + u64(rules.opening_fee)
+        openings_hash = sha256(tag, vector(self.openings, u32))
         if (state.height, state.openings) != (positions[0].height, openings_hash):
             raise ProofError("the proof is of another state")
 
@@ -75,7 +80,7 @@ class ReceiptProof(Decodable):
             return state.accounts - len(self.openings) + rank if index in self.openings else None
 
         return [
-            Receipt(position, signed.transfer.fee(spec.rules), opened(position.index_in_block))
+            Receipt(position, signed.transfer.fee(rules), opened(position.index_in_block))
             for position, signed in zip(positions, self.certificate.transfers, strict=True)
         ]
 

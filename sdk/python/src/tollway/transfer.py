@@ -61,7 +61,7 @@ class Transfer(Decodable):
         if lifetime is None:
             lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
-        fee = _fee(spec.rules, payee)
+        fee = fee_limit(spec, payee)
         return cls(sender, payee, amount, fee, os.urandom(ID_BYTES), expires_at)
 
     def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
@@ -132,6 +132,12 @@ def check_number(name: str, value: object, bits: int) -> None:
     """One that cannot be encoded would fail the whole request that it is in."""
     if not isinstance(value, int) or not 0 <= value < 1 << bits:
         raise ValueError(f"`{name}` must be a whole number of {bits} bits, and is {value!r}")
+
+
+def fee_limit(spec: ChainSpec, payee: int | NewAccount) -> int:
+    """The least that is admitted in every epoch that could order a transfer signed now."""
+    open_epochs = spec.epochs[spec.epoch_at(spec.proved_height).number :]
+    return max(_fee(spec.rules, payee), *(_fee(epoch.rules, payee) for epoch in open_epochs))
 
 
 def _fee(rules: Rules, payee: int | NewAccount) -> int:

@@ -51,6 +51,10 @@ class Reader:
             raise MalformedError("the bytes end too soon")
         return self._data[start : self.offset]
 
+    def since(self, start: int) -> bytes:
+        """What has been taken since the offset was `start`."""
+        return self._data[start : self.offset]
+
     def hash(self) -> bytes:
         return self.take(32)
 

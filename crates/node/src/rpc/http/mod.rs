@@ -9,6 +9,7 @@ mod blocks;
 mod connection;
 mod dashboard;
 mod document;
+mod epochs;
 mod frames;
 mod intermediaries;
 mod problem;
@@ -28,7 +29,7 @@ use axum::{
     body::Bytes,
     extract::State,
     http::{StatusCode, header::CONTENT_TYPE},
-    middleware::from_fn_with_state,
+    middleware::{from_fn_with_state, map_response_with_state},
     routing::get,
 };
 use tollway_protocol::Code;
@@ -67,6 +68,8 @@ fn router(api: Api) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
         .routes(routes!(blocks::statement))
+        .routes(routes!(epochs::epochs))
+        .routes(routes!(epochs::change))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
         .routes(routes!(blocks::feed))
         .routes(routes!(transfers::submit))
@@ -93,6 +96,7 @@ fn monitoring_router(api: Api) -> Router {
 fn finish(router: Router<Api>, api: Api) -> Router {
     router
         .route_layer(from_fn_with_state(api.clone(), limit_unsent))
+        .route_layer(map_response_with_state(api.clone(), epochs::announce))
         .fallback(async || Rejection::because(Code::NotFound, "see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {
             let rejection = Rejection::because(Code::Malformed, "this path takes another method");

@@ -156,7 +156,7 @@ fn announced_rows(request: &Request) -> usize {
 }
 
 /// A client is not blamed for time in which the node may not have been reading.
-async fn in_time<T>(
+pub(super) async fn in_time<T>(
     receiving: impl Future<Output = T>,
     throttle: Throttle,
 ) -> Result<T, Rejection> {
@@ -171,7 +171,7 @@ async fn in_time<T>(
 }
 
 /// Memory is charged as bytes arrive, so that announcing a large body reserves nothing.
-async fn receive(
+pub(super) async fn receive(
     api: &Api,
     holder: &Holder,
     body: Body,

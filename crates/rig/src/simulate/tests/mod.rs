@@ -1,6 +1,7 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
 mod clocks;
+mod epochs;
 mod far_nodes;
 mod full_disks;
 mod leaders;
@@ -43,6 +44,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         latency: Duration::from_millis(5),
         workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0 },
         overload: None,
+        notice_max: None,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
         wait_max: None,

@@ -1,0 +1,64 @@
+//! Learning a network's changes from one node, and sending it a new one.
+
+use reqwest::header::{CONTENT_TYPE, HeaderMap};
+use tollway_protocol::{
+    Height, SignedChange,
+    api::{self, EPOCH_HEADER, EPOCHS_MAX, Hex, NEWEST_EPOCH_HEADER},
+};
+
+use super::{Node, accepted, parse};
+use crate::{Error, limits::READ_TIMEOUT};
+
+impl Node {
+    /// Adds the epochs that this node knows to the spec, verifying each. It may withhold the newest.
+    /// Returns the height up to which it says that there are no others.
+    pub async fn learn_epochs(&self) -> Result<Height, Error> {
+        loop {
+            let from = self.spec().newest_epoch().number() + 1;
+            let request = |http: &reqwest::Client| {
+                http.get(format!("{}/v1/epochs?from={from}", self.url)).timeout(READ_TIMEOUT)
+            };
+            let page: api::Epochs = parse(accepted(self.exchange(request).await?).await?).await?;
+            let height = page.latest.as_ref().map(|Hex(latest)| latest.header.height);
+            let spec = self.verifier.spec.clone();
+            let added = tokio::task::spawn_blocking(move || page.add_to(&spec));
+            added.await.map_err(|_| Error::TimedOut)??;
+            if self.spec().newest_epoch().number() + 1 < from + EPOCHS_MAX as u32 {
+                return Ok(height.unwrap_or_default());
+            }
+        }
+    }
+
+    /// Has the node pass an approved change to the leaders. Sending it again is safe.
+    pub async fn submit_change(&self, signed: &SignedChange) -> Result<(), Error> {
+        let body = serde_json::to_vec(&api::NewChange { change: Hex(signed.clone()) });
+        let body = body.expect("it has only a string");
+        let request = |http: &reqwest::Client| {
+            http.post(format!("{}/v1/changes", self.url))
+                .header(CONTENT_TYPE, "application/json")
+                .timeout(READ_TIMEOUT)
+                .body(body.clone())
+        };
+        self.send(request).await.map(drop)
+    }
+
+    /// A false announcement holds up only the liar's own answers.
+    pub(super) async fn follow_epochs(&self, headers: &HeaderMap) {
+        let number = |name| headers.get(name)?.to_str().ok()?.parse::<u32>().ok();
+        let (newest, begun) = (number(NEWEST_EPOCH_HEADER), number(EPOCH_HEADER));
+        let is_news = || {
+            newest > Some(self.spec().newest_epoch().number())
+                || begun > Some(self.spec().begun_epoch().number())
+        };
+        let learn = async {
+            let _turn = self.learning.lock().await;
+            if is_news() {
+                // The next answer announces it again.
+                let _ = self.learn_epochs().await;
+            }
+        };
+        if is_news() {
+            let _ = tokio::time::timeout(READ_TIMEOUT, learn).await;
+        }
+    }
+}

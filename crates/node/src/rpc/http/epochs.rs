@@ -1,0 +1,76 @@
+//! The changes that the network has made, and new ones. Both prove themselves, so neither needs a token.
+
+use axum::{
+    Json,
+    extract::{Request, State},
+    http::StatusCode,
+    response::Response,
+};
+use tollway_protocol::{
+    Code,
+    api::{EPOCH_HEADER, EPOCHS_MAX, Epochs, EpochsQuery, Hex, NEWEST_EPOCH_HEADER, NewChange},
+    limits::CHANGE_BYTES_MAX,
+};
+
+use super::{
+    Api, Parameters,
+    problem::{NoParameters, Problems, malformed},
+    transfers::{in_time, receive},
+};
+use crate::rpc::{Rejection, quota::Holder};
+
+/// The epochs: each change of fees or operators, with its proof
+///
+/// An answer lists at most 16. Verify each against the one before, starting from genesis.
+#[utoipa::path(
+    get, path = "/v1/epochs", params(EpochsQuery),
+    responses((status = 200, description = "Those that the node knows", body = Epochs), Problems),
+)]
+pub(super) async fn epochs(
+    State(api): State<Api>,
+    Parameters(query): Parameters<EpochsQuery>,
+) -> Json<Epochs> {
+    let node = &api.gateway.node;
+    // The block comes first, so that its epoch is among those listed.
+    let chain = node.blocks();
+    let latest = chain.ordered().and_then(|header| chain.commit_at(header.height));
+    let mut rest = node.spec.epochs().skip(query.from.unwrap_or(0) as usize);
+    let epochs = rest.by_ref().take(EPOCHS_MAX).map(|epoch| epoch.as_ref().into()).collect();
+    let latest = latest.filter(|_| rest.next().is_none()).map(|commit| Hex(commit.finality));
+    Json(Epochs { epochs, latest })
+}
+
+/// Submit a change that a quorum of operators has approved
+///
+/// The node passes it to each leader until one records it. `/v1/epochs` shows when that has happened.
+#[utoipa::path(
+    post, path = "/v1/changes", request_body = NewChange,
+    responses((status = 202, description = "The change is valid"), Problems),
+)]
+pub(super) async fn change(
+    State(api): State<Api>,
+    _: NoParameters,
+    holder: Holder,
+    request: Request,
+) -> Result<StatusCode, Rejection> {
+    let (mut head, body) = request.into_parts();
+    let throttle = head.extensions.remove().unwrap_or_default();
+    // Hexadecimal doubles it, and the rest is room for spaces.
+    let bytes = in_time(receive(&api, &holder, body, 3 * CHANGE_BYTES_MAX), throttle).await??;
+    let NewChange { change } = serde_json::from_slice(&bytes).map_err(malformed)?;
+    let offered = api.gateway.node.offer_change(change.0).await;
+    offered.map_err(|error| Rejection::because(Code::BadChange, error))?;
+    Ok(StatusCode::ACCEPTED)
+}
+
+/// Tells clients of a change without their asking.
+pub(super) async fn announce(State(api): State<Api>, mut response: Response) -> Response {
+    let node = &api.gateway.node;
+    let newest = node.spec.boundaries().count();
+    if newest > 0 {
+        let height = node.blocks().ordered().map(|header| header.height).unwrap_or_default();
+        response.headers_mut().insert(NEWEST_EPOCH_HEADER, newest.into());
+        response.headers_mut().insert(EPOCH_HEADER, node.spec.epoch_at(height).number().into());
+    }
+    response
+}

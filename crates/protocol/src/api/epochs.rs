@@ -1,0 +1,81 @@
+//! The changes that a network has made, and a new one.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Hex;
+use crate::{Amount, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange};
+
+/// Once a change has been recorded, every answer has these headers: the number of the newest epoch that
+/// the node knows, and that of its last committed block.
+pub const NEWEST_EPOCH_HEADER: &str = "tollway-newest-epoch";
+pub const EPOCH_HEADER: &str = "tollway-epoch";
+
+/// Epochs in one answer.
+pub const EPOCHS_MAX: usize = 16;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EpochsQuery {
+    /// The number of the first epoch to list. The default is 0, which began at genesis.
+    pub from: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Epochs {
+    /// In order. The last may not have begun.
+    pub epochs: Vec<Epoch>,
+    /// Proves the node's last committed block, and so which epochs have begun. Only the last page has it.
+    #[schema(value_type = Option<String>)]
+    pub latest: Option<Hex<Finality>>,
+}
+
+impl Epochs {
+    /// All that `spec` knows, as a client saves them beside genesis.
+    pub fn known_to(spec: &ChainSpec) -> Self {
+        Self { epochs: spec.epochs().map(|epoch| epoch.as_ref().into()).collect(), latest: None }
+    }
+
+    /// Verifies them, and adds them to `spec`. It takes a pairing for each that is new.
+    pub fn add_to(self, spec: &ChainSpec) -> Result<(), BoundaryError> {
+        let mut boundaries = self.epochs.into_iter().filter_map(|epoch| epoch.boundary);
+        boundaries.try_for_each(|Hex(boundary)| spec.extend(boundary))?;
+        if let Some(Hex(latest)) = self.latest {
+            latest.verify(spec)?;
+        }
+        Ok(())
+    }
+}
+
+/// The other fields follow from `boundary` and the epochs before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Epoch {
+    pub epoch: u32,
+    pub first_height: Height,
+    pub fee: Amount,
+    pub opening_fee: Amount,
+    /// Its signed change, and proof that the chain has recorded that. Epoch 0 has none.
+    #[schema(value_type = Option<String>)]
+    pub boundary: Option<Hex<Boundary>>,
+}
+
+impl From<&crate::Epoch> for Epoch {
+    fn from(epoch: &crate::Epoch) -> Self {
+        Self {
+            epoch: epoch.number(),
+            first_height: epoch.first_height(),
+            fee: epoch.rules().fee,
+            opening_fee: epoch.rules().opening_fee,
+            boundary: epoch.boundary().cloned().map(Hex),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewChange {
+    /// With the approvals of a quorum of operators.
+    #[schema(value_type = String)]
+    pub change: Hex<SignedChange>,
+}

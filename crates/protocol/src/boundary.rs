@@ -1,0 +1,86 @@
+//! How the chain records a change, and the proof of that.
+//!
+//! A header's bytes never change. So from the first change on, each block lists one more lane tip than
+//! there are lanes: the mark of the newest epoch, whether or not that has begun. Each change names the
+//! mark before it, so any block commits to every change so far.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChainSpec, ChangeError, CompactBlock, Finality, Hash, Height, LaneTip, ProofError,
+    SignedChange, encode, merkle::root_from,
+};
+
+/// Set in the number of the tip that is a mark. A lane's number rises by one for each batch.
+const MARK_BIT: u64 = 1 << 63;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct EpochMark {
+    pub first_height: Height,
+    /// The [hash](SignedChange::hash) of the change that begins the epoch.
+    pub change: Hash,
+}
+
+impl EpochMark {
+    pub fn to_tip(self) -> LaneTip {
+        LaneTip { number: MARK_BIT | self.first_height.0, hash: self.change }
+    }
+}
+
+impl CompactBlock {
+    /// That of the newest epoch which this block or an ancestor has recorded.
+    pub fn mark(&self) -> Option<EpochMark> {
+        let tip = self.lanes.last().filter(|tip| tip.number & MARK_BIT != 0)?;
+        Some(EpochMark { first_height: Height(tip.number & !MARK_BIT), change: tip.hash })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BoundaryError {
+    #[error("the change is not valid: {0}")]
+    Change(#[from] ChangeError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("another change is known to begin epoch {0}")]
+    Conflict(u32),
+}
+
+/// Proof that an epoch begins: its change, and the path from its mark to a committed header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Boundary {
+    pub signed: SignedChange,
+    pub first_height: Height,
+    pub finality: Finality,
+    pub siblings: Vec<Hash>,
+}
+
+impl Boundary {
+    /// `None` unless the block's mark names the change.
+    pub fn new(signed: SignedChange, block: &CompactBlock, finality: Finality) -> Option<Self> {
+        let EpochMark { first_height, .. } =
+            block.mark().filter(|it| it.change == signed.hash())?;
+        let siblings = LaneTip::tree(&block.lanes).prove([block.lanes.len() - 1]);
+        Some(Self { signed, first_height, finality, siblings })
+    }
+
+    pub fn mark(&self) -> EpochMark {
+        EpochMark { first_height: self.first_height, change: self.signed.hash() }
+    }
+
+    /// Whether a committed block has its mark. [`ChainSpec::extend`] checks the change too.
+    pub fn verify_record(&self, spec: &ChainSpec) -> Result<(), ProofError> {
+        let header = &self.finality.header;
+        let last = usize::from(header.lanes).checked_sub(1).ok_or(ProofError::Path)?;
+        let leaf = vec![(last, Hash::of(&[&encode(&self.mark().to_tip())]))];
+        if self.first_height.0 >= MARK_BIT
+            || root_from(last + 1, leaf, &self.siblings) != Some(header.lanes_root)
+        {
+            return Err(ProofError::Path);
+        }
+        self.finality.verify(spec).map(drop)
+    }
+}

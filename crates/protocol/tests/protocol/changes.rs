@@ -1,0 +1,200 @@
+use tollway_protocol::{
+    AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, Change, ChangeError,
+    Code, Edit, Height, LaneTip, Payee, ProofError, SecretKey, SignedChange, StateSummary,
+    Timestamp, Transfer, TransferId, encode,
+    limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
+};
+
+use crate::committee::Committee;
+
+const PAYEE: Payee = Payee::Account(AccountId(2));
+
+fn operator(validator: u16) -> SecretKey {
+    SecretKey::from_seed([100 + validator as u8; 32])
+}
+
+impl Committee {
+    fn identity(&self, validator: u16) -> SecretKey {
+        self.secrets[usize::from(validator)].identity.clone()
+    }
+
+    fn appointment(&self, validator: u16) -> Appointment {
+        Appointment::sign(&self.spec, &self.identity(validator), &operator(validator))
+    }
+
+    /// With a notice of 10 blocks, and approved by whoever can.
+    fn approved(&self, edits: Vec<Edit>) -> SignedChange {
+        let ended = self.spec.newest_epoch();
+        let change = Change::ending(ended, 10, Timestamp(u64::MAX), edits);
+        let approvals =
+            change.approvals_by(&self.spec, ended, |it| [operator(it), self.identity(it)]);
+        SignedChange { change, approvals }
+    }
+
+    fn recorded(&self, signed: SignedChange, height: u64) -> Boundary {
+        let mut parent = self.spec.genesis_header();
+        parent.height = Height(height - 1);
+        let mut lanes = vec![LaneTip::default(); self.secrets.len()];
+        lanes.push(signed.mark(Height(height)).to_tip());
+        let block = Block::seal(&parent, height, Timestamp(1), parent.carried, Vec::new(), lanes);
+        Boundary::new(signed, block.compact(), self.finality(block.header().clone())).unwrap()
+    }
+
+    fn make(&self, edits: Vec<Edit>, height: u64) {
+        self.spec.extend(self.recorded(self.approved(edits), height)).unwrap();
+    }
+
+    fn judge(&self, signed: &SignedChange) -> Result<(), ChangeError> {
+        signed.verify(&self.spec, self.spec.newest_epoch())
+    }
+
+    fn prove_height(&self, height: u64) {
+        let mut header = self.spec.genesis_header();
+        header.height = Height(height);
+        self.finality(header).verify(&self.spec).unwrap();
+    }
+}
+
+/// Its operators are in force from block 11.
+fn with_operators() -> Committee {
+    let network = Committee::new(0, 4);
+    network.make((0..4).map(|it| Edit::Operator(network.appointment(it))).collect(), 1);
+    network
+}
+
+#[test]
+fn identities_can_appoint_operators_and_do_nothing_else() {
+    let network = Committee::new(0, 4);
+    let mut signed = network.approved(vec![Edit::Fee(Amount(2))]);
+    let sign = |validator| {
+        let namespace = network.spec.namespace("change");
+        let signature = network.identity(validator).sign(&namespace, &signed.change.id().0);
+        Approval { validator, signature }
+    };
+    signed.approvals = (0..4).map(sign).collect();
+    assert_eq!(network.judge(&signed), Err(ChangeError::NoOperator(0)));
+
+    // Three are enough, so a validator that is down or lying holds nothing up.
+    network.make((0..3).map(|it| Edit::Operator(network.appointment(it))).collect(), 1);
+    assert_eq!(network.judge(&network.approved(vec![Edit::Fee(Amount(2))])), Ok(()));
+    let change = network.approved(Vec::new()).change;
+    let ended = network.spec.newest_epoch();
+    assert_eq!(change.approvals_by(&network.spec, ended, |it| [network.identity(it)]).len(), 1);
+}
+
+#[test]
+fn a_change_needs_a_quorum_of_distinct_approvals_of_its_every_byte() {
+    let network = with_operators();
+    let judge = |spoil: fn(&mut SignedChange)| {
+        let mut signed = network.approved(vec![Edit::Fee(Amount(2))]);
+        spoil(&mut signed);
+        network.judge(&signed).err()
+    };
+    use ChangeError::{Approval, Edits, NoOperator, Notice, Sequence, TooFew};
+    assert_eq!(judge(|it| it.approvals.truncate(3)), None);
+    assert_eq!(judge(|it| it.approvals.truncate(2)), Some(TooFew { approvals: 2, needed: 3 }));
+    assert_eq!(judge(|it| it.approvals = vec![it.approvals[0].clone(); 3]), Some(Approval));
+    assert_eq!(judge(|it| it.approvals[3].signature.0[0] ^= 1), Some(Approval));
+    assert_eq!(judge(|it| it.approvals[3].validator = 4), Some(NoOperator(4)));
+    assert_eq!(judge(|it| it.change.edits[0] = Edit::Fee(Amount(3))), Some(Approval));
+    assert_eq!(judge(|it| it.change.expires_at.0 -= 1), Some(Approval));
+    assert_eq!(judge(|it| it.change.edits.push(Edit::Fee(Amount(3)))), Some(Edits));
+    assert_eq!(judge(|it| it.change.notice_blocks = 0), Some(Notice(172_800)));
+    assert_eq!(judge(|it| it.change.epoch = 0), Some(Sequence(1)));
+    assert_eq!(judge(|it| it.change.replaces = None), Some(Sequence(1)));
+}
+
+#[test]
+fn a_change_is_good_once_and_on_one_network() {
+    let network = with_operators();
+    let signed = network.approved(vec![Edit::Fee(Amount(2))]);
+    network.spec.extend(network.recorded(signed.clone(), 20)).unwrap();
+    assert_eq!(network.judge(&signed), Err(ChangeError::Sequence(2)));
+    let first = Committee::new(0, 4).approved(Vec::new());
+    assert_eq!(Committee::new(1, 4).judge(&first), Err(ChangeError::Approval));
+}
+
+#[test]
+fn no_quorum_can_appoint_an_operator_that_its_validator_did_not_choose() {
+    let (network, thief) = (with_operators(), SecretKey::from_seed([9; 32]));
+    let genuine = Appointment::sign(&network.spec, &network.identity(0), &thief);
+    let unconsented = Appointment { consent: genuine.possession, ..genuine.clone() };
+    let unheld = Appointment { possession: genuine.consent, ..genuine.clone() };
+    let strangers = Appointment::sign(&network.spec, &operator(7), &thief);
+    for appointment in [unconsented, unheld, strangers] {
+        let verdict = network.judge(&network.approved(vec![Edit::Operator(appointment)]));
+        assert_eq!(verdict, Err(ChangeError::Appointment(thief.public())));
+    }
+    network.make(vec![Edit::Operator(genuine)], 20);
+    assert_eq!(network.approved(vec![Edit::Fee(Amount(2))]).approvals[0].validator, 1);
+}
+
+#[test]
+fn neither_the_vote_keys_nor_the_operators_can_begin_an_epoch_alone() {
+    let network = with_operators();
+    let signed = network.approved(vec![Edit::Fee(Amount(2))]);
+    let unapproved = SignedChange { approvals: Vec::new(), ..signed.clone() };
+    let extended = network.spec.extend(network.recorded(unapproved, 20));
+    assert!(matches!(extended, Err(BoundaryError::Change(ChangeError::TooFew { .. }))));
+
+    let genuine = network.recorded(signed.clone(), 20);
+    let early = Boundary { first_height: Height(21), ..genuine.clone() };
+    assert_eq!(network.spec.extend(early), Err(ProofError::Path.into()));
+    let mut uncommitted = network.recorded(signed.clone(), 21);
+    uncommitted.finality.finalization = genuine.finality.finalization.clone();
+    assert_eq!(network.spec.extend(uncommitted), Err(ProofError::Headers.into()));
+
+    assert_eq!([(); 2].map(|()| network.spec.extend(genuine.clone())), [Ok(()); 2]);
+    assert_eq!(network.spec.extend(network.recorded(signed, 21)), Err(BoundaryError::Conflict(2)));
+}
+
+#[test]
+fn a_client_signs_the_higher_fee_limit_until_it_has_proof_that_the_notice_is_over() {
+    let network = with_operators();
+    network.make(vec![Edit::Fee(Amount(5))], 20);
+    let fees = [29, 30].map(|height| network.spec.epoch_at(Height(height)).rules().fee.0);
+    assert_eq!((fees, network.spec.fee_limit(&PAYEE)), ([1, 5], Amount(5)));
+    network.make(vec![Edit::Fee(Amount(0))], 40);
+    network.prove_height(49);
+    assert_eq!(network.spec.fee_limit(&PAYEE), Amount(5));
+    network.prove_height(50);
+    assert_eq!(network.spec.fee_limit(&PAYEE), Amount(1));
+}
+
+#[test]
+fn only_a_fee_limit_below_that_of_genesis_is_refused_for_certain_in_any_epoch() {
+    let network = with_operators();
+    network.make(vec![Edit::Fee(Amount(5))], 20);
+    network.make(vec![Edit::Fee(Amount(0))], 40);
+    for epoch in network.spec.epochs() {
+        let flaw = |fee_limit| {
+            let (from, id, expires_at) = (AccountId(1), TransferId([0; 16]), Timestamp(0));
+            let transfer =
+                Transfer { from, to: PAYEE, amount: Amount(1), fee_limit, id, expires_at };
+            transfer.worst_case_debit(epoch.rules()).err()
+        };
+        assert_eq!([0, 1].map(Amount).map(flaw), [Some(Code::FeeLimitTooLow), None]);
+    }
+    assert!(!Code::FeeRaised.is_certain());
+}
+
+#[test]
+fn a_state_commits_to_its_fees_unless_they_are_those_of_genesis() {
+    let network = with_operators();
+    for (height, fee) in [(20, 5), (40, 6), (60, 1)] {
+        network.make(vec![Edit::Fee(Amount(fee))], height);
+    }
+    let hashes = network.spec.epochs().map(|it| StateSummary::hash_receipts(it.rules(), &[]));
+    let [first, appointed, five, six, restored] = Vec::from_iter(hashes)[..] else { panic!() };
+    assert_eq!([first, appointed, restored], [StateSummary::hash_openings(&[]); 3]);
+    assert!(five != first && six != first && five != six);
+}
+
+#[test]
+fn the_longest_change_has_the_stated_length() {
+    let network = with_operators();
+    let edits = vec![Edit::Operator(network.appointment(0)); CHANGE_EDITS_MAX];
+    let mut signed = network.approved(edits);
+    signed.approvals = vec![signed.approvals[0].clone(); VALIDATORS_MAX];
+    assert_eq!(encode(&signed).len(), CHANGE_BYTES_MAX);
+}

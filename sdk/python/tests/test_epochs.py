@@ -1,0 +1,86 @@
+import json
+import random
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
+
+import pytest
+from program import PROGRAM, running_nodes
+
+from tollway import (
+    ChainSpec,
+    Client,
+    Folder,
+    Paid,
+    ProofError,
+    TollwayError,
+    Transfer,
+    add_epochs,
+)
+from tollway.epochs import Boundary
+
+
+@pytest.fixture(scope="module")
+def changed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Folder]:
+    """A network whose fee has risen to 9, and then fallen to 3."""
+    path = tmp_path_factory.mktemp("changed") / "network"
+    with running_nodes(path, "--burn-us", "0", "--block-interval-ms", "100"):
+        for fee in "93":
+            change = [PROGRAM, "change", "--dir", str(path), "--fee", fee, "--notice", "0s"]
+            subprocess.run(change, check=True)
+        yield Folder(path)
+
+
+def from_genesis(folder: Folder) -> ChainSpec:
+    return ChainSpec.load(folder.path / "genesis.json")
+
+
+@pytest.mark.anyio
+async def test_a_new_client_pays_the_new_fee_on_its_first_attempt(changed: Folder) -> None:
+    spec, placed_at = from_genesis(changed), round(time.time() * 1000)
+    async with Client(spec, changed.urls) as client:
+        paid = await client.pay("1", placed_at, 1, 2, 10, changed.test_key(1))
+    assert isinstance(paid, Paid)
+    assert paid.signed.transfer.expires_at == placed_at + spec.rules.lifetime_max_ms // 2
+    async with Client(from_genesis(changed), changed.urls) as client:
+        assert (await client.receipt(paid.signed)).fee == 3
+
+
+@pytest.mark.anyio
+async def test_a_fee_that_is_no_longer_in_force_is_not_signed_for(changed: Folder) -> None:
+    spec = from_genesis(changed)
+    async with Client(spec, changed.urls) as client:
+        await client.learn_epochs()
+    assert [epoch.rules.fee for epoch in spec.epochs] == [1, 1, 9, 3]
+    assert spec.epochs == changed.spec.epochs
+    assert Transfer.new(spec, 1, 2, 10).fee_limit == 3
+
+
+def saved_boundary(folder: Folder, epoch: int) -> bytes:
+    saved = json.loads((folder.path / "epochs.json").read_bytes())
+    return bytes.fromhex(saved["epochs"][epoch]["boundary"])
+
+
+def test_a_boundary_needs_its_operators_and_the_epoch_before(changed: Folder) -> None:
+    boundary = Boundary.decode(saved_boundary(changed, 2))
+    for approvals in boundary.approvals[:2], boundary.approvals[:1] * 3:
+        with pytest.raises(ProofError, match="quorum"):
+            replace(boundary, approvals=approvals).verify(changed.spec)
+    with pytest.raises(ProofError, match="not signed"):
+        replace(boundary, change_id=bytes(32)).verify(changed.spec)
+    with pytest.raises(ProofError, match="does not follow"):
+        boundary.verify(from_genesis(changed))
+
+
+def test_no_damaged_boundary_is_accepted(changed: Folder) -> None:
+    rng, accepted = random.Random(0), []
+    for _ in range(1000):
+        damaged = bytearray(saved_boundary(changed, rng.randint(1, 3)))
+        damaged[rng.randrange(len(damaged))] ^= 1 << rng.randrange(8)
+        damaged = damaged[: rng.choice([None, None, rng.randrange(1, len(damaged))])]
+        with suppress(TollwayError):
+            add_epochs(changed.spec, {"epochs": [{"boundary": damaged.hex()}]})
+            accepted.append(damaged.hex())
+    assert accepted == []
