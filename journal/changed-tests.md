@@ -372,3 +372,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole`, `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches` | Pinned the plan of a round of filling | Deleted. `a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one` is new | There is no plan any more | Pending |
 | `a_liar_that_offers_every_gap…`, `a_round_that_brings_nothing…` | Also asserted that the round was `Empty`, and the second timed the survey too | The same time limits. The second polls before its clock starts | Rounds have no verdict, and the poll is another task | Pending |
 | `every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so` | Listed the public paths | `/v1/epochs` is one more | A till has no token, and must learn the fees. It shows headers, as `/v1/freshness` does, and no account | Pending |
+| `no_setting_and_no_series_of_wipes_loses_a_block` | A validator logs that its `retention` has no effect, and each wipe waits for block 1 | No such line. Each wipe waits for `spare`, and block 1 must be there by then | Validators obey a `retention` again, once a quorum has sealed the blocks | Pending |

@@ -186,6 +186,33 @@ tests:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The follower's statements are far behind." }
 
+  - interval: 5m
+    input_series:
+      - { series: 'tollway_shares_free_bytes{instance="well"}', values: 20000-1x320 }
+      - { series: 'tollway_shares_free_bytes{instance="ill"}', values: 8000-1x320 }
+      - { series: 'tollway_history_spare{instance="well"}', values: 3+0x9 }
+      - { series: 'tollway_history_spare{instance="ill"}', values: 2+0x9 }
+      - { series: 'tollway_history_spare_wanted{instance="well"}', values: 3+0x9 }
+      - { series: 'tollway_history_spare_wanted{instance="ill"}', values: 3+0x9 }
+      - { series: 'tollway_shares_damaged_total{instance="well"}', values: 1+0x4 }
+      - { series: 'tollway_shares_damaged_total{instance="ill"}', values: 0+0x3 1 }
+    alert_rule_test:
+      - alertname: DiskFillsThisMonth
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A disk will be full within 30 days." }
+      - alertname: HistoryAtRisk
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "History can survive fewer lost disks than it should." }
+      - alertname: SharesDamaged
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A share of the history was found damaged." }
+
   - interval: 1m
     input_series:
       - { series: 'tollway_history_missing_blocks{instance="well"}', values: 0+0x15 300+0x1 0+0x2 }

@@ -80,6 +80,25 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk is nearly full, or will be within half an hour." }
 
+      - alert: DiskFillsThisMonth
+        expr: >-
+          predict_linear(tollway_shares_free_bytes[1d], 30 * 86400) < 0
+          or predict_linear(tollway_disk_free_bytes[1d], 30 * 86400) < 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations: { summary: "A disk will be full within 30 days." }
+
+      - alert: HistoryAtRisk
+        expr: tollway_history_spare < tollway_history_spare_wanted
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "History can survive fewer lost disks than it should." }
+
+      - alert: SharesDamaged
+        expr: increase(tollway_shares_damaged_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A share of the history was found damaged." }
+
       - alert: HistoryMissing
         expr: tollway_history_missing_blocks > 0
         for: 1m

@@ -32,6 +32,7 @@ mod turns;
 mod vote_store;
 mod watch;
 
+pub use disk::{Disk, partition};
 pub use host::{Host, Priority, Runtime, Workers};
 pub use leaders::Leaders;
 pub use metrics::Stages;

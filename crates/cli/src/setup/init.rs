@@ -60,10 +60,10 @@ pub struct Options {
     /// The names or IP addresses that the nodes are dealt over, in turn.
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1")]
     hosts: Vec<String>,
-    /// The validators' `retention`. It has no effect on `tollway node`, where they keep every block.
-    // The rig's validators obey it, so that tests can have peers without old blocks.
-    #[arg(long, default_value_t = History::default().retention)]
-    retention: Retention,
+    /// How long validators keep whole blocks, before they keep only shares. By default an hour, or forever
+    /// among fewer than 16.
+    #[arg(long)]
+    retention: Option<Retention>,
     /// The least time between two snapshots of a node's state.
     #[arg(long, default_value_t = History::default().snapshot_interval)]
     snapshot_interval: humantime::Duration,
@@ -196,6 +196,7 @@ impl Options {
 
     fn history(&self, node: u16) -> History {
         let Self { retention, snapshot_interval, .. } = *self;
+        let retention = retention.unwrap_or(Retention::among(self.validators().into()));
         let history = History { retention, snapshot_interval, ..History::default() };
         if node < self.validators() { history } else { history.for_follower() }
     }

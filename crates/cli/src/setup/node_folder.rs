@@ -10,7 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollway_node::process::{Access, Address, Api, Config, History, Peer, durable, secret_file};
+use tollway_node::process::{
+    Access, Address, Api, Config, History, Peer, Retention, durable, secret_file,
+};
 use tollway_protocol::PublicKey;
 
 pub const KEY_FILE: &str = "node.key";
@@ -70,6 +72,7 @@ pub fn config(
     api: SocketAddr,
     validators: Vec<Peer>,
 ) -> Config {
+    let history = History { retention: Retention::among(validators.len()), ..History::default() };
     Config {
         network,
         key: KEY_FILE.into(),
@@ -79,7 +82,7 @@ pub fn config(
         test_network: false,
         api: Api { listen: api, tls: None, proxies: None },
         access: Access::default(),
-        history: History::default(),
+        history,
         choice: None,
         validators,
         followers: Vec::new(),

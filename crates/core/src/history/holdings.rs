@@ -48,6 +48,10 @@ impl Census {
         thresholds.spare(fewest.unwrap_or(self.validators.len()))
     }
 
+    pub fn at(&self, height: Height) -> Stretch {
+        self.stretches(&(height..=height)).remove(0)
+    }
+
     /// `heights`, cut wherever a claim begins or ends. A false claim can only cut them finer.
     pub fn stretches(&self, heights: &Run) -> Vec<Stretch> {
         if heights.is_empty() {

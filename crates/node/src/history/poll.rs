@@ -14,7 +14,6 @@ use crate::{
     chain::ChainHandle,
     limits,
     p2p::{Peers, Request, Response},
-    store::Store,
 };
 
 #[derive(Clone)]
@@ -24,12 +23,6 @@ pub struct Poll {
     pub census: Watch<Arc<Census>>,
     /// With the time at which its poll began.
     spare: Watch<Option<(SystemTime, i32)>>,
-}
-
-/// Runs that do not fit are left out, which can only lower `spare`.
-pub fn holdings(store: &Store) -> Holdings {
-    let runs = store.runs(Height(1)).into_iter().take(limits::HELD_RUNS_MAX);
-    Holdings { blocks: runs.map(|run| run.into_inner()).collect(), shares: Vec::new() }
 }
 
 impl Poll {

@@ -7,3 +7,19 @@ pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The runs of blocks, and of shares, in one answer to a poll.
 pub const HELD_RUNS_MAX: usize = 256;
+
+/// The transfers in the blocks that are coded or decoded together, unless one block has more.
+pub const CODED_TRANSFERS_MAX: u32 = 1 << 15;
+
+/// Shares whose files stay open, with their hashes in memory, and peers' manifests that are remembered.
+pub const OPEN_SEGMENTS_MAX: usize = 32;
+
+/// A read of shares up to this length goes ahead of bulk downloads. Any batch fits.
+pub const URGENT_READ_BYTES_MAX: usize = 256 << 10;
+
+/// The pieces that are read together when a share is checked.
+pub const SHARE_CHECK_ROWS: usize = 1024;
+
+/// Every share is checked in each period. While there are few, one is checked after each pause.
+pub const SCRUB_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+pub const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(60);

@@ -18,7 +18,7 @@ use crate::{
     disk,
     epochs::{self, Epochs, files::Files},
     executor::Executor,
-    history::{Poll, holdings},
+    history::{self, Reader, Shelf},
     lanes::{Fetcher, Lanes},
     limits,
     metrics::Metrics,
@@ -40,9 +40,13 @@ pub struct Setup {
     pub genesis_keys: GenesisKeys,
     /// Their balances, 8 bytes each, little-endian.
     pub genesis_balances: Bytes,
-    /// How long blocks are kept. `None` keeps them all. Only a test gives a validator one, to have peers
-    /// that lack old blocks: nothing here checks that another copy exists.
+    /// How long whole blocks are kept. `None` keeps them all.
     pub retention: Option<Duration>,
+    /// Where a validator keeps its shares. A node without them deletes blocks by their age alone, so only a
+    /// test leaves a validator without, to have peers that lack old blocks.
+    pub shares: Option<Box<dyn disk::Disk>>,
+    /// The most blocks in a segment. Only a test changes it, and then for every validator.
+    pub segment_heights: u64,
     /// Missing blocks below this height are no gap, whatever the retention.
     pub first_height: Height,
     /// How many bytes to try to free before anything is written, if the disk is nearly full.
@@ -62,7 +66,7 @@ pub struct Setup {
 ///
 /// # Panics
 /// If the link's directory does not list the node.
-pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) -> Node {
+pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Setup) -> Node {
     let spec = setup.spec.clone();
     let epoch_files = Files(disk::partition(context.child("epochs"), epochs::files::PARTITION));
     let saved_changes = match epoch_files.load(&spec).await {
@@ -79,7 +83,11 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
-    let retention = Retention::new(log.store.clone(), &setup);
+    let shelf = match setup.shares.take().zip(peers.index_of(me)) {
+        Some((disk, me)) => Some(Shelf::open(host.clone(), spec.clone(), disk, me.index()).await),
+        None => None,
+    };
+    let retention = Retention::new(log.store.clone(), shelf.clone(), &setup);
     if (setup.room_wanted_bytes)() > 0 {
         retention.prune(&snapshots).await;
     }
@@ -152,6 +160,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         epoch_files,
         saved_changes,
     );
+    let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelf);
+    history::start(&history, &fetcher, &chain, &setup);
     let node = Node {
         epochs: epochs.clone(),
         host: host.clone(),
@@ -159,9 +169,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         identity,
         validator: peers.index_of(me).filter(|_| signer.is_some()).map(|index| index.0),
         store: store.clone(),
-        old_blocks: Arc::new(store.clone()),
+        old_blocks: Arc::new(history.clone()),
         retention,
-        poll: Poll::new(host.clone(), peers.clone()),
+        history: history.clone(),
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),
         stages: metrics.stages.clone(),
@@ -233,17 +243,16 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, setup: Setup) 
         deriver,
         surveys,
         epochs: epochs.clone(),
+        history: history.clone(),
     };
-    let (retention, poll) = (node.retention.clone(), node.poll.clone());
+    let retention = node.retention.clone();
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };
-    let (store, first_height) = (node.store.clone(), setup.first_height.max(Height(1)));
-    host.spawn("poll", poll.clone().run(node.chain(), first_height, move || holdings(&store)));
     host.spawn("serve", server.run(witness.clone(), freshness.clone()));
     host.spawn("freshness", freshness.clone().run(node.chain.clone()));
     host.spawn("epochs", epochs.run(finalized.clone()));
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.snapshot_and_prune(interval));
-    host.spawn("backfill", Backfill { source: source.clone(), retention, poll }.run());
+    host.spawn("backfill", Backfill { source: source.clone(), retention, history }.run());
     let lineage = source.conflicts.lineage.clone();
     let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));

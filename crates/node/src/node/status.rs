@@ -19,7 +19,7 @@ impl Node {
         let Self { chain, peers, lanes, .. } = self;
         let chain = chain.snapshot();
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
-        let (history, load) = (self.store.history(), lanes.read(|machine, now| machine.load(now)));
+        let load = lanes.read(|machine, now| machine.load(now));
         let ordered = ordered_height(&chain, &self.store);
         let condition = self.condition(&chain, ordered);
         let now = self.host.now();
@@ -48,9 +48,9 @@ impl Node {
             ordered_height: ordered,
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
-            earliest_height: history.map(|kept| *kept.start()),
+            earliest_height: self.retention.earliest(),
             gaps: gaps.map(Into::into).collect(),
-            spare: self.poll.spare(),
+            spare: self.history.poll.spare(),
             voting: condition.is_voting(),
             activity: self.describe(condition.activity()),
             conflicting_chain: self.is_halted(),

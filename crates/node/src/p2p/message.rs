@@ -10,7 +10,10 @@ use tollway_protocol::{
     SignedHeight, limits::CHANGE_BYTES_MAX, stream::FRAME_BYTES_MAX,
 };
 
-use crate::limits::{self, FETCH_BATCHES_MAX};
+use crate::{
+    history::format::{Manifest, Pieces, SegmentId},
+    limits::{self, FETCH_BATCHES_MAX},
+};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,6 +66,21 @@ pub enum Request {
     Boundary(u32),
     /// A change for the peer to record when it leads.
     Record(Box<SignedChange>),
+    /// Of the segment at this height, if the peer has synced its shares and read them back.
+    ManifestHash(Height),
+    Manifest(Height),
+    /// Some rows of one share.
+    Pieces {
+        segment: SegmentId,
+        share: u16,
+        first_row: u32,
+        count: u16,
+    },
+    /// Those of `count` blocks from `first` up, and the next if the last block has none.
+    Finalizations {
+        first: Height,
+        count: u16,
+    },
 }
 
 impl Request {
@@ -72,6 +90,7 @@ impl Request {
             Self::CompactBlock(_, height) => *height,
             Self::Batches { height, .. } | Self::Headers { top: height, .. } => Some(*height),
             Self::Ancestors { top, .. } => Some(*top),
+            Self::Finalizations { first, .. } => Some(*first),
             Self::Compare(theirs) => Some(theirs.header.height),
             _ => None,
         }
@@ -86,6 +105,9 @@ impl Request {
             | Self::Batches { .. }
             | Self::Headers { .. }
             | Self::Ancestors { .. }
+            | Self::Manifest(_)
+            | Self::Pieces { .. }
+            | Self::Finalizations { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
@@ -99,6 +121,7 @@ impl Request {
             | Self::SignedHeight(_)
             | Self::FirstBlock
             | Self::Holdings
+            | Self::ManifestHash(_)
             | Self::Choice
             | Self::Record(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
@@ -106,7 +129,6 @@ impl Request {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "each is encoded or used at once")]
 pub enum Response {
     /// The peer does not have it.
     Nothing,
@@ -132,6 +154,11 @@ pub enum Response {
     EnteredView(u64),
     Change(Box<SignedChange>),
     Boundary(Box<Boundary>),
+    ManifestHash(Hash),
+    Manifest(Manifest),
+    Pieces(Pieces),
+    /// Ascending.
+    Finalizations(Vec<(Height, Finalization)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -78,11 +78,11 @@ pub struct TlsFiles {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct History {
-    /// Pruning, which is off by default, and only for followers. It bounds the disk, which otherwise grows
-    /// by 113 bytes a transfer, or 293 GB a day at 30,000 a second.
+    /// How long whole blocks are kept. Beyond that a validator keeps only its share, which is 1 / (f + 1) of
+    /// their size, and a follower nothing.
     ///
-    /// It is off because most followers are there to serve old blocks. Turn it on for one that serves only
-    /// recent ones. See `journal/validators-keep-history.md`.
+    /// It is off on followers, which mostly serve old blocks, and among fewer than 16 validators, where
+    /// whole copies survive more lost disks. Turn it on there to save disk. See `journal/coded-history.md`.
     #[serde(deserialize_with = "parsed")]
     pub retention: Retention,
     pub first_height: Height,

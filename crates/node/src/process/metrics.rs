@@ -12,9 +12,9 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
 };
 use rustix::time::{ClockId, clock_gettime};
+use tollway_protocol::Height;
 
-use super::os;
-use super::refusals::Refusals;
+use super::{os, refusals::Refusals, share_folder};
 use crate::{Node, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
@@ -37,11 +37,13 @@ impl Collector for ProcessMetrics {
             Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
         };
         let free = os::free_bytes(&self.data);
+        let shares_free = os::free_bytes(&self.data.with_file_name(share_folder::FOLDER));
         let uptime = self.started.elapsed().as_secs();
         let gauges = [
             ("process_resident_memory_bytes", "Memory in use", memory("VmRSS:")),
             ("process_private_memory_bytes", "Memory that no file backs", memory("RssAnon:")),
             ("tollway_disk_free_bytes", "Room left for the data folder", free),
+            ("tollway_shares_free_bytes", "Room left for a validator's shares", shares_free),
             ("tollway_uptime_seconds", "Time since the node started", Some(uptime)),
         ];
         encode_gauges(&mut encoder, gauges)
@@ -59,6 +61,9 @@ impl Collector for NetworkMetrics {
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
         let voting = node.validators_voting();
+        let losses = node.history.thresholds().losses();
+        let segments = node.history.shelf.as_ref().map_or(0, |shelf| shelf.segments());
+        let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
         let missing = node.retention.missing_blocks() as usize;
         let gauges = [
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
@@ -69,12 +74,15 @@ impl Collector for NetworkMetrics {
             ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
             ("tollway_peers_refusing", "Listed peers that refuse the handshake", refusals.count()),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
+            ("tollway_history_spare_wanted", "Lost disks that history should survive", losses),
+            ("tollway_history_lowest_block", "The oldest block that is kept whole", lowest),
+            ("tollway_history_segments", "Segments of which the node has a share", segments),
         ];
         let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
-        if let Some(spare) = node.poll.spare().map(|spare| ConstGauge::new(i64::from(spare))) {
-            let (name, help) = ("tollway_history_spare", "More disks that may be lost");
-            spare.encode(encoder.encode_descriptor(name, help, None, spare.metric_type())?)?;
-        }
+        let spare = ConstGauge::new(node.history.poll.spare().map_or(f64::NAN, f64::from));
+        let (name, help) =
+            ("tollway_history_spare", "More disks that may be lost, if a poll is recent");
+        spare.encode(encoder.encode_descriptor(name, help, None, spare.metric_type())?)?;
         encode_gauges(&mut encoder, gauges)
     }
 }

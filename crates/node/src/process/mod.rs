@@ -23,6 +23,7 @@ mod refusals;
 mod reloads;
 mod retention;
 pub mod secret_file;
+pub mod share_folder;
 mod sockets;
 mod transport;
 
@@ -38,6 +39,7 @@ use axum::{Extension, Router};
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as runtime};
 use prometheus_client::metrics::counter::Counter;
 use tokio::task::JoinSet;
+use tollway_core::history::SEGMENT_HEIGHTS;
 use tollway_protocol::{Height, ValidatorSecret};
 
 pub use access::{Access, Origin, revoke};
@@ -119,6 +121,9 @@ fn run_until_stopped(
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
     progress.ensure_in_reach()?;
     last_vote.set(progress.last_vote());
+    if setup.spec.epoch_at(Height::GENESIS).index_of(&identity).is_some() {
+        setup.shares = Some(share_folder::open(dir)?);
+    }
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
     let monitoring = monitoring::bind(&config)?;
@@ -236,8 +241,6 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     config.check(&spec, secret.identity.public()).with_context(mistake)?;
     let data = dir.join("data");
     let History { retention, first_height, snapshot_interval, .. } = config.history;
-    let is_validator = spec.epoch_at(Height::GENESIS).index_of(&secret.identity.public()).is_some();
-    let retention = if is_validator { retention.for_validator() } else { retention };
     // Only a node without a snapshot needs them, and that one can do with a peer's.
     let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {
         tracing::warn!("{error:#}. Until then this node can start only from a snapshot");
@@ -248,6 +251,8 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         genesis_keys: folder.account_keys(spec.genesis())?,
         genesis_balances,
         retention: retention.period(),
+        shares: None,
+        segment_heights: SEGMENT_HEIGHTS,
         first_height,
         room_wanted_bytes: Box::new(move || os::room_wanted_bytes(&data)),
         snapshot_interval: (snapshot_interval.as_millis() as u64)

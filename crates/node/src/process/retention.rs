@@ -20,13 +20,9 @@ impl Retention {
         }
     }
 
-    /// A validator keeps every block. Nothing bounds how many followers lie or lose their disks, so no
-    /// follower's copy can stand in for its own.
-    pub(super) fn for_validator(self) -> Self {
-        if self != Self::Forever {
-            tracing::warn!("a `retention` of {self} has no effect: a validator keeps every block");
-        }
-        Self::Forever
+    /// For a new validator. Among fewer than 16, a share saves too little to give up whole copies for.
+    pub fn among(validators: usize) -> Self {
+        if validators < 16 { Self::Forever } else { Self::For(Duration::from_secs(3600)) }
     }
 
     pub(super) fn log(period: Option<Duration>) {

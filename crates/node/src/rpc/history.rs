@@ -49,7 +49,7 @@ impl History {
         if let Some(commit) = self.in_memory(height).await {
             return Ok(commit.finality);
         }
-        let read = self.read(async move |node| node.old_blocks.finality(height).await);
+        let read = self.read(height, async move |node| node.old_blocks.finality(height).await);
         read.await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -66,7 +66,8 @@ impl History {
         if let Some(block) = self.node.store.cached_block_at(height) {
             return Ok(part(block));
         }
-        let read = self.read(async move |node| node.old_blocks.block(height).await.map(part));
+        let read =
+            self.read(height, async move |node| node.old_blocks.block(height).await.map(part));
         read.await.ok_or_else(|| self.why_missing(height))
     }
 
@@ -157,8 +158,9 @@ impl History {
     ) -> Result<T, Rejection> {
         let Some(Commit { block, finality }) = self.in_memory(height).await else {
             let indexes = indexes.to_vec();
-            let read =
-                self.read(async move |node| read_excerpts(&node, height, &indexes, extract).await);
+            let read = self.read(height, async move |node| {
+                read_excerpts(&node, height, &indexes, extract).await
+            });
             return read.await.ok_or_else(|| self.why_missing(height));
         };
         let excerpt = |number: u32| {
@@ -171,7 +173,7 @@ impl History {
 
     /// What the store says of each transfer, or `None` where that may yet change.
     pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
-        self.node.retention.search(transfers, self.node.spec.longest_lifetime()).await
+        self.node.retention.search(&*self.node.old_blocks, transfers).await
     }
 
     /// The chain comes first: the store cannot prove a block that a descendant's finalization
@@ -186,7 +188,14 @@ impl History {
 
     /// A committed block that the node has to keep is damaged, or not fetched yet.
     fn why_missing(&self, height: Height) -> Rejection {
-        let code = if height < self.node.retention.floor() { Code::Pruned } else { Code::NotReady };
+        let history = &self.node.history;
+        let is_sealed =
+            history.poll.census.get().at(height).with_shares > history.thresholds().faults();
+        let code = if height < self.node.retention.floor() && !is_sealed {
+            Code::Pruned
+        } else {
+            Code::NotReady
+        };
         let gap = self.node.retention.gaps().into_iter().find(|gap| gap.contains(&height));
         let describe = |gap| format!("the node lacks {}, and is fetching them", Gap::from(gap));
         Rejection { detail: gap.map(describe), ..code.into() }
@@ -194,9 +203,14 @@ impl History {
 
     async fn read<T: Send + 'static, F: Future<Output = Option<T>> + Send + 'static>(
         &self,
+        height: Height,
         read: impl FnOnce(Arc<Node>) -> F,
     ) -> Option<T> {
-        self.reads.finish(&self.node.host, read(self.node.clone())).await?
+        // A read of shares waits for peers, and must not keep a turn from those of the log meanwhile.
+        let is_logged =
+            self.node.store.runs(height).first().is_some_and(|run| run.contains(&height));
+        let turns = if is_logged { &self.reads } else { &self.node.history.turns };
+        turns.finish(&self.node.host, read(self.node.clone())).await?
     }
 }
 

@@ -440,7 +440,14 @@ impl Store {
         self.block(hash).await
     }
 
-    /// The same, if that needs no disk.
+    /// For a reader that goes through many blocks, and must not push the recent ones out of memory.
+    pub async fn read_once(&self, header: &Header) -> Option<Arc<Block>> {
+        let _hold = self.hold(header.height).await;
+        let _permit = self.log.reads.acquire().await;
+        self.log.block(header.hash()).await
+    }
+
+    /// The committed block at this height, if that needs no disk.
     pub fn cached_block_at(&self, height: Height) -> Option<Arc<Block>> {
         let state = self.log.state.lock();
         state.block_in_memory(state.index.committed(height)?.block)

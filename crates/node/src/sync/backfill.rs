@@ -3,22 +3,26 @@
 //! A header is stored once its child or a finalization proves it, and a block once it matches a stored
 //! header. The log is the only record of progress, so a restart loses none. The fetcher sets the pace.
 
-use std::{cmp::Reverse, ops::RangeInclusive};
+use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
 use tollway_core::chain::{Chain, ancestry::Ancestry};
 use tollway_protocol::Height;
 
 use super::{BlockSource, Retention};
-use crate::{history::Poll, limits, p2p::Urgency};
+use crate::{
+    history::{Reader, groups},
+    limits,
+    p2p::Urgency,
+};
 
 type Run = RangeInclusive<Height>;
 
 pub struct Backfill {
     pub source: BlockSource,
     pub retention: Retention,
-    pub poll: Poll,
+    pub history: Arc<Reader>,
 }
 
 impl Backfill {
@@ -38,15 +42,19 @@ impl Backfill {
                 (false, None) => tracing::info!("history has no gap any more"),
                 _ => {}
             }
-            self.fill(&self.retention.wanted()).await;
+            self.fill(&self.wanted()).await;
             host.sleep(limits::BACKFILL_PAUSE).await;
         }
+    }
+
+    fn wanted(&self) -> Vec<Run> {
+        self.retention.wanted(&self.history.poll.census.get(), self.history.thresholds())
     }
 
     /// Tries once to fill the gaps. A fetch stops at the first block that nobody supplies, so each stretch
     /// with other holders has its own. Those that most nodes claim go first, since liars are few.
     async fn fill(&self, gaps: &[Run]) {
-        let census = self.poll.census.get();
+        let census = self.history.poll.census.get();
         let mut stretches = Vec::from_iter(gaps.iter().flat_map(|gap| census.stretches(gap)));
         stretches.sort_by_key(|stretch| Reverse(stretch.with_blocks.max(stretch.holders)));
         let memory = &Semaphore::new(limits::READ_AHEAD_TRANSFERS);
@@ -54,6 +62,9 @@ impl Backfill {
             limits::FILLS_AT_ONCE,
             |stretch| async move {
                 self.fill_from_logs(&stretch.heights, memory).await;
+                if stretch.with_shares > 0 {
+                    self.fill_from_shares(&stretch.heights).await;
+                }
             },
         );
         fills.await;
@@ -64,6 +75,31 @@ impl Backfill {
         self.fetch_blocks(run, memory).await;
         while self.fetch_shared_headers(run).await.is_some() {
             self.fetch_blocks(run, memory).await;
+        }
+    }
+
+    /// Decodes the unexpired blocks that the run still lacks, from the bottom up. Stops at a failure.
+    async fn fill_from_shares(&self, run: &Run) -> Option<()> {
+        let Reader { store, lineage, .. } = &*self.history;
+        let mut next = self.retention.first_wanted();
+        loop {
+            next = next.max(self.retention.first_unexpired().unwrap_or_default());
+            let (first, last) = overlap(run, &store.gaps(next))?.into_inner();
+            let headers = lineage
+                .headers(first..=last.min(first.plus(limits::FETCH_HEADERS_MAX.into())))
+                .await;
+            let group = groups(&headers).next()?;
+            let heights = first..=group.last()?.height;
+            let mut proofs = self.history.finalizations(&heights, Urgency::History).await?;
+            let blocks = self.history.decode_blocks(group).await?;
+            lineage
+                .stop_if_mixed(&Vec::from_iter(group.iter().rev().map(|it| (it.clone(), ()))))
+                .await;
+            for header in group {
+                store.commit(header, proofs.remove(&header.height)).await;
+            }
+            join_all(blocks.into_iter().map(|block| store.put(block))).await;
+            next = heights.end().next();
         }
     }
 
@@ -97,7 +133,7 @@ impl Backfill {
     async fn fetch_shared_headers(&self, run: &Run) -> Option<()> {
         let BlockSource { store, conflicts, .. } = &self.source;
         let chosen = conflicts.choice?.height;
-        let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.retention.wanted())?;
+        let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.wanted())?;
         let lowest = *lacking.start();
         if store.header(lowest).await.is_some() {
             return None;
@@ -197,6 +233,8 @@ mod tests {
             genesis_keys: Bytes::from(vec![0; 32]).into(),
             genesis_balances: Bytes::new(),
             retention: None,
+            shares: None,
+            segment_heights: 1024,
             room_wanted_bytes: Box::new(|| 0),
             first_height: Height(1),
             snapshot_interval: 1,
@@ -204,11 +242,11 @@ mod tests {
             last_vote: Default::default(),
             choice,
         };
-        let retention = Retention::new(store.clone(), &setup);
-        let poll = Poll::new(host.clone(), peers.clone());
+        let retention = Retention::new(store.clone(), None, &setup);
+        let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, None);
         let fetcher = Fetcher::new(&lanes);
         let source = BlockSource { host, spec, peers, store, fetcher, chain, conflicts };
-        Backfill { source, retention, poll }
+        Backfill { source, retention, history }
     }
 
     /// The headers come in one answer, which runs on below the gap, down to genesis.
@@ -280,7 +318,7 @@ mod tests {
                 let backfill = backfill_after(Some(choice), &bed, &chain[400..], peers).await;
                 let BlockSource { store, conflicts, .. } = &backfill.source;
                 conflicts.lineage.until_refilled().await;
-                backfill.poll.ask(Holdings::default()).await;
+                backfill.history.poll.ask(Holdings::default()).await;
                 for _ in 0..2 {
                     backfill.fill(&backfill.retention.gaps()).await;
                 }
@@ -312,7 +350,7 @@ mod tests {
                 _ => ready(Some(Response::Nothing)),
             });
             let (backfill, began) = (backfill(&bed, &blocks, peers).await, bed.host.clock());
-            backfill.poll.ask(Holdings::default()).await;
+            backfill.history.poll.ask(Holdings::default()).await;
             backfill.fill(&backfill.retention.gaps()).await;
             let took = bed.host.since(began);
             assert!(took < 3 * limits::FETCH_TIMEOUT, "the round took {took:?}");
@@ -330,7 +368,7 @@ mod tests {
             });
             let backfill = backfill(&bed, &bed.headers(10, 0)[10..], peers).await;
             bed.host.sleep(2 * limits::PEER_SILENCE).await;
-            backfill.poll.ask(Holdings::default()).await;
+            backfill.history.poll.ask(Holdings::default()).await;
             let began = bed.host.clock();
             backfill.fill(&backfill.retention.gaps()).await;
             let took = bed.host.since(began);

@@ -29,7 +29,7 @@ pub use fence::{Journal, UnusedKey, Witness};
 pub use finalized::Finalizations;
 pub use freshness::Freshness;
 pub use join::Joiner;
-pub use lineage::highest_header;
+pub use lineage::{Lineage, highest_header};
 pub use proofs::Proofs;
 pub use retention::Retention;
 pub use serve::Server;

@@ -1,49 +1,54 @@
 //! Which blocks this node has to keep, and which of those it lacks.
 //!
 //! Pruning, backfill, refusals, the status and the metrics all ask here. So a block is called
-//! `pruned` only if the node need not fetch it.
+//! `pruned` only if the node need not fetch it. A validator has to keep every block, whole or as a share.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
+use rangemap::RangeSet;
+use tollway_core::history::{Census, Thresholds};
 use tollway_protocol::{Height, Timestamp, Transfer};
 
 use super::Snapshots;
 use crate::{
-    Setup, limits,
+    Setup,
+    history::Shelf,
+    limits,
+    old_blocks::OldBlocks,
     store::{Search, Store},
 };
+
+type Run = RangeInclusive<Height>;
 
 #[derive(Clone)]
 pub struct Retention {
     store: Store,
-    /// `None` keeps every block.
+    /// How long whole blocks are kept. `None` keeps them all.
     period: Option<Duration>,
     block_interval: Duration,
+    lifetime: Duration,
     first_height: Height,
-    /// Whether the network relies on this node for every block, as it does on a validator.
-    is_keeper: bool,
+    /// `None` on a follower, on whose copies nothing rests.
+    shelf: Option<Arc<Shelf>>,
 }
 
 impl Retention {
-    pub fn new(store: Store, setup: &Setup) -> Self {
+    pub fn new(store: Store, shelf: Option<Arc<Shelf>>, setup: &Setup) -> Self {
         let rules = setup.spec.epoch_at(store.next_height()).rules();
-        let needed = setup.spec.longest_lifetime() + limits::RETENTION_SLACK;
-        let is_validator = setup
-            .spec
-            .epoch_at(Height::GENESIS)
-            .index_of(&setup.secret.identity.public())
-            .is_some();
+        let lifetime = setup.spec.longest_lifetime();
         Self {
             store,
-            period: setup.retention.map(|period| period.max(needed)),
+            period: setup.retention.map(|period| period.max(lifetime + limits::RETENTION_SLACK)),
             block_interval: rules.block_interval(),
+            lifetime,
             first_height: setup.first_height.max(Height(1)),
-            is_keeper: is_validator && setup.retention.is_none(),
+            shelf,
         }
     }
 
+    /// Whether it deletes blocks by their age alone, sealed or not.
     pub fn prunes(&self) -> bool {
-        self.period.is_some()
+        self.period.is_some() && self.shelf.is_none()
     }
 
     /// The lowest block that has not outlived the period. `None` keeps all.
@@ -64,20 +69,25 @@ impl Retention {
         first_later.is_none_or(|height| height > self.floor())
     }
 
-    /// What the store says of each transfer, or `None` where that may yet change.
+    /// What `blocks` say of each transfer, or `None` where that may yet change.
     ///
     /// It is final once the unbroken history reaches a block later than the transfer's expiry,
     /// unless a block that could hold it may still be fetched.
-    pub async fn search(&self, transfers: &[Transfer], lifetime: Duration) -> Vec<Option<Search>> {
+    pub async fn search(
+        &self,
+        blocks: &dyn OldBlocks,
+        transfers: &[Transfer],
+    ) -> Vec<Option<Search>> {
         // Read before the search, so that the search takes in every block up to this one.
         let reach = self.store.history_reach().unwrap_or_default();
         let (losses, had_gaps) = (self.store.losses(), !self.gaps().is_empty());
-        let found = self.store.find_all(transfers).await;
+        let found = blocks.find(transfers).await;
         // Damage may be found and repaired during the search, and show as a gap at neither end of it.
         let has_gaps = had_gaps || !self.gaps().is_empty() || self.store.losses() != losses;
         let is_final = |(transfer, found): (&Transfer, Search)| {
-            let is_above_floor =
-                || self.store.lowest_since(transfer.expires_at.minus(lifetime)) >= self.floor();
+            let is_above_floor = || {
+                self.store.lowest_since(transfer.expires_at.minus(self.lifetime)) >= self.floor()
+            };
             let may_be_fetched = found == Search::Pruned
                 && self.covers_time(transfer.expires_at)
                 && (has_gaps || is_above_floor());
@@ -88,23 +98,57 @@ impl Retention {
 
     /// The lowest block that the node has to keep, whether or not it has it.
     pub fn floor(&self) -> Height {
-        self.first_unexpired().unwrap_or_default().max(self.first_height)
+        let unexpired = self.first_unexpired().filter(|_| self.prunes());
+        unexpired.unwrap_or_default().max(self.first_height)
     }
 
     /// The lowest block that the node fetches if a peer has it. A validator does so even below its
     /// `first_height`, or wiping validators one by one would lose the blocks that are left there.
     pub fn first_wanted(&self) -> Height {
-        if self.is_keeper { Height(1) } else { self.floor() }
+        if self.shelf.is_some() { Height(1) } else { self.floor() }
     }
 
-    /// The committed blocks that the node would fetch and lacks, ascending.
-    pub fn wanted(&self) -> Vec<RangeInclusive<Height>> {
-        self.store.gaps(self.first_wanted())
+    /// The blocks to fetch into the log, ascending. An expired one is wanted until some honest validator
+    /// has sealed it, since its segment may never be whole.
+    pub fn wanted(&self, census: &Census, thresholds: Thresholds) -> Vec<Run> {
+        let mut sealed = self.shared();
+        let is_known = census.validators.len() >= thresholds.quorum();
+        for stretch in census.stretches(&(Height(1)..=self.store.next_height())) {
+            if !is_known || stretch.with_shares > thresholds.faults() {
+                sealed.insert(stretch.heights.start().0..stretch.heights.end().next().0);
+            }
+        }
+        self.missing(self.first_wanted(), sealed)
     }
 
     /// The committed blocks that the node has to keep and lacks, ascending.
-    pub fn gaps(&self) -> Vec<RangeInclusive<Height>> {
-        self.store.gaps(self.floor())
+    pub fn gaps(&self) -> Vec<Run> {
+        self.missing(self.floor(), self.shared())
+    }
+
+    /// The block from which the node has every one, whole or as a share.
+    pub fn earliest(&self) -> Option<Height> {
+        let (top, mut kept) = (*self.store.history()?.end(), self.shared());
+        kept.extend(self.store.runs(Height(1)).iter().map(|run| run.start().0..run.end().next().0));
+        kept.get(&top.0).map(|run| Height(run.start))
+    }
+
+    fn shared(&self) -> RangeSet<u64> {
+        self.shelf.as_ref().map(|shelf| shelf.held()).unwrap_or_default()
+    }
+
+    /// The log's gaps from a height up, but for the blocks that have expired and are `sealed`.
+    fn missing(&self, from: Height, mut sealed: RangeSet<u64>) -> Vec<Run> {
+        // Read first, so that whatever has been pruned by then has expired by the next line.
+        let gaps = self.store.gaps(from);
+        sealed.remove(self.first_unexpired().unwrap_or_default().0..u64::MAX);
+        let mut missing = Vec::new();
+        for gap in gaps {
+            let heights = gap.start().0..gap.end().next().0;
+            missing
+                .extend(sealed.gaps(&heights).map(|run| Height(run.start)..=Height(run.end - 1)));
+        }
+        missing
     }
 
     pub fn missing_blocks(&self) -> u64 {
@@ -115,7 +159,35 @@ impl Retention {
     pub async fn prune(&self, snapshots: &Snapshots) {
         let Some(unexpired) = self.first_unexpired() else { return };
         let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
-        self.store.prune(unexpired.min(oldest_snapshot).minus(1)).await;
+        let mut below = unexpired.min(oldest_snapshot).minus(1);
+        if let Some(shelf) = &self.shelf {
+            below = self.first_unreleased(shelf, below).await;
+        }
+        self.store.prune(below).await;
+    }
+
+    /// The height, at most `wanted`, below which a quorum has sealed all that the log has, and a lifetime
+    /// of blocks beyond. So no search needs both the log and shares.
+    async fn first_unreleased(&self, shelf: &Shelf, wanted: Height) -> Height {
+        let (mut next, mut unreleased) = (Height(1), Height::GENESIS);
+        while unreleased < wanted
+            && let Some(height) = self.store.lowest(next)
+        {
+            let mut own = None;
+            for segment in shelf.agreed_at(height) {
+                // At a start no share has been compared with the headers yet.
+                let last = self.store.header(segment.last).await;
+                if let Some((last, _)) = last.filter(|(last, _)| last.hash() == segment.hash) {
+                    unreleased = self.store.lowest_since(last.time.minus(self.lifetime)).minus(1);
+                    own = Some(segment);
+                } else if shelf.held_at(height) == Some(segment) {
+                    own = Some(segment);
+                }
+            }
+            let Some(segment) = own else { break };
+            next = segment.last.next();
+        }
+        unreleased.min(wanted)
     }
 }
 
@@ -138,7 +210,8 @@ mod tests {
                 period: Some(10 * block_interval),
                 block_interval,
                 first_height: Height(1),
-                is_keeper: false,
+                lifetime: block_interval,
+                shelf: None,
             };
             let mut top: Header = bed.spec.genesis_header();
             // So many blocks, so far apart, and then the lowest to keep.

@@ -1,7 +1,7 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that a
 //! few peers cannot use up either.
 
-use std::time::SystemTime;
+use std::{sync::Arc, time::SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::OptionFuture};
@@ -14,7 +14,7 @@ use crate::{
     Host,
     consensus::Deriver,
     epochs::Epochs,
-    history::holdings,
+    history::Reader,
     limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
     store::Store,
@@ -31,6 +31,7 @@ pub struct Server {
     pub deriver: Deriver,
     pub surveys: Surveys,
     pub epochs: Epochs,
+    pub history: Arc<Reader>,
 }
 
 impl Server {
@@ -89,6 +90,7 @@ impl Server {
             let _hold = OptionFuture::from(height.map(|height| store.hold(height))).await;
             let work =
                 self.work_for(&body) + if is_closed { limits::STORE_PAGE_COST_BYTES } else { 0 };
+            let work = work + self.history.opening_bytes(&body).await;
             let response = self.answer(peer, body).await.unwrap_or(Response::Nothing);
             let bytes = peers.respond(peer, number, response).max(work);
             while let Err(wait) = rate.take(bytes) {
@@ -100,7 +102,9 @@ impl Server {
     /// What a request is charged as, however short its answer: what it makes this node read.
     fn work_for(&self, request: &Request) -> usize {
         let reading = match request {
-            Request::Headers { count, .. } | Request::Ancestors { count, .. } => {
+            Request::Headers { count, .. }
+            | Request::Ancestors { count, .. }
+            | Request::Finalizations { count, .. } => {
                 usize::from(limits::FETCH_HEADERS_MAX.min(*count)) * limits::REQUEST_COST_BYTES / 2
             }
             Request::Batches { block, .. } => self.source.store.contents_bytes(*block),
@@ -133,7 +137,6 @@ impl Server {
             Request::FirstBlock => {
                 conflicts.first_block.get().map(Box::new).map(Response::Compared)
             }
-            Request::Holdings => Some(Response::Holdings(holdings(store))),
             Request::Change(hash) => self.epochs.change(hash).map(Box::new).map(Response::Change),
             Request::Boundary(epoch) => {
                 self.epochs.boundary(epoch).map(Box::new).map(Response::Boundary)
@@ -141,6 +144,11 @@ impl Server {
             Request::Record(signed) => {
                 self.epochs.offer(*signed).await.ok().map(|()| Response::Nothing)
             }
+            Request::Holdings => Some(Response::Holdings(self.history.holdings())),
+            Request::ManifestHash(_)
+            | Request::Manifest(_)
+            | Request::Pieces { .. }
+            | Request::Finalizations { .. } => self.history.answer(request).await,
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::EnteredView

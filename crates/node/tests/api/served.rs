@@ -134,6 +134,8 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),
         retention: None,
+        shares: None,
+        segment_heights: 1024,
         room_wanted_bytes: Box::new(|| 0),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: 32,

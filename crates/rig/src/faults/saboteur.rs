@@ -55,7 +55,7 @@ struct Condition {
     disturbance: Disturbance,
     /// It has not been seen to vote since it was last a victim.
     is_impaired: bool,
-    /// It has not been seen to vote, with its history whole, since it last lost data.
+    /// It has not been seen to vote, with a disk to spare or its history whole, since it last lost data.
     has_lost_data: bool,
 }
 
@@ -294,7 +294,7 @@ impl<'a> Saboteur<'a> {
             let is_whole =
                 status.earliest_height.is_some_and(|it| it <= self.recorder.oldest_owed());
             self.conditions[node].is_impaired = false;
-            self.conditions[node].has_lost_data &= !is_whole;
+            self.conditions[node].has_lost_data &= !is_whole && status.spare < Some(1);
         }
     }
 

@@ -153,9 +153,12 @@ impl LocalNetwork {
 
     /// Leaves a stopped node no trace of what it did, as on a new machine that was given its key.
     pub fn erase(&self, node: usize) -> Result<()> {
-        let progress = self.folder.node_path(node).join(tollway_node::process::progress::FOLDER);
-        if progress.exists() {
-            fs::remove_dir_all(progress)?;
+        use tollway_node::process::{progress, share_folder};
+        let folders = [progress::FOLDER, share_folder::FOLDER];
+        for folder in folders.map(|name| self.folder.node_path(node).join(name)) {
+            if folder.exists() {
+                fs::remove_dir_all(folder)?;
+            }
         }
         Ok(fs::remove_dir_all(self.data_path(node))?)
     }
@@ -171,7 +174,7 @@ impl LocalNetwork {
         self.nodes[node].command = (program.into(), arguments);
     }
 
-    /// From their next start, validators that have a `retention` run as `tollway-rig node`, which obeys it.
+    /// From their next start, validators that have a `retention` run as `tollway-rig node`, which loses blocks.
     pub fn let_validators_prune(&mut self) -> Result<()> {
         let rig = tollway()?.with_file_name("tollway-rig");
         for node in 0..self.validators {

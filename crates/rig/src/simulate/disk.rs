@@ -61,6 +61,20 @@ impl Image {
     }
 
     #[cfg(test)]
+    pub fn without(mut self, partition: &str) -> Self {
+        self.0.retain(|path, _| path.0 != partition);
+        self
+    }
+
+    /// In the first byte of each of the partition's files.
+    #[cfg(test)]
+    pub fn with_flipped_bits(mut self, partition: &str) -> Self {
+        let files = self.0.iter_mut().filter(|(path, _)| path.0 == partition);
+        files.filter_map(|(_, file)| file.first_mut()).for_each(|byte| *byte ^= 1);
+        self
+    }
+
+    #[cfg(test)]
     pub fn names(&self, partition: &str) -> impl Iterator<Item = &[u8]> {
         self.0.keys().filter(move |path| path.0 == partition).map(|path| &path.1[..])
     }

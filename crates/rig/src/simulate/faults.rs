@@ -272,6 +272,11 @@ impl Saboteur {
     /// Whether it has lost nothing, or has got over its last loss.
     fn is_sound(&self, machine: &Machine) -> bool {
         let Some(loss) = self.losses.lock().get(&machine.number).copied() else { return true };
+        let plan = &self.world.plan;
+        let has_its_history = machine.gateway().is_some_and(|it| it.status().gaps.is_empty());
+        if plan.segment_heights.is_some() && plan.retention.is_some() && !has_its_history {
+            return false;
+        }
         let record = self.world.record.lock();
         let mut acts = record.history.vote_logs[machine.number].acts.iter();
         acts.any(|(at, act)| *at > loss.at && view_of(act).is_some_and(|view| view > loss.view))

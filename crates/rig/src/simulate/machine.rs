@@ -9,10 +9,11 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tollway_core::sync::Signed;
+use tollway_core::{history::SEGMENT_HEIGHTS, sync::Signed};
 use tollway_node::{
     Host, Setup, UnusedKey, Watch, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
+    partition,
     rpc::Gateway,
 };
 use tollway_protocol::{Timestamp, ValidatorSecret};
@@ -177,6 +178,8 @@ async fn run_node(
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
         retention: world.plan.retention.filter(|_| !*machine.keeps_all.lock()),
+        shares: world.plan.segment_heights.map(|_| partition(context.child("shares"), "shares")),
+        segment_heights: world.plan.segment_heights.unwrap_or(SEGMENT_HEIGHTS),
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: world.plan.snapshot_interval,

@@ -48,6 +48,9 @@ pub struct Plan {
     pub snapshot_interval: u64,
     #[serde(with = "humantime_serde")]
     pub retention: Option<Duration>,
+    /// The most blocks in a segment of history. Without it, validators keep no shares and delete by age.
+    #[serde(default)]
+    pub segment_heights: Option<u64>,
     #[serde(with = "humantime_serde")]
     pub latency: Duration,
     pub workload: Workload,
@@ -242,6 +245,7 @@ impl Plan {
             flood_rate: light_flood(),
             rules,
             snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
+            segment_heights: (seed % 4 == 3).then_some(8),
             retention: draw.one_of([None, Some(Duration::ZERO), Some(Duration::ZERO)]),
             latency: Duration::from_millis(draw.one_of([1, 5, 15, 40])),
             workload: Workload {

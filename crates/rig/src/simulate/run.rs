@@ -216,7 +216,8 @@ impl World {
         self.insist("show its balances", || self.read(machine, readers::whole_state)).await?;
         for height in (1..=top.0).rev().map(Height) {
             let shows_it = || async move {
-                !self.must_keep(height) || self.read(machine, |it| readers::block(it, height)).await
+                !self.must_keep(machine, height)
+                    || self.read(machine, |it| readers::block(it, height)).await
             };
             self.insist(&format!("show block {height}"), shows_it).await?;
         }
@@ -224,7 +225,11 @@ impl World {
     }
 
     /// A node that prunes still keeps every block in which a transfer may be live.
-    fn must_keep(&self, height: Height) -> bool {
+    /// A validator with shares answers for all.
+    fn must_keep(&self, machine: &Machine, height: Height) -> bool {
+        if self.plan.segment_heights.is_some() && machine.peer.index() < self.plan.validators {
+            return true;
+        }
         let time = self.record.lock().history.ledger[height.0 as usize - 1].header.time;
         self.plan.retention.is_none() || self.now().since(time) <= self.plan.rules.lifetime_max()
     }

@@ -107,6 +107,7 @@ impl Attack {
             rules: Rules::default(),
             snapshot_interval: 32,
             retention: None,
+            segment_heights: None,
             latency: LATENCY,
             workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
             overload: None,

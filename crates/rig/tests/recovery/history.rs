@@ -1,4 +1,4 @@
-//! Validators keep every block. Those that the rig makes prune stand for peers that lack old ones.
+//! Blocks that are not sealed yet. Validators that the rig leaves without shares stand for peers that lack old ones.
 
 use std::{fs, path::Path, time::Duration};
 
@@ -102,7 +102,6 @@ async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
     trial.certifies(30).await?;
     let early = trial.certified();
     prunes(&trial, [FOLLOWER + 1], early).await?;
-    trial.logs(0, "a `retention` of 1 second has no effect").await?;
     trial.logs(FOLLOWER + 1, "deleting blocks once they are older than 1 second").await?;
 
     trial.network.kill(FOLLOWER);

@@ -12,6 +12,7 @@ mod keys;
 mod reads;
 mod restarts;
 mod second_chain;
+mod shares;
 mod stops;
 mod traffic;
 mod trial;

@@ -83,6 +83,8 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         genesis_keys: bytes::Bytes::from(vec![0; 32]).into(),
         genesis_balances: bytes::Bytes::new(),
         retention: None,
+        shares: None,
+        segment_heights: 1024,
         room_wanted_bytes: Box::new(|| 0),
         first_height: Height(first_height),
         snapshot_interval: 1,
@@ -90,7 +92,7 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         last_vote: Default::default(),
         choice: None,
     };
-    Retention::new(store.clone(), &setup)
+    Retention::new(store.clone(), None, &setup)
 }
 
 #[test]
@@ -103,10 +105,9 @@ fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
             let store = open(&context, Sizes::REAL).await;
             store.settle().await;
             let (retention, sought) = (retention(&store, first_height), [transfer(7, 0)]);
-            let lifetime = spec().longest_lifetime();
             let faults = context.storage_fault_config();
             faults.write().read_rate = Probability::new(1, 1);
-            let mut search = pin!(retention.search(&sought, lifetime));
+            let mut search = pin!(retention.search(&store, &sought));
             assert!(futures::poll!(&mut search).is_pending());
             store.settle().await;
             assert!(!retention.gaps().is_empty());
@@ -115,7 +116,7 @@ fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
             store.keep(&blocks).await;
             assert!(retention.gaps().is_empty());
             assert_eq!(search.await, [None]);
-            assert_eq!(retention.search(&sought, lifetime).await, [Some(found(7, 0))]);
+            assert_eq!(retention.search(&store, &sought).await, [Some(found(7, 0))]);
         });
     }
 }
@@ -126,7 +127,7 @@ fn a_transfer_that_could_be_on_either_side_of_the_first_height_is_called_pruned(
     Machine::new().run(async |store| {
         store.keep(&chain(12, 1, 2)[4..]).await;
         let sought = [3, 5, 6, 7, 8].map(|height| transfer(height, 99));
-        let answers = retention(&store, 5).search(&sought, spec().longest_lifetime()).await;
+        let answers = retention(&store, 5).search(&store, &sought).await;
         let [pruned, absent] = [Search::Pruned, Search::Absent].map(Some);
         assert_eq!(answers, [pruned, pruned, pruned, pruned, absent]);
     });

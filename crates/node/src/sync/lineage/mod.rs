@@ -10,7 +10,11 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-use std::{future::pending, sync::Arc};
+use std::{
+    future::pending,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use futures::future::join;
 use rangemap::RangeSet;
@@ -117,6 +121,28 @@ impl Lineage {
             Some((header, _)) => Some(header),
             None => self.linked_header(height).await,
         }
+    }
+
+    /// The heights at which the file has the headers of this node's chain.
+    pub fn linked(&self) -> RangeSet<u64> {
+        self.state.read(|state| state.linked.clone())
+    }
+
+    /// Waits until `find` finds something in a run of those heights. It is given the highest first.
+    pub async fn find_in_linked<T>(&self, find: impl Fn(&Range<u64>) -> Option<T>) -> T {
+        self.state.find(|state| state.linked.iter().rev().find_map(&find)).await
+    }
+
+    /// The file's headers at these heights, ascending, up to the first that it lacks.
+    pub async fn headers(&self, heights: RangeInclusive<Height>) -> Vec<Header> {
+        let (first, last) = heights.into_inner();
+        let end = self.state.read(|state| Some(state.linked.get(&first.0)?.end));
+        let Some(top) = end.map(|end| last.min(Height(end - 1))) else { return Vec::new() };
+        let ancestry = self.in_file(top, top.next().above(first)).await;
+        if ancestry.last().is_none_or(|(lowest, _)| lowest.height != first) {
+            return Vec::new();
+        }
+        ancestry.into_iter().rev().map(|(header, _)| header).collect()
     }
 
     /// Up to `count` headers from `top` down, for a peer, which checks them.

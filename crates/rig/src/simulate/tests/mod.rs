@@ -11,6 +11,7 @@ mod one_fault;
 mod power_cut;
 mod restarts;
 mod scene;
+mod shares;
 mod slow_execution;
 mod slow_validators;
 mod stale_nodes;
@@ -41,6 +42,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         rules,
         snapshot_interval: 32,
         retention: None,
+        segment_heights: None,
         latency: Duration::from_millis(5),
         workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0 },
         overload: None,

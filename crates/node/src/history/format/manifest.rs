@@ -1,0 +1,118 @@
+//! What validators compare to agree on a segment, and what readers find its parts by.
+
+use std::ops::{Range, RangeInclusive};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_core::history::{SEGMENT_HEIGHTS, Thresholds};
+use tollway_protocol::{ChainSpec, Hash, Header, Height, Position, limits::TRANSFER_BYTES_MAX};
+
+use super::{Head, PIECE_BYTES, VERSION, index::ENTRY_BYTES};
+
+/// Ordered by their last heights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SegmentId {
+    pub last: Height,
+    pub first: Height,
+    /// Of the last block, which commits to all the others.
+    pub hash: Hash,
+}
+
+impl SegmentId {
+    pub fn heights(&self) -> RangeInclusive<Height> {
+        self.first..=self.last
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub version: u16,
+    pub network: Hash,
+    pub validators: u16,
+    pub segment: SegmentId,
+    pub blocks: Vec<Extent>,
+    /// For each bucket of the index, how many entries it and those before it have.
+    pub bucket_ends: Vec<u32>,
+    /// The Merkle root over each share's own root, which is over its pieces' hashes.
+    pub root: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    pub head_bytes: u32,
+    pub batches_bytes: u32,
+    pub transfers: u32,
+}
+
+/// Where a block is in its segment.
+pub struct Place {
+    pub head: Range<usize>,
+    pub batches: Range<usize>,
+}
+
+impl Manifest {
+    pub fn hash(&self) -> Hash {
+        Hash::tagged("tollway/manifest", self)
+    }
+
+    /// Whether it has the shape of one of this network's. The other methods rely on that.
+    pub fn is_well_formed(&self, spec: &ChainSpec) -> bool {
+        let SegmentId { first, last, .. } = self.segment;
+        (self.version, self.network) == (VERSION, spec.id())
+            && usize::from(self.validators) == spec.epoch_at(first).validators().len()
+            && (1..=SEGMENT_HEIGHTS as usize).contains(&self.blocks.len())
+            && last.0.checked_sub(first.0) == Some(self.blocks.len() as u64 - 1)
+            && !self.bucket_ends.is_empty()
+            && self.bucket_ends.is_sorted()
+    }
+
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds::among(self.validators.into())
+    }
+
+    pub fn row_bytes(&self) -> usize {
+        self.thresholds().needed() * PIECE_BYTES
+    }
+
+    pub fn rows(&self) -> usize {
+        self.bucket(self.bucket_ends.len() - 1).end.div_ceil(self.row_bytes())
+    }
+
+    /// `None` also if the block is said to be longer than its header allows, so that a false manifest
+    /// cannot make a reader fetch much.
+    pub fn place_of(&self, header: &Header) -> Option<Place> {
+        let number = header.height.0.checked_sub(self.segment.first.0)? as usize;
+        let extent = self.blocks.get(number)?;
+        let (head, batches) = (extent.head_bytes as usize, extent.batches_bytes as usize);
+        if !(1..=Head::bytes_max(header)).contains(&head)
+            || batches > header.transfers as usize * TRANSFER_BYTES_MAX
+        {
+            return None;
+        }
+        let middle = length_of(&self.blocks[..number]) + head;
+        Some(Place { head: middle - head..middle, batches: middle..middle + batches })
+    }
+
+    /// The bytes of one bucket of the index.
+    pub fn bucket(&self, number: usize) -> Range<usize> {
+        let start = length_of(&self.blocks);
+        let before = number.checked_sub(1).map_or(0, |earlier| self.bucket_ends[earlier]);
+        let offset = |entries: u32| start + entries as usize * ENTRY_BYTES;
+        offset(before)..offset(self.bucket_ends[number])
+    }
+
+    /// Where the segment's transfer with this serial number is in the ledger.
+    pub fn position_of(&self, serial: u32) -> Option<Position> {
+        let mut index = serial;
+        for (number, extent) in (0..).zip(&self.blocks) {
+            match index.checked_sub(extent.transfers) {
+                Some(rest) => index = rest,
+                None => return Some(Position { height: self.segment.first.plus(number), index }),
+            }
+        }
+        None
+    }
+}
+
+fn length_of(blocks: &[Extent]) -> usize {
+    blocks.iter().map(|it| it.head_bytes as usize + it.batches_bytes as usize).sum()
+}

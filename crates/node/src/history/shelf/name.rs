@@ -1,0 +1,62 @@
+//! The names of the files in `shares`. A start reads nothing but these.
+
+use std::fmt;
+
+use tollway_protocol::Height;
+
+use crate::history::format::SegmentId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    pub segment: SegmentId,
+    /// Raised when a damaged share is made again, so that what is left of it stays until then.
+    pub generation: u32,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// The share with this number.
+    Share(usize),
+    /// An empty file: a quorum gave this manifest's hash.
+    Agreed,
+    /// An empty file: a share failed its check.
+    Damaged,
+    /// An empty file: the shares are not yet synced and read back. It sorts last, and is removed last.
+    Unfinished,
+}
+
+impl Name {
+    pub fn with(self, kind: Kind) -> Self {
+        Self { kind, ..self }
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(bytes).ok()?;
+        let (stem, kind) = text.split_once('.')?;
+        let [first, last, hash, generation] = Vec::from_iter(stem.split('-')).try_into().ok()?;
+        let (first, last) = (Height(first.parse().ok()?), Height(last.parse().ok()?));
+        let kind = match kind {
+            "agreed" => Kind::Agreed,
+            "damaged" => Kind::Damaged,
+            "unfinished" => Kind::Unfinished,
+            _ => Kind::Share(kind.strip_prefix("share-")?.parse().ok()?),
+        };
+        let segment = SegmentId { first, last, hash: hash.parse().ok()? };
+        let name = Self { segment, generation: generation.parse().ok()?, kind };
+        (first <= last && name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let SegmentId { first, last, hash } = self.segment;
+        write!(formatter, "{:012}-{:012}-{hash}-{}.", first.0, last.0, self.generation)?;
+        match self.kind {
+            Kind::Share(number) => write!(formatter, "share-{number}"),
+            Kind::Agreed => formatter.write_str("agreed"),
+            Kind::Damaged => formatter.write_str("damaged"),
+            Kind::Unfinished => formatter.write_str("unfinished"),
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The folder `shares`, beside `data`. So emptying `data`, the usual remedy, costs no rebuild.
+//!
+//! The runtime keeps files only below `data`, and makes them under the lock that votes' files need.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::task::spawn_blocking;
+
+use super::durable;
+use crate::disk::{self, Cache, Disk, DiskError, Io};
+
+pub const FOLDER: &str = "shares";
+
+/// Of the node in `dir`. If that is read-only, the shares go in `data`.
+pub(super) fn open(dir: &Path) -> Result<Box<dyn Disk>> {
+    let (mut path, inside) = (dir.join(FOLDER), dir.join("data").join(FOLDER));
+    let is_refused = |error: io::Error| {
+        matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+    };
+    let is_absent = path.symlink_metadata().is_err();
+    if is_absent && (inside.is_dir() || durable::create_folder(&path).is_err_and(is_refused)) {
+        tracing::warn!(
+            "keeping shares in {}, where emptying `data` loses them. Stop the node and move them to {}",
+            inside.display(),
+            path.display()
+        );
+        path = inside;
+    }
+    // A link that leads nowhere fails here. Its volume may only be late, and a rebuild is dear.
+    durable::create_folder(&path).with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(Box::new(Folder(path)))
+}
+
+struct Folder(PathBuf);
+
+struct OpenFile(Arc<File>);
+
+fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Io<'static, T> {
+    async { Ok(spawn_blocking(work).await.map_err(|_| DiskError::Closed)??) }.boxed()
+}
+
+impl Folder {
+    fn path(&self, name: &[u8]) -> PathBuf {
+        self.0.join(std::ffi::OsStr::from_bytes(name))
+    }
+}
+
+impl Disk for Folder {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn disk::File>, u64)> {
+        let path = self.path(name);
+        blocking(move || {
+            // A share never changes, so one that is restored need not be writable.
+            let file = match File::open(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => File::create_new(&path)
+                    .and_then(|file| durable::sync_name(&path).map(|()| file))?,
+                opened => opened?,
+            };
+            let length = file.metadata()?.len();
+            Ok((Arc::new(OpenFile(Arc::new(file))) as Arc<dyn disk::File>, length))
+        })
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        let path = self.path(name);
+        blocking(move || match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| durable::sync_name(&path)),
+        })
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        let path = self.0.clone();
+        blocking(move || {
+            fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().into_encoded_bytes())).collect()
+        })
+    }
+}
+
+impl disk::File for OpenFile {
+    fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
+        let file = self.0.clone();
+        blocking(move || {
+            // An open file stays readable when it is deleted, until the node stops.
+            if std::os::unix::fs::MetadataExt::nlink(&file.metadata()?) == 0 {
+                return Err(ErrorKind::NotFound.into());
+            }
+            let mut bytes = vec![0; length];
+            file.read_exact_at(&mut bytes, offset)?;
+            if let Cache::Bypass = cache {
+                evict(&file);
+            }
+            Ok(bytes.into())
+        })
+    }
+
+    fn write(&self, mut offset: u64, parts: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
+        let file = self.0.clone();
+        blocking(move || {
+            for part in parts {
+                file.write_all_at(&part, offset)?;
+                offset += part.len() as u64;
+            }
+            Ok(())
+        })
+    }
+
+    fn write_durably(&self, offset: u64, bytes: Bytes) -> Io<'_, ()> {
+        Box::pin(async move {
+            self.write(offset, vec![bytes], Cache::Bypass).await?;
+            self.sync().await
+        })
+    }
+
+    fn sync(&self) -> Io<'_, ()> {
+        let file = self.0.clone();
+        blocking(move || file.sync_data().map(|()| evict(&file)))
+    }
+}
+
+/// So that the next check reads the disk, and not the page cache. It is only advice, and may fail.
+fn evict(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
+}

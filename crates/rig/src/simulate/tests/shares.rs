@@ -1,0 +1,182 @@
+//! Validators that keep only shares of their old blocks.
+
+use std::time::Duration;
+
+use tollway_protocol::{Height, Rules, SignedTransfer, api};
+
+use super::{
+    calm_network,
+    scene::{Said, Scene},
+};
+use crate::{
+    lies::Lie,
+    simulate::{
+        Plan,
+        disk::Image,
+        process::{Fuse, Step},
+        readers,
+    },
+};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+fn plan(seed: u64) -> Plan {
+    let rules = Rules { lifetime_max_ms: 6000, ..Rules::default() };
+    let (retention, segment_heights) = (Some(Duration::ZERO), Some(8));
+    let latency = Duration::from_millis(10);
+    Plan { retention, segment_heights, snapshot_interval: 2, latency, ..calm_network(seed, rules) }
+}
+
+/// Transfers that were paid, and others that were never sent.
+#[derive(Default)]
+struct Fares(Vec<(SignedTransfer, Said)>);
+
+impl Scene {
+    async fn pay_some(&self, node: usize, fares: &mut Fares) {
+        assert!(self.pays_within(PATIENCE, node).await);
+        let wanted = fares.0.len() + 3;
+        while fares.0.len() < wanted {
+            let fare = self.fare();
+            if self.submit(node, fare).await == Said::Certified {
+                fares.0.push((fare, Said::Certified));
+            }
+            self.0.sleep(self.0.interval()).await;
+        }
+        fares.0.push((self.fare(), Said::Expired));
+    }
+
+    async fn until_status(&self, node: usize, holds: impl Fn(&api::Status) -> bool) {
+        let shows = || self.0.machines[node].gateway().is_some_and(|it| holds(&it.status()));
+        assert!(self.within(PATIENCE, shows).await, "{:?}", self.status(node));
+    }
+
+    async fn until_whole(&self, node: usize) {
+        self.until_status(node, |it| it.voting && it.spare >= Some(1) && it.gaps.is_empty()).await;
+    }
+
+    fn lowest_block(&self, node: usize) -> Height {
+        self.gateway(node).node.store.lowest(Height(1)).unwrap_or_default()
+    }
+
+    /// Waits until no node's log has any block that is committed by now.
+    async fn until_pruned(&self) {
+        let top = Height(self.height(0));
+        let is_pruned = || (0..self.0.machines.len()).all(|node| self.lowest_block(node) > top);
+        assert!(self.within(PATIENCE, is_pruned).await, "a log still has block {top}");
+    }
+
+    /// Returns the longest that a look-up took.
+    async fn answers_for_all(&self, node: usize, fares: &Fares) -> Duration {
+        let mut longest = Duration::ZERO;
+        for &(fare, expected) in &fares.0 {
+            let began = self.0.elapsed();
+            assert_eq!(self.look_up(node, fare).await, expected, "node {node}");
+            longest = longest.max(self.0.elapsed() - began);
+        }
+        for height in (1..self.height(node)).map(Height) {
+            let block = readers::block(self.gateway(node), height).await;
+            assert!(block.is_ok(), "node {node} does not show block {height}");
+        }
+        longest
+    }
+}
+
+#[test]
+fn history_outlasts_a_liar_that_keeps_nothing_and_the_loss_of_every_whole_disk_in_turn() {
+    let plan = Plan { liars: [3].into(), lies: vec![Lie::FalseHistory], ..plan(0) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let mut fares = Fares::default();
+        scene.pay_some(0, &mut fares).await;
+        scene.until_pruned().await;
+        for node in [0, 1, 2, 3, 0] {
+            scene.pay_some((node + 1) % 3, &mut fares).await;
+            world.machines[node].stop(world, true);
+            world.machines[node].start(world, Image::default());
+            scene.until_whole(node).await;
+        }
+        scene.until_pruned().await;
+        for node in 0..3 {
+            let longest = scene.answers_for_all(node, &fares).await;
+            println!("node {node}: {longest:?}");
+            assert!(longest < Duration::from_millis(200), "a look-up took {longest:?}");
+        }
+    });
+}
+
+#[test]
+fn f_silent_validators_stop_no_pruning_and_followers_read_or_refill_from_shares() {
+    Scene::play(Plan { has_follower: true, ..plan(1) }, async |scene @ Scene(world)| {
+        let (mut fares, [silent, follower]) =
+            (Fares::default(), [3, 4].map(|it| &world.machines[it]));
+        let disk = silent.stop(world, false);
+        scene.pay_some(0, &mut fares).await;
+        let top = Height(scene.height(0));
+        let is_pruned = || [0, 1, 2, 4].iter().all(|&node| scene.lowest_block(node) > top);
+        assert!(scene.within(PATIENCE, is_pruned).await);
+        assert_eq!(scene.status(0).spare, Some(0));
+        scene.answers_for_all(4, &fares).await;
+
+        let first_segments = |node: usize| {
+            let image = world.machines[node].process().unwrap().disk.lock().image();
+            let names = image.names("shares").map(String::from_utf8_lossy);
+            names.filter(|name| name.starts_with("000000000001-") && name.contains("share")).count()
+        };
+        assert_eq!(first_segments(0), 2, "three holders need their second shares");
+        silent.start(world, disk);
+        follower.stop(world, false);
+        *follower.keeps_all.lock() = true;
+        follower.start(world, Image::default());
+        scene.until_whole(3).await;
+        scene
+            .until_status(4, |it| it.earliest_height == Some(Height(1)) && it.spare.is_some())
+            .await;
+        assert!(scene.within(PATIENCE, || (0..4).all(|node| first_segments(node) == 1)).await);
+        for node in [3, 4] {
+            scene.answers_for_all(node, &fares).await;
+        }
+    });
+}
+
+/// As after an upgrade, their logs have every block and there are no shares.
+#[test]
+fn whole_logs_are_sealed_in_place_and_pruned_through_power_cuts_and_rot() {
+    Scene::play(plan(2), async |scene @ Scene(world)| {
+        let restart_all = |keeps_all, change: fn(Image) -> Image| {
+            for machine in &world.machines {
+                *machine.keeps_all.lock() = keeps_all;
+                machine.start(world, change(machine.stop(world, true)));
+            }
+        };
+        let mut fares = Fares::default();
+        restart_all(true, |disk| disk);
+        scene.pay_some(0, &mut fares).await;
+        world.sleep(Duration::from_secs(40)).await;
+        restart_all(false, |disk| disk.without("shares"));
+        for spared in (0..360).step_by(24) {
+            for machine in &world.machines {
+                let spared = spared + 7 * machine.number as u32;
+                machine.process().unwrap().light(Fuse { step: Step::ChangedDisk, spared });
+            }
+            let are_dead = || world.machines.iter().all(|machine| machine.process().is_none());
+            scene.within(Duration::from_secs(8), are_dead).await;
+            restart_all(false, |disk| disk);
+        }
+        for node in 0..4 {
+            scene.until_whole(node).await;
+        }
+        scene.until_pruned().await;
+
+        let disk = world.machines[1].stop(world, true).with_flipped_bits("shares");
+        world.machines[1].start(world, disk);
+        scene.until_whole(1).await;
+        for node in [0, 1, 2, 3] {
+            scene.answers_for_all(node, &fares).await;
+        }
+        let is_mended = || {
+            let image = world.machines[1].process().unwrap().disk.lock().image();
+            image.names("shares").any(|name| name.ends_with(b"-1.share-1"))
+        };
+        assert!(scene.within(PATIENCE, is_mended).await);
+        scene.until_whole(1).await;
+    });
+}
