@@ -39,6 +39,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Recovery | |
 |---|---|
+| [one-backoff.md](one-backoff.md) | Strikes alone set the leader's bound and the engine's timeouts |
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [vote-journal.md](vote-journal.md) | Two prewritten files in place of a file for each view |
 | [time-to-commit.md](time-to-commit.md) | Syncs, writes and signatures between a block's time and its commit |

@@ -1,6 +1,7 @@
 # Disks that were slow, but worked, stopped payments
 
 Found by an independent tester, and again by another after the first fix. It broke R2, P6 and R5.
+[One backoff](one-backoff.md) has since replaced the timing of disks that is described here, and closed both cases that were left open.
 
 **How it showed.** With syncs of 220 ms on all four validators, or of 300 ms on one while another was down, nothing committed. Once that was mended, blocks were all empty from about 400 ms,
 and nothing committed if every sync suddenly took 500 ms or more. Every status said `voting`.
@@ -49,14 +50,14 @@ A *less* slow disk was worse: its late finalizations kept coming, each began the
 | 600 ms, real processes on crowded cores | 293 s | 98 s |
 | The same, with the disk slow before the liar began | None in 415 s | 132 s |
 
-**Open:** that first pause, in which fares expire. About eight terms fail in the 6 s before the slow disk is first believed, and the engine makes the slow validator sync its way through each.
+**Left open:** that first pause, in which fares expire. About eight terms fail in the 6 s before the slow disk is first believed, and the engine makes the slow validator sync its way through each.
 Believing it after 2 s was tried. In simulation that saved from nothing to two fifths of the pause, and it would let liars on quick disks earn a long bound more easily, so it was not kept. Nor was stretching the slow validator's
 own timeouts, which saved nothing. From reading, a liar that leads under the long bound can also run ahead on purpose, by up to 32 blocks, and so bring such a pause back in its turn.
-`known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` shows the first pause.
+`payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` showed the first pause.
 
-**Also open,** and found by an independent tester: a liar that withholds only its votes to *notarize*. Every block then needs the slow disk, but its finalization is quick, which ends the belief in that disk.
+**Also left open,** and found by an independent tester: a liar that withholds only its votes to *notarize*. Every block then needs the slow disk, but its finalization is quick, which ends the belief in that disk.
 So terms fail until it is earned again, block after block. No fix was tried. The time to a notarization cannot simply stand in, since a lying leader controls it.
-`known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow` shows it.
+`payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow` shows it.
 
 **Cost.** The answer between peers has two more bytes, so all nodes need the new program. Nothing changes while a quorum syncs in under about 20 ms. Beyond that a leader that stalls on purpose keeps its term
 for up to 32 syncs. A dead one is passed over as soon as before. If over f whole terms fail for another reason while a liar claims a slow disk, its ally can hold one term up for 8 s, or after more such rounds for up to 160 s.

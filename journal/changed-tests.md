@@ -373,3 +373,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_liar_that_offers_every_gap…`, `a_round_that_brings_nothing…` | Also asserted that the round was `Empty`, and the second timed the survey too | The same time limits. The second polls before its clock starts | Rounds have no verdict, and the poll is another task | Pending |
 | `every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so` | Listed the public paths | `/v1/epochs` is one more | A till has no token, and must learn the fees. It shows headers, as `/v1/freshness` does, and no account | Pending |
 | `no_setting_and_no_series_of_wipes_loses_a_block` | A validator logs that its `retention` has no effect, and each wipe waits for block 1 | No such line. Each wipe waits for `spare`, and block 1 must be there by then | Validators obey a `retention` again, once a quorum has sealed the blocks | Pending |
+| `known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow`, `known_bug_a_leader_that_takes_one_batch_before_each_third_expiry_is_seen_to_pass_a_lane_over` | Expected to fail | Must pass, without their prefix | [The bugs are fixed](one-backoff.md) | Pending |
+| `a_slow_disk_is_believed_once_honest_leaders_fail_and_until_a_finalization_is_quick`, `a_term_with_only_a_few_slow_finalizations_has_failed`, `timeouts_grow_only_while_terms_end_without_a_commit_and_shrink_after_quick_commits`, `a_slow_disk_counts_only_if_every_quorum_of_voters_has_one`, `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk`, `a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync` | Tables for the timing of disks | Deleted. `core/leaders/backoff.rs` has tables, and `strikes_are_shared_only_if_a_majority_has_them` is new | Their code is gone. The simulated scenes of slow disks are unchanged | Pending |
+| `a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_disks`, `a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow` | Set a sync time. The last allowed 2.5 s to complain and 5 s to evict | `late_terms_raise_the_bound…`, `…and_under_a_long_bound` and `…however_long_the_bound…` use strikes. The last allows 2.7 s for both | Only strikes raise the bound | Pending |
+| `the_grace_does_not_grow_with_the_bound`, `a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after_all`, and `BOUND_MS` in their file | Raised the bound by a sync time. It was 224 ms | Raise it by strikes. It is 210 ms | The same | Pending |

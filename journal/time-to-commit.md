@@ -38,6 +38,29 @@ The library decodes a quorum's signatures only once it has them all, and checks 
 
 What is left is one check of a certificate, which is the floor. There are two such rounds in a commit. Verifying each vote as it arrives was not built: it would take 67 times that check.
 
+## What it gained
+
+de04c85 against 6684792, in turn, three runs each on 32 cores without IFMA. Each had a new seed, ran for about 10 s, and had a clean audit. This includes [the two files](vote-journal.md).
+
+| | Mean time to commit before, ms | After | p99 before | After |
+|---|---|---|---|---|
+| 4 validators, a million accounts, 90,000/s | 87, 58, 64 | 35, 47, 43 | 635, 597, 607 | 574, 589, 584 |
+| 4 on 8 cores, 50 ms blocks, no burn, 30,000/s | 24, 22, 28 | 16, 17, 16 | 97, 94, 138 | 87, 98, 91 |
+| 100 nearly idle, 20 ms apart. They queue for the cores | 238, 215, 657 | 170, 170, 258 | 856, 809, 2,127 | 791, 772, 1,317 |
+
+The first row again, with one change switched off:
+
+| Without | Wait for the block's save, ms | Time to commit | p99 |
+|---|---|---|---|
+| Nothing | 0.3, 0.4, 0.4 | 35, 47, 43 | 574, 589, 584 |
+| Skipping the certificates' syncs | 0.4, 0.2, 0.2 | 40, 47, 41 | 576, 591, 580 |
+| Saving during the vote | 3.5, 4.4, 4.6 | 43, 43, 44 | 580, 582, 588 |
+| Writing ahead | 5.6, 6.4, 3.8 | 53, 61, 46 | 592, 606, 584 |
+| Any of the changes | 15, 11, 13 | 87, 58, 64 | 635, 597, 607 |
+
+Writing ahead gains about 10 ms. Saving early takes 4 ms off its own step, which the total is too noisy to show. The certificates' syncs show no gain on this quick disk, and matter on slow ones.
+Adding the live ids beside the commit's sync was not timed alone. Deriving, at 13 to 17 ms, is the largest part that is left.
+
 ## Not done
 
 - **Certificates to fewer peers.** Sending them to four gained nothing among 16. They leave after the sender has what it needs, and the full broadcast is what keeps liars from splitting the honest validators.

@@ -2,8 +2,6 @@
 
 use std::time::{Duration, SystemTime};
 
-use tollway_core::leaders::Delay;
-
 use crate::{Host, Watch};
 
 #[derive(Clone)]
@@ -11,8 +9,6 @@ pub struct DiskWaits {
     host: Host,
     /// When each began, oldest first.
     open: Watch<Vec<SystemTime>>,
-    /// How long the vote journal's last syncs took.
-    pub vote_syncs: Watch<Delay>,
 }
 
 /// Ends when it is dropped, so work that is given up does not count for ever.
@@ -23,21 +19,13 @@ struct Wait<'a> {
 
 impl DiskWaits {
     pub fn new(host: Host) -> Self {
-        Self { host, open: Watch::default(), vote_syncs: Watch::default() }
+        Self { host, open: Watch::default() }
     }
 
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
         let wait = Wait { open: &self.open, began_at: self.host.clock() };
         self.open.update(|open| open.push(wait.began_at));
         work.await
-    }
-
-    /// For a sync of the vote journal, which is also timed.
-    pub async fn during_vote<T>(&self, sync: impl Future<Output = T>) -> T {
-        let began_at = self.host.clock();
-        let outcome = self.during(sync).await;
-        self.vote_syncs.update(|syncs| syncs.record(self.host.since(began_at)));
-        outcome
     }
 
     /// How long the oldest has lasted so far. Zero if there is none.

@@ -87,7 +87,7 @@ impl Metrics {
                 "leader_bound_ms",
                 "How late a leader may be before this node complains",
             ),
-            strikes: gauge("strikes", "Evictions that are not forgiven yet"),
+            strikes: gauge("strikes", "Failed terms that are not forgiven yet"),
             events: host.metric("events", "Rare events, by kind", events),
             ordered_height: gauge("ordered_height", "The highest committed block"),
             executed_height: gauge("executed_height", "The highest committed block executed"),

@@ -19,8 +19,12 @@ pub struct Claims {
     pace: Bucket,
     /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
     owed: VecDeque<(u64, SystemTime)>,
-    /// How many times in a row owed batches were dropped, since the present leader last served the lane.
+    /// How many times in a row owed batches were dropped, since the present leader last made up for that.
     pub lapses: u32,
+    /// The weight of the owed batches that the last block left out.
+    left_weight: u64,
+    /// The weight of those that were last dropped, less what blocks have taken since.
+    dropped_weight: u64,
 }
 
 /// What one validator holds of the lane, by the numbers of batches.
@@ -72,6 +76,8 @@ impl Claims {
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
             owed: VecDeque::new(),
             lapses: 0,
+            left_weight: 0,
+            dropped_weight: 0,
         }
     }
 
@@ -107,7 +113,9 @@ impl Claims {
     /// The log has dropped its batches above `number`, so nothing is known of those that replace them.
     pub fn forget_above(&mut self, number: u64) {
         self.ready = self.ready.min(number);
-        self.lapses += u32::from(self.owed.back().is_some_and(|&(owed, _)| owed > number));
+        if self.owed.back().is_some_and(|&(owed, _)| owed > number) {
+            (self.lapses, self.dropped_weight) = (self.lapses + 1, self.left_weight);
+        }
         self.owed.retain(|&(owed, _)| owed <= number);
         for holding in &mut self.by_validator {
             (holding.held, holding.ready) = (holding.held.min(number), holding.ready.min(number));
@@ -151,6 +159,17 @@ impl Claims {
     pub fn owed_since(&self, log: &Log) -> Option<SystemTime> {
         let open = self.owed.iter().find(|&&(number, _)| number > log.committed().number);
         open.map(|&(_, since)| since)
+    }
+
+    /// A block has taken this `weight`, up to batch `number`. It takes as much as was last dropped to clear
+    /// the lapses, or a leader could ration the lane with one batch now and then.
+    pub fn note_taken(&mut self, log: &Log, number: u64, weight: u64) {
+        self.dropped_weight = self.dropped_weight.saturating_sub(weight);
+        if weight > 0 && self.dropped_weight == 0 {
+            self.lapses = 0;
+        }
+        let owed = self.owed.back().map_or(number, |&(owed, _)| owed.max(number));
+        self.left_weight = log.between(number, owed).map(|slot| slot.batch.weight()).sum();
     }
 
     pub fn restart_clock(&mut self, now: SystemTime) {

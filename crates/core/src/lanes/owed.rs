@@ -97,8 +97,9 @@ impl Lanes {
             slots.map(|slot| slot.batch.weight()).sum::<u64>()
         }));
         let term = Term::of(block.header().view);
-        for (lane, &taken) in self.lanes.iter_mut().zip(&taken) {
-            if taken > 0 || term != self.expectation.term {
+        for (number, lane) in self.lanes.iter_mut().enumerate() {
+            lane.claims.note_taken(&lane.log, block.compact().lane(number).number, taken[number]);
+            if term != self.expectation.term {
                 lane.claims.lapses = 0;
             }
         }

@@ -2,37 +2,16 @@
 
 use std::time::Duration;
 
-/// What an honest leader needs beside the network's delays and the syncing of votes: to repair a batch
-/// that liars kept from it, and for the slowest voter to derive and save its block. A leader can also add
+/// What an honest leader needs beside the network's delays: to repair a batch that liars kept from it,
+/// and for the slowest voter to derive its block and sync its votes. A leader can also add
 /// this much to every wait. `journal/leaders.md` has the measurements.
 pub const ALLOWANCE: Duration = Duration::from_millis(150);
 
 /// A new leader that has to wait for its block's time spends this much of its allowance before that time.
 pub const HEAD_START: Duration = Duration::from_millis(75);
 
-/// A commit takes one and a half round trips. The rest is for their variation, and for repair.
+/// A commit takes two round trips. The rest is for their variation, and for repair.
 pub const ROUND_TRIPS_ALLOWED: u32 = 3;
-
-/// It also takes this many syncs, one after another: of the proposal, two votes, their two certificates,
-/// the block and its commit.
-pub const SYNCS_ALLOWED: u32 = 7;
-
-/// Work can be owed for two views, and on a real disk a view takes up to 14 syncs, since the engine also
-/// makes a file for each and removes one. The allowance covers those only while disks are quick.
-pub const TWO_VIEWS_SYNCS: u32 = 32;
-
-/// A disk that is said to be slower than this counts as this slow. No transfer would outlive a view.
-pub const SYNC_MAX: Duration = Duration::from_secs(5);
-
-/// A slow disk that the quickest quorum does not need is first believed up to this, and then so many times more.
-pub const CREDENCE_FIRST: Duration = Duration::from_millis(250);
-pub const CREDENCE_FACTOR: u32 = 4;
-
-/// A term that finalizes this many views has not failed, however slow each finalization was.
-pub const LASTING_TERM_VIEWS: u64 = 32;
-
-/// Every finalize vote waits for at least this many syncs after its notarization.
-pub const FINALIZING_SYNCS: u32 = 2;
 
 /// Each block may take the interval over this longer than the interval, so that rare delays are forgiven.
 pub const SLIP_DIVISOR: u32 = 20;
@@ -48,24 +27,21 @@ pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
 pub const STRIKES_FREE: u32 = 3;
 
 /// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all.
-pub const STRIKES_MAX: u32 = 9;
+pub const STRIKES_QUICK: u32 = 9;
 pub const STRIKE_FACTOR: f64 = 1.5;
 
-/// One strike is forgiven in each such span.
+/// Further strikes double it so many times at most, to about half a minute. No transfer would outlive longer views.
+pub const DOUBLINGS_MAX: u32 = 4;
+
+/// Ending a term takes one sync and one round of votes. A commit takes about so many times that.
+pub const OVERRUNS_ALLOWED: u32 = 4;
+
+/// The bound falls by a step after each such span without a strike. The span grows while those steps fail.
 pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
+pub const STRIKE_LASTS_MAX: Duration = Duration::from_secs(8 * 60);
 
 /// How many of the terms that ended early are remembered for operators.
 pub const ENDINGS_KEPT: usize = 16;
-
-/// The engine's timeouts double, up to [`STRETCH_MAX`] times their length, once so many terms have ended
-/// and so long has passed without a commit. A row of liars is evicted sooner.
-pub const BARREN_TERMS: u64 = 3;
-pub const BARREN_TIME: Duration = Duration::from_secs(6);
-pub const STRETCH_MAX: u32 = 4;
-
-/// They halve after so many commits in a row, each within an interval and this delay of the last.
-pub const QUICK_COMMITS: u32 = 16;
-pub const QUICK_COMMIT_DELAY: Duration = Duration::from_millis(250);
 
 /// Once so many terms have ended without a finalization, and a whole round of leaders, terms get longer.
 /// They double after each further [`REST_DOUBLING_TERMS`], and so last about a twentieth of the outage so far.
@@ -74,9 +50,6 @@ pub const REST_DOUBLING_TERMS: u64 = 16;
 
 /// A term that a validator leaves within this part of the engine's timeout was only caught up with.
 pub const LIVED_TERM_DIVISOR: u32 = 8;
-
-/// The most that a validator's own syncs add to how long it lets a leader be silent.
-pub const SILENT_SYNCS_MAX: Duration = Duration::from_millis(1500);
 
 /// A term then lasts about a year.
 pub const REST_DOUBLINGS_MAX: u64 = 24;

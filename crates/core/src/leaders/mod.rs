@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
 //! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
-//! | Bound | An allowance, three round trips and seven syncs. Evictions raise it, and so do a quorum's slow disks | `bound` |
+//! | Bound | An allowance and three round trips. Failed terms raise it, and the engine's timeouts with it | `backoff` |
 //! | Excuse | A new leader has one bound once its block is due, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
 //! | Evict | When a majority complains, vote to end the term, after any block that is under way | the same |
@@ -17,15 +17,15 @@
 //! would let the liars and one slow validator evict anyone. All of this decides only whose turn it is,
 //! and never what is valid. Every `now` is read from a clock that never jumps.
 
-mod bound;
-mod credence;
+mod backoff;
+mod delay;
 pub mod limits;
-mod patience;
 mod rest;
 #[cfg(test)]
 mod tests;
 
 use std::{
+    cmp::Ordering,
     collections::VecDeque,
     fmt,
     ops::Range,
@@ -35,15 +35,10 @@ use std::{
 use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use self::{
-    bound::Bound,
-    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR},
+    backoff::{Backoff, Failure},
+    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR, STRIKES_QUICK},
 };
-pub use self::{
-    bound::{Delay, Delays},
-    credence::{Credence, Syncs},
-    patience::Patience,
-    rest::Rest,
-};
+pub use self::{delay::Delay, rest::Rest};
 use crate::{
     lanes::{Owed, Stance, limits::HEARTBEAT},
     term::Term,
@@ -71,7 +66,30 @@ pub struct Facts {
     pub is_block_under_way: bool,
     /// Whether this node has yet to execute what it needs in order to judge the next block.
     pub awaits_execution: bool,
-    pub delays: Delays,
+    /// How long a quorum takes to answer this node.
+    pub round_trip: Duration,
+    pub votes_heard: VotesHeard,
+    /// The most strikes that a majority say that they have. One that has restarted, or has skipped
+    /// terms, would otherwise give every term up too soon.
+    pub shared_strikes: u32,
+}
+
+/// When a vote for a block last came during its own term, and when one last came after its term had ended.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VotesHeard {
+    in_term: Option<SystemTime>,
+    after_term: Option<SystemTime>,
+}
+
+impl VotesHeard {
+    /// The vote need not be verified: a liar could as well send a real one late.
+    pub fn note(&mut self, vote_view: u64, own_view: u64, now: SystemTime) {
+        match Term::of(vote_view).cmp(&Term::of(own_view)) {
+            Ordering::Less => self.after_term = Some(now),
+            Ordering::Equal => self.in_term = Some(now),
+            Ordering::Greater => {}
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,7 +134,7 @@ pub struct Watchdog {
     batch_lifetime: Duration,
     majority: usize,
     started_at: SystemTime,
-    bound: Bound,
+    backoff: Backoff,
     /// When this node has lately waited for its own execution, oldest first, and since when it does.
     waits: VecDeque<Range<SystemTime>>,
     waiting_since: Option<SystemTime>,
@@ -148,6 +166,8 @@ struct Tenure {
     /// Whether one ever has. Those who reach the next term first stop complaining, so the majority may
     /// be gone by the time that this node follows.
     has_had_majority: bool,
+    /// The first that this node's present complaint is about.
+    missed_deadline: Option<SystemTime>,
     /// The last view in which this node has voted to end the term, or 0.
     evicted_in: u64,
 }
@@ -162,6 +182,7 @@ impl Tenure {
             complaint: None,
             majority: None,
             has_had_majority: false,
+            missed_deadline: None,
             evicted_in: 0,
         }
     }
@@ -175,7 +196,7 @@ impl Watchdog {
             batch_lifetime: rules.batch_lifetime(),
             majority: validators / 2 + 1,
             started_at: now,
-            bound: Bound::new(rules, now),
+            backoff: Backoff::new(rules, (validators - 1) / 3, now),
             waits: VecDeque::new(),
             waiting_since: None,
             beat: Beat { view: 0, height: Height::GENESIS, at: now },
@@ -186,23 +207,26 @@ impl Watchdog {
 
     pub fn review(&mut self, facts: &Facts, now: SystemTime) -> Decision {
         self.follow(facts, now);
-        let bound = self.bound(facts.delays, now);
+        let bound = self.bound(facts, now);
         self.keep_beat(facts, bound, now);
         let since = facts.owed.since.min(self.beat.at);
         self.waits.retain(|wait| wait.end > since);
         let deadline = self.deadline(since, bound, now);
         let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
-        let frames_bound = self.bound.for_frames(facts.delays, now);
+        // No frame waits for a disk, so however slow views are, a dead leader is soon passed over.
+        let frames_bound = bound.min(self.backoff.bound(STRIKES_QUICK, facts.round_trip));
         let silent_at = heard_at + HEARTBEAT + frames_bound;
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
             _ if facts.change_omitted_in == Some(self.tenure.term) => {
                 Some(Grievance::ChangeOmitted)
             }
-            _ if now < deadline => self.passed_over(facts).map(Grievance::Overdue),
+            _ if now < deadline => self.passed_over(facts, bound).map(Grievance::Overdue),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
         };
+        let earlier_miss = self.tenure.missed_deadline.filter(|_| self.tenure.complaint.is_some());
+        self.tenure.missed_deadline = earlier_miss.or((now >= deadline).then_some(deadline));
 
         let Tenure { term, entered_at, complaint, majority, has_had_majority, evicted_in, .. } =
             &mut self.tenure;
@@ -219,11 +243,9 @@ impl Watchdog {
         // A vote to end the term would waste that block, and so make a short delay a long one.
         // A leader that is still on its predecessor's work gets no grace, or each liar in a row would.
         let has_grace = facts.is_block_under_way && facts.owed.since >= *entered_at;
-        let grace = match grievance {
-            _ if !has_grace => Duration::ZERO,
-            Some(Grievance::Silent) => frames_bound,
-            _ => bound,
-        };
+        // A silent leader's last block has already had a bound.
+        let is_silent = grievance == Some(Grievance::Silent);
+        let grace = if has_grace && !is_silent { bound } else { Duration::ZERO };
         // If the grace grew with the bound, those who had voted by then would be left to wait for the rest.
         let evict_at = majority.map(|(since, first_bound)| since + grace.min(first_bound));
         let evicts = evict_at.is_some_and(|at| now >= at);
@@ -242,11 +264,11 @@ impl Watchdog {
         }
     }
 
-    /// On very slow disks a batch expires before its deadline, and the one that replaces it has a new clock.
+    /// Under a long bound a batch expires before its deadline, and the one that replaces it has a new clock.
     /// Only then do expiries count, since a lying gateway can arrange them.
-    fn passed_over(&self, facts: &Facts) -> Option<ValidatorIndex> {
+    fn passed_over(&self, facts: &Facts, bound: Duration) -> Option<ValidatorIndex> {
         let (lane, term) = facts.owed.passed_over?;
-        let is_deadline_blind = facts.delays.two_views() >= self.batch_lifetime / 2;
+        let is_deadline_blind = bound >= self.batch_lifetime / 2;
         (is_deadline_blind && term == self.tenure.term).then_some(lane)
     }
 
@@ -285,7 +307,7 @@ impl Watchdog {
     fn follow(&mut self, facts: &Facts, now: SystemTime) {
         if Term::of(facts.view) > self.tenure.term {
             let old = std::mem::replace(&mut self.tenure, Tenure::new(facts.view, now));
-            self.note_end(old, facts.committed_view, now);
+            self.note_end(old, facts, now);
         }
         self.tenure.view = facts.view;
         if !facts.first_block_wait.is_zero() {
@@ -305,7 +327,8 @@ impl Watchdog {
         }
     }
 
-    fn note_end(&mut self, old: Tenure, committed_view: u64, now: SystemTime) {
+    fn note_end(&mut self, old: Tenure, facts: &Facts, now: SystemTime) {
+        let Facts { committed_view, votes_heard, .. } = *facts;
         let has_run_out = old.view.max(committed_view) + 1 >= old.term.next().first_view();
         let cause = if old.has_had_majority {
             Cause::Evicted(old.complaint.map(|(grievance, _)| grievance))
@@ -314,8 +337,22 @@ impl Watchdog {
         } else {
             Cause::Abandoned
         };
-        if cause != Cause::Abandoned {
-            self.bound.strike(now);
+        let missed_by_votes = old.missed_deadline.filter(|&deadline| {
+            votes_heard.in_term >= Some(deadline) || votes_heard.after_term >= Some(old.entered_at)
+        });
+        match cause {
+            _ if missed_by_votes.is_some() => self.backoff.strike(Failure::Late, now),
+            // A lane that is overdue before any deadline was passed over. A lying gateway can arrange that
+            // under a long bound, and must not keep the bound long by it.
+            Cause::Evicted(Some(Grievance::Overdue(_))) if old.missed_deadline.is_none() => {}
+            Cause::Evicted(_) => self.backoff.strike(Failure::Other, now),
+            Cause::Abandoned => {}
+        }
+        if committed_view >= old.term.first_view() {
+            self.backoff.note_overrun(Duration::ZERO, facts.round_trip);
+        } else if let Some(deadline) = missed_by_votes {
+            self.backoff
+                .note_overrun(now.duration_since(deadline).unwrap_or_default(), facts.round_trip);
         }
         if self.endings.len() == ENDINGS_KEPT {
             self.endings.pop_front();
@@ -334,13 +371,18 @@ impl Watchdog {
     }
 
     /// How late a leader may be now.
-    pub fn bound(&self, delays: Delays, now: SystemTime) -> Duration {
-        self.bound.get(delays, now)
+    pub fn bound(&self, facts: &Facts, now: SystemTime) -> Duration {
+        self.backoff.bound(self.strikes(now).max(facts.shared_strikes), facts.round_trip)
     }
 
-    /// The evictions that are not forgiven yet.
+    /// The factor by which the engine's `timeout` outlasts a deadline and the grace after it.
+    pub fn stretch(&self, timeout: Duration, facts: &Facts, now: SystemTime) -> u32 {
+        (self.interval + 2 * self.bound(facts, now)).div_duration_f64(timeout).ceil() as u32
+    }
+
+    /// The failed terms that are not forgiven yet.
     pub fn strikes(&self, now: SystemTime) -> u32 {
-        self.bound.strikes(now)
+        self.backoff.strikes(now)
     }
 
     /// The last few terms that ended early, oldest first.

@@ -7,12 +7,7 @@ use super::{
 const VALIDATORS: usize = 10;
 const MAJORITY: usize = 6;
 const INTERVAL_MS: u64 = 500;
-const DELAYS: Delays = Delays {
-    round_trip: Duration::from_millis(20),
-    sync: Duration::from_millis(2),
-    quorum_sync: Duration::from_millis(2),
-};
-const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20 + 7 * 2;
+const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20;
 const LANE: ValidatorIndex = ValidatorIndex(7);
 
 fn at(ms: u64) -> SystemTime {
@@ -44,7 +39,9 @@ impl Validator {
             complaints: 0,
             is_block_under_way: false,
             awaits_execution: false,
-            delays: DELAYS,
+            round_trip: Duration::from_millis(20),
+            votes_heard: VotesHeard::default(),
+            shared_strikes: 0,
         };
         let mut watchdog = Watchdog::new(&rules, VALIDATORS, view, at(0) - Duration::from_secs(5));
         let decision = watchdog.review(&facts, at(0));
@@ -102,7 +99,7 @@ impl Validator {
     }
 
     fn bound_ms(&self) -> u64 {
-        self.watchdog.bound(self.facts.delays, at(self.ms)).as_millis() as u64
+        self.watchdog.bound(&self.facts, at(self.ms)).as_millis() as u64
     }
 
     fn causes(&self) -> Vec<(u64, Cause)> {
@@ -123,6 +120,8 @@ fn commits_that_leave_a_batch_out_do_not_put_its_deadline_off() {
     validator.commit();
     validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(100), Some(LANE)));
     assert_eq!(validator.complains_at(), Some((100 + INTERVAL_MS + BOUND_MS, Overdue(LANE))));
+    validator.evict();
+    assert_eq!(validator.watchdog.strikes(at(validator.ms)), 1);
 }
 
 /// How many of 100 blocks, so far apart and each dated so much further behind, draw no complaint.
@@ -233,7 +232,7 @@ fn the_grace_does_not_grow_with_the_bound() {
     let mut validator = Validator::new(3);
     validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
     validator.wait(BOUND_MS - 10);
-    validator.see(|facts| facts.delays.quorum_sync = Duration::from_millis(100));
+    validator.see(|facts| facts.shared_strikes = 9);
     assert!(validator.bound_ms() > 2000);
     assert_eq!(validator.run(10_000, |decision| decision.evicts), Some(BOUND_MS));
 }
@@ -244,8 +243,7 @@ fn a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after
     validator.complains_at();
     validator.see(|facts| facts.complaints = MAJORITY);
     assert!(validator.decision.evicts);
-    validator
-        .see(|facts| (facts.complaints, facts.delays.quorum_sync) = (0, Duration::from_secs(1)));
+    validator.see(|facts| (facts.complaints, facts.shared_strikes) = (0, 17));
     assert_eq!(validator.run(10_000, |decision| decision.stance == Stance::Content), None);
     validator.commit();
     assert_eq!(validator.decision.stance, Stance::Content);
@@ -336,41 +334,53 @@ fn one_or_two_slow_samples_do_not_move_a_delay_and_three_do() {
 }
 
 #[test]
-fn a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
-    for (sync_ms, bound_ms, stretch) in [(20, BOUND_MS, 1), (100, 2700, 2), (60_000, 159_500, 80)] {
-        let delays = Delays { quorum_sync: Duration::from_millis(sync_ms), ..DELAYS };
+fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
+    let quick_ms = (BOUND_MS as f64 * 1.5_f64.powi(6)).ceil() as u64;
+    for (terms, has_late_votes, bound_ms, stretch) in
+        [(3, true, BOUND_MS, 1), (11, true, 4784, 6), (20, true, 38_272, 39), (20, false, 2392, 3)]
+    {
         let mut validator = Validator::new(3);
+        for _ in 0..terms {
+            validator.run(u64::MAX, |decision| decision.stance != Stance::Content);
+            if has_late_votes {
+                let view = validator.facts.view;
+                validator.facts.votes_heard.note(view, view, at(validator.ms));
+            }
+            validator.evict();
+        }
+        let Validator { watchdog, facts, ms, .. } = &validator;
+        assert_eq!(watchdog.stretch(Duration::from_secs(2), facts, at(*ms)), stretch);
+        assert_eq!(validator.bound_ms(), bound_ms);
+        let silent_at = validator.ms + 250 + if terms == 3 { BOUND_MS } else { quick_ms };
         validator.is_leader_up = false;
-        validator.see(|facts| facts.delays = delays);
-        assert_eq!(validator.watchdog.bound(delays, at(0)), Duration::from_millis(bound_ms));
-        assert_eq!(Patience::for_disks(Duration::from_secs(2), delays), stretch);
-        assert_eq!(validator.complains_at(), Some((250 + BOUND_MS, Silent)));
+        validator.commit();
+        assert_eq!(validator.complains_at(), Some((silent_at, Silent)));
     }
 }
 
 #[test]
-fn batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_disks() {
-    for (sync_ms, term, complains) in [(200, 3, true), (200, 2, false), (2, 3, false)] {
+fn batches_that_keep_expiring_count_only_against_their_own_leader_and_under_a_long_bound() {
+    for (strikes, term, complains) in [(10, 3, true), (10, 2, false), (0, 3, false)] {
         let mut validator = Validator::new(3);
         validator.see(|facts| {
-            facts.delays.quorum_sync = Duration::from_millis(sync_ms);
+            facts.shared_strikes = strikes;
             facts.owed.passed_over = Some((LANE, Term(term)));
         });
         let is_complaining = validator.decision.stance == Stance::Complaining(Term(3));
-        assert_eq!(is_complaining, complains, "syncs of {sync_ms} ms, in term {term}");
+        assert_eq!(is_complaining, complains, "{strikes} strikes, in term {term}");
+        validator.evict();
+        assert_eq!(validator.watchdog.strikes(at(0)) == 0, complains, "they are no strike");
     }
 }
 
-/// Nothing is synced while the leader is dead, so nobody learns that the disks are quick again.
 #[test]
-fn a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow() {
+fn a_dead_leader_is_soon_evicted_however_long_the_bound_and_its_last_block_gets_no_grace() {
     let mut validator = Validator::new(3);
     validator.is_leader_up = false;
-    let (sync, quorum_sync) = (Duration::from_secs(10), Duration::from_secs(3));
     validator.see(|facts| {
-        facts.delays = Delays { sync, quorum_sync, ..DELAYS };
+        facts.shared_strikes = u32::MAX;
         (facts.complaints, facts.is_block_under_way) = (MAJORITY - 1, true);
     });
-    assert!(validator.run(2500, |decision| decision.stance != Stance::Content).is_some());
-    assert!(validator.run(5000, |decision| decision.evicts).is_some());
+    assert!(validator.run(2700, |decision| decision.stance != Stance::Content).is_some());
+    assert!(validator.decision.evicts);
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Height, Rules, ValidatorIndex};
 
-use super::limits::{LEASE_ROUNDS_A_PERIOD, LEFT_BEHIND_SYNC_MIN, QUORUM_TIMEOUT};
+use super::limits::{LEASE_ROUNDS_A_PERIOD, QUORUM_TIMEOUT};
 
 /// A validator's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,9 +20,8 @@ pub struct Progress {
     pub committed: Height,
     /// What its status says.
     pub is_voting: bool,
-    /// How long its disk has lately taken to sync a vote. One that is not voting says 0 unless it is
-    /// left behind, so that its disk does not stand in a quorum for one that is needed.
-    pub sync_ms: u16,
+    /// Its count of failed terms, which sets the leader's bound.
+    pub strikes: u16,
 }
 
 /// The height above which this validator has voted to finalize nothing.
@@ -165,28 +164,17 @@ impl Lease {
         self.by_validator(now).map(|answer| answer.is_some_and(|it| it.is_voting)).collect()
     }
 
-    /// By validator: how long its disk takes to sync, if it has lately answered and would vote when needed.
-    ///
-    /// One that is not voting counts only if its disk explains that. Liars may then have left it behind, so
-    /// that their own figures would take its place. Any other would hide a slow disk that the quorum needs.
-    pub fn syncs(&self, now: SystemTime) -> Vec<Option<Duration>> {
-        let sync = |answer: Progress| Duration::from_millis(answer.sync_ms.into());
-        let counts = |answer: &Progress| answer.is_voting || sync(*answer) >= LEFT_BEHIND_SYNC_MIN;
-        self.by_validator(now).map(|answer| answer.filter(counts).map(sync)).collect()
-    }
-
     /// Whether a quorum has answered questions of the last `span`, even too late for the lease.
     pub fn is_answered(&self, span: Duration, now: SystemTime) -> bool {
         let answered = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + span);
         answered.count() >= self.quorum
     }
 
-    /// How long a sync takes on the slowest disk of the quickest quorum of those, if there is one. While
-    /// the honest validators count, liars cannot make it longer than one of those takes.
-    pub fn quorum_sync(&self, now: SystemTime) -> Option<Duration> {
-        let mut syncs = Vec::from_iter(self.syncs(now).into_iter().flatten());
-        syncs.sort_unstable();
-        syncs.get(self.quorum - 1).copied()
+    /// The most strikes that a majority say that they have. Fewer could be the liars and one slow validator.
+    pub fn shared_strikes(&self, now: SystemTime) -> u16 {
+        let mut strikes = Vec::from_iter(self.by_validator(now).flatten().map(|it| it.strikes));
+        strikes.sort_unstable();
+        strikes.into_iter().nth_back(self.latest.len() / 2).unwrap_or(0)
     }
 
     /// The committed heights in the answers that count, ascending.
@@ -211,52 +199,18 @@ mod tests {
     use super::*;
 
     const VOTER: Progress =
-        Progress { voted: Height(0), committed: Height(0), is_voting: true, sync_ms: 0 };
+        Progress { voted: Height(0), committed: Height(0), is_voting: true, strikes: 0 };
 
     #[test]
-    fn a_slow_disk_counts_only_if_every_quorum_of_voters_has_one() {
-        // How long each validator says that it takes to sync, if it is voting.
-        for (case, said, expected) in [
-            ("all slow", [Some(700), Some(900), Some(800), Some(600)], Some(800)),
-            (
-                "a liar, or one that is not needed",
-                [Some(1), Some(u16::MAX), Some(2), Some(3)],
-                Some(3),
-            ),
-            ("one that is needed", [Some(1), Some(900), None, Some(3)], Some(900)),
-            ("no quorum", [Some(1), Some(900), None, None], None),
-        ] {
+    fn strikes_are_shared_only_if_a_majority_has_them() {
+        for (said, expected) in
+            [(&[u16::MAX, 1, 2, 13][..], 2), (&[0, 11, 12, 12], 11), (&[12, 12], 0)]
+        {
             let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-            for (validator, said) in (0..).map(ValidatorIndex).zip(said) {
-                let (is_voting, sync_ms) = (said.is_some(), said.unwrap_or(0));
-                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
+            for (validator, &strikes) in (0..).map(ValidatorIndex).zip(said) {
+                lease.record(validator, now, Progress { strikes, ..VOTER });
             }
-            assert_eq!(lease.quorum_sync(now), expected.map(Duration::from_millis), "{case}");
-        }
-    }
-
-    #[test]
-    fn a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk() {
-        for usual_ms in [0, 5, 100] {
-            let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-            let said = [(usual_ms, true), (usual_ms, true), (20, false), (600, true)];
-            for (validator, (sync_ms, is_voting)) in (0..).map(ValidatorIndex).zip(said) {
-                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
-            }
-            assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(600)), "{usual_ms} ms");
-        }
-    }
-
-    #[test]
-    fn a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync() {
-        for usual_ms in [2, 150] {
-            let (mut lease, now) = (Lease::new(&Rules::default(), 3, 1), SystemTime::UNIX_EPOCH);
-            let said = [(1, true), (usual_ms, true), (200, false), (u16::MAX, true)];
-            for (validator, (sync_ms, is_voting)) in (0..).map(ValidatorIndex).zip(said) {
-                lease.record(validator, now, Progress { is_voting, sync_ms, ..VOTER });
-            }
-            assert_eq!(lease.quorum_sync(now), Some(Duration::from_millis(200)));
-            assert_eq!(lease.voting(now), [true, true, false, true]);
+            assert_eq!(lease.shared_strikes(now), expected, "{said:?}");
         }
     }
 

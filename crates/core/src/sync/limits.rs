@@ -39,7 +39,3 @@ pub const PROMISED_BLOCKS: u64 = 2;
 
 /// With three, the lease outlasts one lost round, or round trips of up to two thirds of a period.
 pub const LEASE_ROUNDS_A_PERIOD: u32 = 3;
-
-/// A validator's disk explains its being left behind if its syncs take this long, which makes a view outlast the
-/// usual interval.
-pub const LEFT_BEHIND_SYNC_MIN: Duration = Duration::from_millis(40);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::{Height, Timestamp};
 
-use crate::{chain::Chain, leaders::limits::SYNC_MAX};
+use crate::chain::Chain;
 
 /// A validator is left behind once others are both this many blocks ahead and this long.
 const BLOCKS_BEHIND_MAX: u64 = 4;
@@ -13,10 +13,8 @@ const TIME_BEHIND_MAX: Duration = Duration::from_secs(2);
 /// How far beyond its tolerance a committed block may be ahead of the clock. Votes wait that long.
 const CLOCK_BEHIND_MAX: Duration = Duration::from_secs(1);
 
-/// A disk hangs once one change has taken this long, and so many of its usual syncs. To make a file takes
-/// three, and may have to wait for another that is being made.
+/// A disk hangs once one change has taken this long.
 const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
-const DISK_WAIT_SYNCS: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
@@ -29,11 +27,8 @@ pub enum Hindrance {
 }
 
 impl Hindrance {
-    /// A disk that is slow but works must go on counting, since others stretch their timeouts only for voters.
-    pub fn of_disk(waited: Duration, usual_sync: Duration) -> Option<Self> {
-        // The last syncs may be those of an earlier hang.
-        let allowed = DISK_WAIT_MAX + usual_sync.min(SYNC_MAX) * DISK_WAIT_SYNCS;
-        (waited > allowed).then_some(Self::DiskHangs(waited))
+    pub fn of_disk(waited: Duration) -> Option<Self> {
+        (waited > DISK_WAIT_MAX).then_some(Self::DiskHangs(waited))
     }
 
     /// Some honest validator has committed up to `proven`.

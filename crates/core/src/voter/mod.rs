@@ -118,9 +118,11 @@ pub enum Objection {
 }
 
 impl Objection {
-    /// Whether it says nothing against the leader, and need not come up again in the term.
+    /// Whether it rests on this node's own state or idea of the budget, and need not come up again in
+    /// the term. If the leader is at fault after all, it misses its deadline.
     pub fn is_passing(&self) -> bool {
-        *self == Self::Abstain(Doubt::Stale)
+        use Doubt::{DamagedBalance, Overfull, Stale};
+        matches!(self, Self::Abstain(Stale | Overfull | DamagedBalance(_)))
     }
 }
 

@@ -28,7 +28,6 @@ use tollway_protocol::{EngineFinalization, VoteScheme};
 
 use super::{
     ENGINE_START, Oversight, Proposer, Voter,
-    disk_timer::retime_slow_disk,
     holder::Holder,
     signer::{GuardedSigner, guarded, unguarded},
     transport::{channel, channel_through},
@@ -147,7 +146,14 @@ impl Consensus {
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
         let votes = filter.screen(host, spec, lanes.view(), votes);
-        let votes = votes.inspect(move |(_, vote)| sum.note_arrival(vote.clone())).boxed();
+        let (oversight, clock) = (self.oversight.clone(), host.clone());
+        let votes = votes.inspect(move |(_, vote)| {
+            sum.note_arrival(vote.clone());
+            if let Some(vote) = Evidence::leading_vote(vote.clone()) {
+                oversight.note_vote(vote.signed, clock.clock());
+            }
+        });
+        let votes = votes.boxed();
         let send_vote = move |to, bytes| adapter.send_vote(to, bytes);
         let votes = channel_through(&self.peers, Channel::Votes, votes, send_vote);
         let (last_vote, earlier) = (self.last_vote.clone(), self.last_vote.get());
@@ -155,11 +161,6 @@ impl Consensus {
         host.spawn(
             "mark",
             Journal::drop_mark_after(first_vote, context.child("mark"), host.clone()),
-        );
-        let syncs = self.freshness.sync.clone();
-        host.spawn(
-            "disk_timer",
-            retime_slow_disk(context.child("timer"), host.clone(), syncs.clone()),
         );
         let (oversight, gate, clock) =
             (self.oversight.clone(), self.oversight.clone(), host.clone());
@@ -202,6 +203,7 @@ impl Adapter {
         // Only a *nullify* is ever sent again, and other things may have been added since it was saved.
         assert!(vote.kind == Kind::Nullify || !self.journal.is_dirty().get(), "a vote is unsaved");
         self.journal.note_vote_sent();
+        oversight.note_vote(vote, voter.host.clock());
         match vote.kind {
             Kind::Finalize => self.holder.hold(vote.view, bytes),
             Kind::Notarize => peers.send(to, Channel::Votes, bytes),
@@ -266,7 +268,6 @@ impl CertifiableAutomaton for Adapter {
         let consensus = self.consensus.clone();
         self.consensus.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
-            consensus.oversight.note_saved(consensus.voter.host.clock());
             consensus.freshness.prepare_vote(block.height()).await;
             Some(true)
         })
@@ -295,7 +296,7 @@ impl Reporter for Adapter {
             holder,
             ..
         } = self;
-        let Voter { host, spec, lanes, finalized, metrics, .. } = voter;
+        let Voter { spec, lanes, finalized, metrics, .. } = voter;
         let Some(activity) = unguarded(spec, activity) else { return Feedback::Ok };
         witness.observe(&activity);
         if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
@@ -303,13 +304,8 @@ impl Reporter for Adapter {
         }
         let view = activity.view().get();
         let next_view = match &activity {
-            Activity::Notarization(_) => {
-                oversight.credence.update(|credence| credence.note_notarized(view, host.clock()));
-                return Feedback::Ok;
-            }
             Activity::Certification(_) => {
                 holder.announce();
-                oversight.note_synced(host.clock());
                 view + 1
             }
             Activity::Nullification(_) => {
@@ -320,7 +316,6 @@ impl Reporter for Adapter {
                 finalized.learn(finalization);
                 guard.update(|guard| guard.note_finalized(view));
                 holder.note_finalized(view);
-                oversight.credence.update(|credence| credence.note_finalized(view, host.clock()));
                 view + 1
             }
             _ => return Feedback::Ok,

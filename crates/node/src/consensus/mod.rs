@@ -14,7 +14,6 @@
 use tollway_protocol::Height;
 
 mod deriver;
-mod disk_timer;
 mod engine;
 mod holder;
 mod proposer;

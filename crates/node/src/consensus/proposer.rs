@@ -1,6 +1,6 @@
 //! Takes a leader's turn: waits for the block's time, sends a cut, and proposes what it derives from it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 use tollway_core::{
     chain::Event,
@@ -50,9 +50,10 @@ impl Proposer {
         };
         if chain.snapshot().ordered().is_some_and(|top| turn.awaits_batches(top, standing.now())) {
             metrics.event("batches_awaited");
-            // The other half of the bound is for the block itself.
-            host.timeout(self.oversight.bound() / 2, self.await_batches(turn.parent_height()))
-                .await;
+            // The next commit is owed only from the parent's. Half of the bound is left for the block itself.
+            let (started, parent) = (host.clock(), turn.parent_height());
+            chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
+            host.timeout(self.oversight.bound() / 2, self.await_batches(parent, started)).await;
         }
         host.sleep(turn.delay(standing.now())).await;
         let (reserve, parent) = chain
@@ -87,8 +88,8 @@ impl Proposer {
     }
 
     /// Returns once the batches that gateways write when they commit `parent` have had time to get ready.
-    async fn await_batches(&self, parent: Height) {
-        let Voter { host, spec, chain, lanes, .. } = &self.voter;
+    async fn await_batches(&self, parent: Height, started: SystemTime) {
+        let Voter { host, spec, lanes, .. } = &self.voter;
         let until = async |holds: &(dyn Fn(usize, usize) -> bool + Sync)| loop {
             let (past, short) = lanes.read(|lanes, now| lanes.voters_past(parent, now));
             if holds(past, short) {
@@ -96,8 +97,6 @@ impl Proposer {
             }
             host.sleep(limits::COMMIT_POLL).await;
         };
-        let started = host.clock();
-        chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
         until(&|past, _| past + 1 >= spec.epoch_at(ENGINE_START).quorum()).await;
         // Otherwise the last gateway to commit would miss every block. A liar can only double the wait.
         host.timeout(host.since(started), until(&|_, short| short == 0)).await;

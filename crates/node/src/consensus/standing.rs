@@ -3,9 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use futures::future::join;
-use tollway_core::{
-    clock::SteadyClock, leaders::Delay, sync::limits::UNHEARD_AFTER, voter::Hindrance,
-};
+use tollway_core::{clock::SteadyClock, sync::limits::UNHEARD_AFTER, voter::Hindrance};
 use tollway_protocol::Timestamp;
 
 use super::view_timeout;
@@ -43,8 +41,7 @@ impl Standing {
     }
 
     pub fn hindrance(&self) -> Option<Hindrance> {
-        let usual_sync = self.freshness.sync.read(Delay::median);
-        Hindrance::of_disk(self.disk_waits.longest(), usual_sync).or_else(|| {
+        Hindrance::of_disk(self.disk_waits.longest()).or_else(|| {
             Hindrance::find(&self.chain.snapshot(), self.freshness.proven_height(), self.now())
         })
     }

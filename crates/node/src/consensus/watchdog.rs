@@ -6,9 +6,9 @@ use commonware_macros::select;
 use tollway_core::{
     chain::{Chain, Entry},
     lanes::{Event, Stance},
-    leaders::{Cause, Credence, Delay, Delays, Ending, Facts, Patience, Rest, Watchdog},
+    leaders::{Cause, Ending, Facts, Rest, VotesHeard, Watchdog},
     proposer::first_block_wait,
-    sync::{Kind, VoteGuard},
+    sync::{Kind, Signed, VoteGuard},
     term::Term,
 };
 
@@ -19,9 +19,7 @@ use crate::{Host, Leaders, Watch, limits::NULLIFY_RETRY, reclocked::Pace, watch:
 #[derive(Clone, Default)]
 pub struct Oversight {
     alarm: Watch<Alarm>,
-    /// When the engine was last told that a block is saved, and how long its vote then takes to sync.
-    syncing: Watch<(Option<SystemTime>, Delay)>,
-    pub credence: Watch<Credence>,
+    votes_heard: Watch<VotesHeard>,
     /// Of the engine's timeouts.
     pub pace: Watch<Pace>,
     pub report: Watch<Report>,
@@ -54,20 +52,15 @@ impl Oversight {
         self.alarm.update(|alarm| alarm.view = alarm.view.max(view));
     }
 
+    pub fn note_vote(&self, vote: Signed, now: SystemTime) {
+        if vote.kind != Kind::Nullify {
+            let view = self.view();
+            self.votes_heard.update(|heard| heard.note(vote.view, view, now));
+        }
+    }
+
     pub fn note_nullified(&self, view: u64, now: SystemTime) {
         self.alarm.update(|alarm| alarm.nullified = Some((view, now)));
-    }
-
-    pub fn note_saved(&self, now: SystemTime) {
-        self.syncing.update(|(since, _)| *since = Some(now));
-    }
-
-    pub fn note_synced(&self, now: SystemTime) {
-        self.syncing.update(|(since, delay)| {
-            if let Some(since) = since.take() {
-                delay.record(now.duration_since(since).unwrap_or_default());
-            }
-        });
     }
 
     /// Returns once the engine's timer may fire. The engine sets it anew in each view.
@@ -111,21 +104,18 @@ impl Consensus {
             oversight.view(),
             host.clock(),
         );
-        let mut patience =
-            Patience::new(spec.epoch_at(ENGINE_START).rules(), oversight.view(), host.clock());
         let timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
         let mut rest = Rest::new(timeout, validators, host.clock());
         let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
         loop {
             let (chain, seen) = (voter.chain.snapshot(), stances.get());
             let (facts, now) = (self.facts(&leaders, &chain), host.clock());
-            let stretch = patience.review(facts.view, facts.committed_height, now)
-                * Patience::for_disks(timeout, facts.delays);
+            let decision = watchdog.review(&facts, now);
             let (term, finalized) = (Term::of(facts.view), Term::of(voter.finalized.view()));
             let resting = rest.review(term, finalized, &self.freshness.voting(), now);
-            let stretch = stretch.max(resting.unwrap_or(1));
+            let stretch = watchdog.stretch(timeout, &facts, now).max(resting.unwrap_or(1));
             oversight.pace.update(|pace| pace.stretch(stretch, now));
-            let decision = watchdog.review(&facts, now);
+            self.freshness.strikes.set(watchdog.strikes(now).try_into().unwrap_or(u16::MAX));
             if std::mem::replace(&mut stance, decision.stance) != stance {
                 lanes.apply(Event::Stance(stance));
                 if let Stance::Complaining(Term(term)) = stance {
@@ -137,7 +127,7 @@ impl Consensus {
             if oversight.alarm.read(|alarm| alarm.evicted != evicted) {
                 oversight.alarm.update(|alarm| alarm.evicted = evicted);
             }
-            self.show(&leaders, &watchdog, facts.delays, now);
+            self.show(&leaders, &watchdog, &facts, now);
             select! {
                 () = oversight.alarm.until(|alarm| alarm.view != facts.view) => {},
                 () = voter.chain.changed(&chain) => {},
@@ -162,13 +152,8 @@ impl Consensus {
         let inherited = chain.entries().filter(is_inherited).max_by_key(|it| it.header().view);
         let wait = inherited.map(|it| first_block_wait(chain.epoch().rules(), it.header(), now));
         let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
-        let sync = oversight.syncing.read(|(_, delay)| delay.median());
-        let (syncs, faults) =
-            (freshness.syncs(leaders.of(view)), voter.spec.epoch_at(ENGINE_START).faults());
-        let quorum_sync = oversight
-            .credence
-            .update(|credence| credence.review(syncs, term, faults, voter.host.clock()));
-        let delays = Delays { round_trip: freshness.round_trip(), sync, quorum_sync };
+        let (round_trip, votes_heard) = (freshness.round_trip(), oversight.votes_heard.get());
+        let shared_strikes = freshness.shared_strikes().into();
         voter.lanes.read(|lanes, now| Facts {
             view,
             committed_view,
@@ -181,12 +166,14 @@ impl Consensus {
             complaints: lanes.complaints(term, now),
             is_block_under_way,
             awaits_execution,
-            delays,
+            round_trip,
+            votes_heard,
+            shared_strikes,
         })
     }
 
-    fn show(&self, leaders: &Leaders, watchdog: &Watchdog, delays: Delays, now: SystemTime) {
-        let (metrics, bound) = (&self.voter.metrics, watchdog.bound(delays, now));
+    fn show(&self, leaders: &Leaders, watchdog: &Watchdog, facts: &Facts, now: SystemTime) {
+        let (metrics, bound) = (&self.voter.metrics, watchdog.bound(facts, now));
         metrics.leader_bound_ms.set(bound.as_millis() as i64);
         metrics.strikes.set(watchdog.strikes(now).into());
         let report = Report {

@@ -97,7 +97,7 @@ fn responses() {
             voted: Height(9),
             committed: Height(8),
             is_voting: true,
-            sync_ms: 7,
+            strikes: 7,
         }),
         Response::Compared(Box::new(finality.clone())),
         Response::Holdings(Holdings {

@@ -16,11 +16,6 @@ pub const REWRITE_TIME: Duration = Duration::from_millis(300);
 /// How often a survey that waits for more answers looks whether the block that it would need has committed.
 pub const SURVEY_POLL: Duration = Duration::from_millis(5);
 
-/// After a sync this slow, which can make the leaders' bound 8 s, a validator times its disk again whenever
-/// its journal has made no sync for so long.
-pub const SYNC_RETIMED_FROM: Duration = Duration::from_millis(250);
-pub const SYNC_RETIMED_AFTER: Duration = Duration::from_secs(5);
-
 /// How long the engine gives one peer to supply a certificate that it missed.
 pub const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_millis(800);
 

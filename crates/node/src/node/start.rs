@@ -126,8 +126,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
         move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
     };
-    let mut freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
-    freshness.sync = store.disk_waits().vote_syncs;
+    let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
     let surveys = Surveys {
         host: host.clone(),
         peers: peers.clone(),

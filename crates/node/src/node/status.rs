@@ -5,7 +5,6 @@ use tollway_core::{
     leaders::Ending,
     sync::{Activity, Condition},
     term::Term,
-    voter::Hindrance,
 };
 use tollway_ledger::State;
 use tollway_protocol::{Height, ValidatorIndex, api};
@@ -129,8 +128,6 @@ impl Node {
             let is_voting = condition.is_voting();
             drop(chain);
             self.freshness.is_voting.set(is_voting);
-            let is_left_behind = condition.hindrance == Some(Hindrance::LeftBehind);
-            self.freshness.is_unfit.set(!is_voting && !is_left_behind);
             metrics.voting.set(is_voting.into());
             let clock_behind = self.standing.clock_behind().unwrap_or_default();
             metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);

@@ -7,7 +7,7 @@ use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 use tollway_core::{
     chain::Chain,
-    leaders::{Delay, Syncs},
+    leaders::Delay,
     sync::{
         Lease, Progress, Promises, ReadRound, VotedHeight,
         limits::{
@@ -15,7 +15,7 @@ use tollway_core::{
         },
     },
 };
-use tollway_protocol::{ChainSpec, Height, ValidatorIndex};
+use tollway_protocol::{ChainSpec, Height};
 
 use crate::{
     Host, Watch,
@@ -33,10 +33,8 @@ pub struct Freshness {
     pub voted: Watch<VotedHeight>,
     /// What this node's status lately said.
     pub is_voting: Watch<bool>,
-    /// Whether it is not voting, and not because the others have left it behind.
-    pub is_unfit: Watch<bool>,
-    /// How long this node's disk takes to sync a vote.
-    pub sync: Watch<Delay>,
+    /// This node's count of failed terms.
+    pub strikes: Watch<u16>,
     lease: Watch<Lease>,
     /// How long a quorum takes to answer.
     round_trip: Watch<Delay>,
@@ -59,7 +57,7 @@ impl Freshness {
         let epoch = peers.epoch();
         let lease = Watch::new(Lease::new(epoch.rules(), epoch.quorum(), epoch.faults()));
         let (committed, voted, reads) = (Arc::new(committed), Watch::default(), Watch::default());
-        let (is_voting, is_unfit, sync, round_trip) = Default::default();
+        let (is_voting, strikes, round_trip) = Default::default();
         Self {
             host,
             peers,
@@ -67,8 +65,7 @@ impl Freshness {
             committed,
             voted,
             is_voting,
-            is_unfit,
-            sync,
+            strikes,
             lease,
             round_trip,
             reads,
@@ -80,9 +77,8 @@ impl Freshness {
     /// This validator's own answer. It has none until it has joined.
     pub fn answer(&self) -> Option<Progress> {
         let (voted, committed) = (self.voted.get().get()?, (self.committed)()?);
-        let sync = if self.is_unfit.get() { Duration::ZERO } else { self.sync.read(Delay::median) };
-        let sync_ms = sync.as_millis().try_into().unwrap_or(u16::MAX);
-        Some(Progress { voted, committed, is_voting: self.is_voting.get(), sync_ms })
+        let strikes = self.strikes.get();
+        Some(Progress { voted, committed, is_voting: self.is_voting.get(), strikes })
     }
 
     /// Whether this node has yet to commit a block at this height. A halted node waits for none.
@@ -159,17 +155,9 @@ impl Freshness {
         self.lease.read(|lease| lease.is_answered(lease.period().max(UNHEARD_AFTER), now))
     }
 
-    /// What the validators say of their disks. Without a quorum of them, this node goes by its own.
-    pub fn syncs(&self, leader: ValidatorIndex) -> Syncs {
-        let (now, own) = (self.host.clock(), self.sync.read(Delay::median));
-        self.lease.read(|lease| {
-            let Some(quorum) = lease.quorum_sync(now) else {
-                return Syncs { quorum: own, slowest: own };
-            };
-            let mut syncs = lease.syncs(now);
-            syncs.remove(leader.index());
-            Syncs { quorum, slowest: syncs.into_iter().flatten().max().unwrap_or_default() }
-        })
+    pub fn shared_strikes(&self) -> u16 {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.shared_strikes(now))
     }
 
     /// How long a quorum has lately taken to answer.
@@ -279,7 +267,7 @@ mod tests {
                     voted,
                     committed: voted.minus(1),
                     is_voting: true,
-                    sync_ms: 0,
+                    strikes: 0,
                 }))
             }
         });

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_core::{
     lanes::{Repair, limits::CLOSED_INTERVALS},
-    leaders::limits::STRIKES_MAX,
+    leaders::limits::STRIKES_QUICK,
 };
 use tollway_node::{
     Node,
@@ -59,7 +59,7 @@ fn send_proof(liar: &Liar, time: Timestamp) {
         header.sign(&liar.spec, &liar.identity)
     };
     // The lane has to stay open for a quorum, so each liar keeps to one of the first leaders.
-    let victims = liar.liars().min(STRIKES_MAX as usize);
+    let victims = liar.liars().min(STRIKES_QUICK as usize);
     let first_view = super::first_term().first_view();
     let mut leaders = liar.leaders_from(first_view).filter(|it| liar.honest.contains(it));
     let victim = leaders.nth(liar.rank() % victims).expect("every validator leads");

@@ -320,10 +320,9 @@ fn payments_go_on_while_one_clock_is_slow_and_another_validators_disk_is() {
     }
 }
 
-/// Each finalization is quick, and ends the belief in the slow disk: `journal/bug-slow-disks-outlast-every-view.md`.
+/// Each finalization is then quick, though its view is slow.
 #[test]
-#[should_panic(expected = "the slow disk is allowed for")]
-fn known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow() {
+fn payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         let [certificates, repairs] = [Channel::Certificates, Channel::Repairs].map(Traffic::On);
         for traffic in [Traffic::NotarizeVotes, certificates, repairs] {

@@ -1,0 +1,23 @@
+# One backoff
+
+**Problem.** Five things adjusted the leader's bound or the engine's timeouts: strikes, reported sync times, a belief in the slowest report, a doubling of the engine's timeouts, and the long terms of an outage.
+The general ones stopped at 11 and 4 times, so each slower case got its own detector, and [liars found the gaps between them](bug-slow-disks-outlast-every-view.md).
+
+**Decision.** Strikes set both, and may go on to half a minute. [The rules](../docs/leaders.md#the-backoff) know nothing of disks. The long terms of an outage stay, since they bound memory and judge no leader.
+
+Each row adds to the one before, and was run against the simulated scenes of slow disks and outages.
+
+| Tried | What happened |
+|---|---|
+| Any missed deadline goes on raising the bound, and a validator's return makes four terms short | Outages climbed to the longest bound too, though waiting could not help. There were 15 terms in 200 s, and each recovery needed the rule for returns |
+| Beyond the ninth strike, only a term whose votes came late counts | Outages stay at about 2 s a term, and the rule for returns went. A liar can send late votes, so beside a crash it can still make terms take half a minute |
+| The leader waits for its parent's commit with no limit, and only then starts on half its bound | Before this, syncs of 2 s and a liar that never finalized left a gateway unserved. By our reading, the bound was long enough for empty blocks, and too short for the leader's wait for batches |
+| Skip ahead by how long two terms took to end | Without it, syncs of 1 s took 11 terms and 29 s to settle among four. Even the short terms lasted 2 to 4 s, since ending one takes syncs too. Among 100 it would have been about 17 terms more |
+
+**Wrong guesses.** We expected a doubling for each f + 1 terms to be enough. That is 68 terms from 2 s to 8 s among 100. We also first shared strikes at f + 1, which would have let the liars and one slow validator set everyone's bound.
+
+**What it costs.** Disks that all turn slow together used to be allowed for after three syncs, and now cost a few terms first. A network that stays slow loses a term each time that the bound is tried lower, which settles at once in eight minutes.
+Where liars vote only to end terms, no steps are skipped, and among 100 the pause would be minutes. That was worked out, and not run.
+
+**Also changed.** A silent leader's last block gets no grace, since it has had a bound already. A block that seems overfull, and a damaged balance, no longer make a voter end the term. [We had thought](abstaining.md) that the first would come up
+in every view, but it rests on budgets that change with each frame. A block dated over a view's length ahead of the voter's clock still does.
