@@ -19,5 +19,9 @@ Each row adds to the one before, and was run against the simulated scenes of slo
 **What it costs.** Disks that all turn slow together used to be allowed for after three syncs, and now cost a few terms first. A network that stays slow loses a term each time that the bound is tried lower, which settles at once in eight minutes.
 Where liars vote only to end terms, no steps are skipped, and among 100 the pause would be minutes. That was worked out, and not run.
 
+**Why honest leaders were evicted in a row.** A new leader cuts up to 275 ms before its first block's date, and cuts again an interval after that date. A batch that just missed the first cut was up to 775 ms old at the second,
+which is past its deadline. The leader was evicted just after a commit, and that put its successor in the same place, until strikes had raised the bound. We had blamed slow voters. It showed in a simulated
+`just-in-time` run with no slow machine at all, once the bound had lost its seven syncs. Such work is now owed from the first block's date. Not cutting early would also do, but would give each liar in a row that much longer.
+
 **Also changed.** A silent leader's last block gets no grace, since it has had a bound already. A block that seems overfull, and a damaged balance, no longer make a voter end the term. [We had thought](abstaining.md) that the first would come up
 in every view, but it rests on budgets that change with each frame. A block dated over a view's length ahead of the voter's clock still does.

@@ -50,9 +50,10 @@ pub struct Facts {
     /// The view that its engine is in, and that of its last committed block.
     pub view: u64,
     pub committed_view: u64,
-    /// That block's height, and how long ago it is dated.
+    /// That block's height, and how far it is dated in the past or the future.
     pub committed_height: Height,
     pub committed_age: Duration,
+    pub committed_ahead: Duration,
     /// See [`crate::proposer::first_block_wait`].
     pub first_block_wait: Duration,
     pub owed: Owed,
@@ -132,6 +133,7 @@ pub enum Cause {
 pub struct Watchdog {
     interval: Duration,
     batch_lifetime: Duration,
+    clock_tolerance: Duration,
     majority: usize,
     started_at: SystemTime,
     backoff: Backoff,
@@ -157,6 +159,8 @@ struct Tenure {
     entered_at: SystemTime,
     /// When its first cut was due.
     leads_from: SystemTime,
+    /// The date of its first committed block.
+    first_dated: Option<SystemTime>,
     /// The latest view of it that was seen.
     view: u64,
     /// Why this node is complaining, and until when if the cause has gone.
@@ -178,6 +182,7 @@ impl Tenure {
             term: Term::of(view),
             entered_at: now,
             leads_from: now,
+            first_dated: None,
             view,
             complaint: None,
             majority: None,
@@ -194,6 +199,7 @@ impl Watchdog {
         Self {
             interval: rules.block_interval(),
             batch_lifetime: rules.batch_lifetime(),
+            clock_tolerance: rules.clock_tolerance(),
             majority: validators / 2 + 1,
             started_at: now,
             backoff: Backoff::new(rules, (validators - 1) / 3, now),
@@ -274,6 +280,11 @@ impl Watchdog {
 
     /// When work that is owed `since` has to be committed.
     fn deadline(&self, since: SystemTime, bound: Duration, now: SystemTime) -> SystemTime {
+        // A term's first cut is made before its block's date, and the second only an interval after that date.
+        let since = match self.tenure.first_dated {
+            Some(date) if since >= self.tenure.leads_from => since.max(date),
+            _ => since,
+        };
         let after = |start, allowed| start + allowed + self.waited(start, now);
         after(since, self.interval + bound).max(after(self.tenure.leads_from, bound))
     }
@@ -300,6 +311,10 @@ impl Watchdog {
             let pace = bound.max(self.interval + self.interval / SLIP_DIVISOR);
             let blocks = facts.committed_height.above(height) as u32;
             at = at.min(last + pace * blocks + self.waited(last, now));
+        } else if Term::of(facts.committed_view) == self.tenure.term {
+            let ahead = facts.committed_ahead.min(self.clock_tolerance);
+            self.tenure.first_dated = (now + ahead).checked_sub(facts.committed_age);
+            at += ahead;
         }
         self.beat = Beat { view: facts.committed_view, height: facts.committed_height, at };
     }

@@ -33,6 +33,7 @@ impl Validator {
             committed_view: view - 1,
             committed_height: Height(10),
             committed_age: Duration::ZERO,
+            committed_ahead: Duration::ZERO,
             first_block_wait: Duration::ZERO,
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
@@ -161,6 +162,24 @@ fn a_new_leaders_bound_runs_from_when_its_first_cut_is_due() {
     validator.skip_term();
     validator.facts.first_block_wait = Duration::ZERO;
     assert_eq!(validator.complains_at(), Some((3400 + BOUND_MS, NoCommit)));
+}
+
+/// Otherwise each honest leader would be evicted at its second block, and leave the next in the same place.
+#[test]
+fn a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_date() {
+    // The cut is due at 300, and its block commits at 425 and is dated 525.
+    for (owed_ms, counts_from_ms) in [(310, 525), (290, 290)] {
+        let mut validator = Validator::new(3);
+        validator.facts.first_block_wait = Duration::from_millis(300);
+        validator.skip_term();
+        validator.facts.first_block_wait = Duration::ZERO;
+        validator.wait(425);
+        validator.facts.committed_ahead = Duration::from_millis(100);
+        validator.commit();
+        validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(owed_ms), Some(LANE)));
+        let deadline = counts_from_ms + INTERVAL_MS + BOUND_MS;
+        assert_eq!(validator.complains_at(), Some((deadline, Overdue(LANE))));
+    }
 }
 
 #[test]

@@ -151,6 +151,7 @@ impl Consensus {
             |entry: &&Entry| entry.is_notarized && Term::of(entry.header().view) < term;
         let inherited = chain.entries().filter(is_inherited).max_by_key(|it| it.header().view);
         let wait = inherited.map(|it| first_block_wait(chain.epoch().rules(), it.header(), now));
+        let committed_ahead = ordered.map(|header| header.time.since(now)).unwrap_or_default();
         let committed_age = ordered.map(|header| now.since(header.time)).unwrap_or_default();
         let (round_trip, votes_heard) = (freshness.round_trip(), oversight.votes_heard.get());
         let shared_strikes = freshness.shared_strikes().into();
@@ -159,6 +160,7 @@ impl Consensus {
             committed_view,
             committed_height: ordered.map(|header| header.height).unwrap_or_default(),
             committed_age,
+            committed_ahead,
             first_block_wait: wait.unwrap_or_default(),
             owed: lanes.owed(),
             change_omitted_in: voter.epochs.omitted_in(),
