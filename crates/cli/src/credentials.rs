@@ -61,7 +61,7 @@ pub struct IssueOptions {
     /// Who it is for.
     #[arg(long)]
     name: String,
-    /// What it may read: `ledger`, `metrics`, `account:7` or `account:100-199`. Give several.
+    /// What it may read: `ledger`, `metrics`, `account:7` or `account:100-199`. `weight:5` gives it five shares of a busy node. Give several.
     #[arg(long = "scope", required = true, value_name = "SCOPE", value_delimiter = ',')]
     scopes: Vec<Scope>,
     /// The holder's public key, as `new-key` shows it [default: a new key, written beside --out]

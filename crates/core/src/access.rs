@@ -1,11 +1,13 @@
-//! Which tokens a private node accepts, and what each may read.
+//! Which tokens a node accepts, whose share each draws on, and what each may read.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, num::NonZeroU8};
 
 use tollway_protocol::{
     AccountId, ChainSpec, Code, Hash, PublicKey, Timestamp,
     access::{Claim, Scope, TOKEN_CLOCK_TOLERANCE, TOKEN_LIFETIME_MAX, Token},
 };
+
+use crate::Source;
 
 /// Whether anyone may read a node's accounts and transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,8 @@ pub struct Policy {
     pub issuers: BTreeSet<PublicKey>,
     /// The ids of credentials, and the keys of holders and issuers.
     pub revoked: BTreeSet<[u8; 32]>,
+    /// The weight of all callers without a credential, together, if it is not 1.
+    pub anonymous_weight: Option<NonZeroU8>,
 }
 
 /// Why a token is not accepted. A client is told.
@@ -97,6 +101,15 @@ impl Bearer {
 }
 
 impl Policy {
+    /// Whom an admitted bearer's work is charged to, if it has a credential. An issuer's credentials with
+    /// one name and weight are one source, so a renewal gains no second share.
+    pub fn source(&self, bearer: &Bearer) -> Option<Source> {
+        let credential = bearer.claim.credential.as_ref()?;
+        let name = Hash::of(&[&credential.issuer.0, credential.grant.name.as_bytes()]);
+        let anonymous_weight = self.anonymous_weight.map_or(1, NonZeroU8::get);
+        Some(Source::named(name, credential.weight(), anonymous_weight))
+    }
+
     pub fn admit(&self, bearer: &Bearer, now: Timestamp) -> Result<(), Denial> {
         let Claim { key, origin, expires_at, credential } = &bearer.claim;
         if !self.origins.contains(origin) {

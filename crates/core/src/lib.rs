@@ -8,6 +8,7 @@ pub mod access;
 mod caller;
 pub mod chain;
 pub mod clock;
+pub mod fair_queue;
 pub mod history;
 pub mod lanes;
 pub mod leaders;

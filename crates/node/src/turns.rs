@@ -1,22 +1,23 @@
-//! A queue for clients' work, in which addresses take turns, and then an address's connections.
+//! Runs so many pieces of clients' work at once, while the rest wait in a [`FairQueue`].
 //!
 //! A caller waits for one round of the others, however much those have asked for.
 //!
 //! A request runs only in its connection's turns at the cores, which can be seconds apart. If it were
 //! handed a turn here, that would lie idle for as long. So its work is started without it.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering},
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
-use tollway_core::{Caller, Source};
+use tollway_core::{
+    Caller, Source,
+    fair_queue::{FairQueue, Flow},
+};
+use tollway_protocol::Timestamp;
 
 use crate::Host;
 
@@ -32,22 +33,12 @@ struct Queue {
     free: usize,
     /// Whether some call is handing out the free turns. Otherwise nobody waits unless there are none.
     is_granting: bool,
-    /// By address, port and ticket.
-    waiting: Rotation<Rotation<BTreeMap<u64, Grant>>>,
+    /// Each with its ticket.
+    waiting: FairQueue<(u64, Grant)>,
     tickets: u64,
 }
 
 type Grant = Box<dyn FnOnce(Turn) + Send>;
-
-/// Members in the order of their turns. One that joins goes last, or a stream of newcomers could
-/// keep the others waiting.
-#[derive(Default)]
-struct Rotation<V> {
-    /// By key, each with its place.
-    members: BTreeMap<u64, (u64, V)>,
-    /// The keys, by place.
-    order: BTreeMap<u64, u64>,
-}
 
 /// Passed on when it is dropped.
 pub struct Turn(Turns);
@@ -62,8 +53,12 @@ pub struct Place {
 
 impl Turns {
     pub fn new(at_once: usize) -> Self {
-        let queue =
-            Queue { free: at_once, is_granting: false, waiting: Rotation::default(), tickets: 0 };
+        let queue = Queue {
+            free: at_once,
+            is_granting: false,
+            waiting: FairQueue::unbounded(),
+            tickets: 0,
+        };
         Self(Arc::new(Mutex::new(queue)))
     }
 
@@ -115,11 +110,7 @@ impl Turns {
         let mut queue = self.0.lock();
         queue.tickets += 1;
         let ticket = queue.tickets;
-        queue
-            .waiting
-            .join(caller.source().key())
-            .join(caller.connection().into())
-            .insert(ticket, grant);
+        queue.waiting.push(Flow::new(caller, None), Timestamp(0), 1, (ticket, grant));
         self.grant_free_turns(queue);
         Place { turns: self.clone(), caller, ticket }
     }
@@ -131,7 +122,7 @@ impl Turns {
             return;
         }
         while queue.free > 0
-            && let Some(grant) = queue.next()
+            && let Some((_, grant)) = queue.waiting.pop(|_| 1)
         {
             queue.free -= 1;
             MutexGuard::unlocked(&mut queue, || grant(Turn(self.clone())));
@@ -154,63 +145,11 @@ fn current_caller() -> Caller {
 impl Queue {
     /// Takes a free turn if nobody waits for it.
     fn take_unwanted(&mut self) -> bool {
-        let is_unwanted = self.free > 0 && self.waiting.members.is_empty();
+        let is_unwanted = self.free > 0 && self.waiting.size() == 0;
         if is_unwanted {
             self.free -= 1;
         }
         is_unwanted
-    }
-
-    fn remove(&mut self, source: u64, port: u64, ticket: u64) -> Option<Grant> {
-        let address = self.waiting.get(source)?;
-        let connection = address.get(port)?;
-        let grant = connection.remove(&ticket);
-        if connection.is_empty() {
-            address.leave(port);
-        }
-        if address.members.is_empty() {
-            self.waiting.leave(source);
-        }
-        grant
-    }
-
-    fn next(&mut self) -> Option<Grant> {
-        let (source, address) = self.waiting.rotate()?;
-        let (port, connection) = address.rotate()?;
-        let ticket = *connection.keys().next()?;
-        self.remove(source, port, ticket)
-    }
-}
-
-impl<V: Default> Rotation<V> {
-    fn get(&mut self, key: u64) -> Option<&mut V> {
-        self.members.get_mut(&key).map(|(_, value)| value)
-    }
-
-    /// A member keeps its place.
-    fn join(&mut self, key: u64) -> &mut V {
-        let new = || (Self::put_last(&mut self.order, key), V::default());
-        &mut self.members.entry(key).or_insert_with(new).1
-    }
-
-    fn leave(&mut self, key: u64) {
-        if let Some((place, _)) = self.members.remove(&key) {
-            self.order.remove(&place);
-        }
-    }
-
-    /// The first member, which then goes last.
-    fn rotate(&mut self) -> Option<(u64, &mut V)> {
-        let (_, key) = self.order.pop_first()?;
-        let (place, value) = self.members.get_mut(&key)?;
-        *place = Self::put_last(&mut self.order, key);
-        Some((key, value))
-    }
-
-    fn put_last(order: &mut BTreeMap<u64, u64>, key: u64) -> u64 {
-        let place = order.last_key_value().map_or(0, |(last, _)| last + 1);
-        order.insert(place, key);
-        place
     }
 }
 
@@ -224,8 +163,8 @@ impl Drop for Turn {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let (source, connection) = (self.caller.source().key(), self.caller.connection().into());
-        let grant = self.turns.0.lock().remove(source, connection, self.ticket);
+        let flow = Flow::new(self.caller, None);
+        let grant = self.turns.0.lock().waiting.remove(flow, |&(ticket, _)| ticket == self.ticket);
         // Only now that the lock is free, since it may own anything.
         drop(grant);
     }
@@ -343,6 +282,6 @@ mod tests {
         drop(first);
         drop(late);
         let queue = turns.0.lock();
-        assert_eq!((queue.free, queue.waiting.order.len()), (1, 0));
+        assert_eq!((queue.free, queue.waiting.size()), (1, 0));
     }
 }

@@ -4,7 +4,7 @@
 //! request comes from the holder of a key, and is good only at one origin and for a short time. So
 //! whoever is shown a token cannot use it at another node.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, num::NonZeroU8, str::FromStr, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ pub const CREDENTIAL_SCOPES_MAX: usize = 64;
 /// The longest text of a token. It has room for the largest credential and any origin.
 pub const TOKEN_TEXT_BYTES_MAX: usize = 4096;
 
-/// One thing that a credential lets its holder read. New variants go last.
+/// One thing that a credential lets its holder do. New variants go last.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -41,10 +41,14 @@ pub enum Scope {
     Ledger,
     /// A node's metrics, and what it knows of its peers.
     Metrics,
+    /// Its share of a busy node, beside other callers' weights. Without this it is 1.
+    Weight(NonZeroU8),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{0}` is no scope: write `ledger`, `metrics`, `account:7` or `account:100-199`")]
+#[error(
+    "`{0}` is no scope: write `ledger`, `metrics`, `account:7`, `account:100-199`, or `weight:1` to `weight:255`"
+)]
 pub struct BadScope(String);
 
 impl FromStr for Scope {
@@ -57,10 +61,11 @@ impl FromStr for Scope {
             let (first, last) = (first.parse().ok()?, last.parse().ok()?);
             (first <= last).then_some(Self::Accounts { first, last })
         };
+        let weight = || text.strip_prefix("weight:")?.parse().ok().map(Self::Weight);
         match text {
             "ledger" => Ok(Self::Ledger),
             "metrics" => Ok(Self::Metrics),
-            _ => accounts().ok_or_else(|| BadScope(text.into())),
+            _ => accounts().or_else(weight).ok_or_else(|| BadScope(text.into())),
         }
     }
 }
@@ -72,6 +77,7 @@ impl fmt::Display for Scope {
             Self::Accounts { first, last } => write!(formatter, "account:{first}-{last}"),
             Self::Ledger => formatter.write_str("ledger"),
             Self::Metrics => formatter.write_str("metrics"),
+            Self::Weight(weight) => write!(formatter, "weight:{weight}"),
         }
     }
 }
@@ -133,11 +139,18 @@ impl Credential {
         self.grant.scopes.contains(&scope)
     }
 
+    /// The largest that it names, or else 1.
+    pub fn weight(&self) -> u8 {
+        let weight =
+            |scope: &Scope| if let Scope::Weight(weight) = scope { weight.get() } else { 1 };
+        self.grant.scopes.iter().map(weight).max().unwrap_or(1)
+    }
+
     pub fn covers(&self, account: AccountId) -> bool {
         self.grant.scopes.iter().any(|scope| match *scope {
             Scope::Accounts { first, last } => (first..=last).contains(&account),
             Scope::Ledger => true,
-            Scope::Metrics => false,
+            Scope::Metrics | Scope::Weight(_) => false,
         })
     }
 }

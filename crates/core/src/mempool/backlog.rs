@@ -1,12 +1,12 @@
 //! The transfers that a gateway has accepted, and the queues in which they wait to be sent on.
 //!
-//! A queue holds only keys, and keeps those of transfers that have left by another flow or been
+//! A queue holds only handles, and keeps those of transfers that have left by another flow or been
 //! ordered through another lane. They are skipped when their turns come.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use tollway_protocol::{AccountId, Amount, Code, Header, SignedTransfer, Timestamp};
+use tollway_protocol::{AccountId, Amount, Code, Header, SignedTransfer, Timestamp, Transfer};
 
 use super::{
     BlockTimes,
@@ -14,16 +14,17 @@ use super::{
     limits::{
         CARRIED_BLOCKS, CARRIED_GROWTH, GUESSED_PART_DIVISOR, HOT_TRANSFERS_MIN,
         OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR, QUEUED_TRANSFERS_MAX, REPEATS_MAX,
+        SHORT_LIFE_INTERVALS,
     },
-    overtaken::{Overtaken, is_far_behind},
-    pending::{Entry, Key, Pending, Stage, key_of},
-    queue::{FairQueue, Flow, Flows},
+    overtaken::Overtaken,
+    pending::{Entry, Handle, Key, Pending, Stage, key_of},
     review::Overdue,
     waste::Waste,
 };
 use crate::{
     Caller, Source,
     chain::Tip,
+    fair_queue::{FairQueue, Flow, Flows},
     lanes::{Load, limits::HEAD_START_INTERVALS},
 };
 
@@ -55,13 +56,27 @@ struct Repeat {
     queued_for: Option<u8>,
 }
 
+/// What one class's queue may hold at one moment. It is worked out once for all rows of a request.
+pub(super) struct Room {
+    class: Class,
+    depth: u64,
+    /// What a block can be counted on to take from the queue.
+    part: u64,
+    /// The chain's time, and the length of a block.
+    time: Timestamp,
+    interval_ms: u64,
+    /// A transfer that expires before the first of these is about to, and one after the second is far from it.
+    soon: Timestamp,
+    late: Timestamp,
+}
+
 pub(super) struct Backlog<R> {
     pub pending: Pending<R>,
     pub waste: Waste,
     /// What was forwarded here so long ago has been taken back by its forwarder.
     pub overdue: Overdue,
     /// By class, with the caller whose flow each is in.
-    queues: [FairQueue<(Key, Caller)>; 2],
+    queues: [FairQueue<(Handle, Caller)>; 2],
     /// A queue only so that room in it is shared fairly.
     repeats: FairQueue<Repeat>,
     /// Oldest first.
@@ -75,7 +90,6 @@ pub(super) struct Backlog<R> {
     /// The time of each of the last blocks, and how many transfers it ordered for this gateway.
     ordered_here: VecDeque<(Timestamp, u64)>,
     pub accepted: u64,
-    accepted_before_block: u64,
     pub resubmitted: u64,
 }
 
@@ -94,12 +108,11 @@ impl<R> Backlog<R> {
             ordered_elsewhere: 0,
             ordered_here: VecDeque::new(),
             accepted: 0,
-            accepted_before_block: 0,
             resubmitted: 0,
         }
     }
 
-    pub fn queue(&self, class: Class) -> &FairQueue<(Key, Caller)> {
+    pub fn queue(&self, class: Class) -> &FairQueue<(Handle, Caller)> {
         &self.queues[class as usize]
     }
 
@@ -133,28 +146,29 @@ impl<R> Backlog<R> {
         recent.map(|&(_, count)| count).max().unwrap_or(0)
     }
 
-    /// Whether the flow's queue admits a transfer, after `extra` more of that flow.
-    ///
     /// The room that other gateways leave can go at any moment, as it does after an outage, and nothing
-    /// accepted is handed back. So a transfer must also have its turn in time with an equal part of each
-    /// block, or with that room, up to a few times what blocks have lately ordered for this gateway.
-    /// What is refused can go to a gateway where it is the oldest.
-    pub fn has_room(
-        &self,
-        (class, flow): (Class, Flow),
-        expires_at: Timestamp,
-        extra: u64,
-        load: &Load,
-    ) -> bool {
-        let wait = expires_at.since(load.time).saturating_sub(load.age()) / QUEUED_LIFE_DIVISOR;
-        let blocks = (wait.div_duration_f64(load.limits.interval) as u64).max(QUEUE_BLOCKS);
-        let (queue, depth) = (self.queue(class), self.depth(class, load));
+    /// accepted is handed back. So a gateway counts on an equal part of each block, or on that room, up
+    /// to a few times what blocks have lately ordered for it.
+    pub fn room(&self, caller: Caller, load: &Load, now: Timestamp) -> Room {
+        let class = Class::of(caller);
+        let depth = self.depth(class, load);
         let part =
             (CARRIED_GROWTH * self.carried(load)).min(depth / QUEUE_BLOCKS).max(load.equal_part());
+        let interval_ms = load.limits.interval.as_millis() as u64;
+        let short = load.limits.interval * SHORT_LIFE_INTERVALS;
+        let (soon, late) = (now.plus(short), now.plus(2 * short));
+        Room { class, depth, part, time: load.time.plus(load.age()), interval_ms, soon, late }
+    }
+
+    /// Whether the queue admits a transfer, after `extra` more of its flow. It must also have its turn
+    /// in time. What is refused can go to a gateway where it is the oldest.
+    pub fn has_room(&self, room: &Room, flow: Flow, expires_at: Timestamp, extra: u64) -> bool {
+        let queue = self.queue(room.class);
+        let wait_ms = expires_at.0.saturating_sub(room.time.0) / u64::from(QUEUED_LIFE_DIVISOR);
+        let in_time = (wait_ms / room.interval_ms).max(QUEUE_BLOCKS).saturating_mul(room.part);
         // When the depth falls, those who came first keep what they have queued. With far less room than
         // that, later callers would run dry between their requests, and leave their turns to the first.
-        let depth = (queue.size() / 2).clamp(depth, OVERFULL_DEPTHS_MAX * depth);
-        let in_time = blocks.saturating_mul(part);
+        let depth = (queue.size() / 2).clamp(room.depth, OVERFULL_DEPTHS_MAX * room.depth);
         queue.has_room(flow, expires_at, extra, depth)
             && (depth <= in_time || queue.is_served_within(flow, expires_at, extra, in_time))
     }
@@ -165,71 +179,46 @@ impl<R> Backlog<R> {
         }
     }
 
-    pub fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
+    fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
         let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN);
         Flow::new(caller, is_hot.then_some(sender))
     }
 
     /// The flow for a transfer that a client offers.
-    pub fn flow_of_offer(
-        &self,
-        caller: Caller,
-        signed: &SignedTransfer,
-        load: &Load,
-        now: Timestamp,
-    ) -> Flow {
-        if self.overtaken.contains(key_of(signed)) && self.is_overtaken(caller, signed, load, now) {
+    pub fn flow_of_offer(&self, room: &Room, caller: Caller, signed: &SignedTransfer) -> Flow {
+        if self.overtaken.contains(key_of(signed)) && self.is_overtaken(room, caller, signed) {
             return Flow::overtaken(caller);
         }
         self.flow(caller, signed.transfer.from)
     }
 
     /// Call it for each transfer that is refused for want of room.
-    pub fn note_refusal(
-        &mut self,
-        caller: Caller,
-        signed: &SignedTransfer,
-        load: &Load,
-        now: Timestamp,
-    ) {
-        if self.is_overtaken(caller, signed, load, now) {
+    pub fn note_refusal(&mut self, room: &Room, caller: Caller, signed: &SignedTransfer) {
+        if self.is_overtaken(room, caller, signed) {
             self.overtaken.insert(key_of(signed));
         }
     }
 
-    /// Call it for each transfer that has joined `flow`. One that is overtaken there joins the other flow
-    /// too. Its first place stays taken, so a backlog is passed by no more than its flow has room for.
-    pub fn note_acceptance(
-        &mut self,
-        (caller, flow): (Caller, Flow),
-        signed: &SignedTransfer,
-        load: &Load,
-        now: Timestamp,
-    ) {
-        if flow != Flow::overtaken(caller) && self.is_overtaken(caller, signed, load, now) {
-            self.push(Flow::overtaken(caller), caller, signed);
+    fn is_overtaken(&self, room: &Room, caller: Caller, signed: &SignedTransfer) -> bool {
+        let riders = Flow::new(caller, None);
+        signed.transfer.expires_at > room.late
+            && self.queue(room.class).first_expiry(riders).is_some_and(|first| first < room.soon)
+            && !is_forwarded(caller)
+            && self.flow(caller, signed.transfer.from) == riders
+    }
+
+    /// The entry's serial must be [`Self::accepted`]. Its sender has at least `available` to spend.
+    ///
+    /// If it is overtaken in `flow`, it joins the other flow too. Its first place stays taken, so a backlog
+    /// is passed by no more than its flow has room for.
+    pub fn insert(&mut self, room: &Room, flow: Flow, entry: Entry<R>, available: Amount) {
+        let Entry { caller, signed, .. } = entry;
+        let (item, expires_at) =
+            ((self.pending.insert(entry, available), caller), signed.transfer.expires_at);
+        self.push(flow, item, expires_at);
+        if flow != Flow::overtaken(caller) && self.is_overtaken(room, caller, &signed) {
+            self.push(Flow::overtaken(caller), item, expires_at);
         }
-    }
-
-    fn is_overtaken(
-        &self,
-        caller: Caller,
-        signed: &SignedTransfer,
-        load: &Load,
-        now: Timestamp,
-    ) -> bool {
-        let (riders, transfer) = (Flow::new(caller, None), &signed.transfer);
-        let first = self.queue(Class::of(caller)).first_expiry(riders);
-        first.is_some_and(|first| {
-            is_far_behind(transfer.expires_at, first, load.limits.interval, now)
-        }) && !is_forwarded(caller)
-            && self.flow(caller, transfer.from) == riders
-    }
-
-    /// The entry's serial must be [`Self::accepted`].
-    pub fn insert(&mut self, flow: Flow, entry: Entry<R>) {
-        self.push(flow, entry.caller, &entry.signed);
-        self.pending.insert(entry);
         self.accepted += 1;
     }
 
@@ -280,11 +269,11 @@ impl<R> Backlog<R> {
 
     /// Returns whether the caller's flow had room for it.
     fn queue_repeat(&mut self, caller: Caller, signed: &SignedTransfer) -> bool {
-        let (queue, flow) =
-            (self.queue(Class::of(caller)), self.flow(caller, signed.transfer.from));
-        let has_room = queue.has_room(flow, signed.transfer.expires_at, 0, REPEATS_MAX);
-        if has_room {
-            self.push(flow, caller, signed);
+        let (flow, expires_at) =
+            (self.flow(caller, signed.transfer.from), signed.transfer.expires_at);
+        let has_room = self.queue(Class::of(caller)).has_room(flow, expires_at, 0, REPEATS_MAX);
+        if has_room && let Some(handle) = self.pending.handle(key_of(signed)) {
+            self.push(flow, (handle, caller), expires_at);
         }
         has_room
     }
@@ -298,71 +287,78 @@ impl<R> Backlog<R> {
 
     /// Call it once for each committed block that is followed.
     pub fn pass_block(&mut self) {
-        self.accepted_before_block = self.accepted;
         self.offers.retain(|_, offers| {
             *offers /= 2;
             *offers > 0
         });
     }
 
-    fn push(&mut self, flow: Flow, caller: Caller, signed: &SignedTransfer) {
+    fn push(&mut self, flow: Flow, item @ (_, caller): (Handle, Caller), expires_at: Timestamp) {
         // A forwarder has shared its turns among its clients. By expiry, its backlog would pass them again.
-        let order = if is_forwarded(caller) { Timestamp(0) } else { signed.transfer.expires_at };
-        let item = (key_of(signed), caller);
+        let order = if is_forwarded(caller) { Timestamp(0) } else { expires_at };
         self.queues[Class::of(caller) as usize].push(flow, order, 1, item);
     }
 }
 
 /// Going out, and coming back.
 impl<R> Backlog<R> {
-    /// The next transfer of these flows from an address that `may_go`, with its serial. It is then at `stage`.
+    /// The next transfer of these flows from a source that `may_go`, with its serial. It is then at `stage`.
     pub fn dequeue(
         &mut self,
         (class, flows): (Class, Flows),
         stage: Stage,
         may_go: impl Fn(Source) -> bool,
         tip: &Tip,
-        now: Timestamp,
+        times: &BlockTimes,
     ) -> Option<(u64, Outgoing)> {
         loop {
             let quantum = |source| if may_go(source) { self.waste.quantum(source) } else { 0 };
-            let (key, caller) = self.queues[class as usize].pop_from(flows, quantum)?;
-            let Some(&mut Entry { signed, debit, serial, handed_at, .. }) =
-                self.pending.advance(key, Stage::Queued, stage)
+            let (handle, caller) = self.queues[class as usize].pop_from(flows, quantum)?;
+            let Some(&mut Entry { signed, serial, handed_at, .. }) =
+                self.pending.advance(handle, Stage::Queued, stage)
             else {
                 continue;
             };
-            if handed_at.is_some_and(|at| self.overdue.covers(at, now)) {
-                self.pending.remove(&signed);
-                continue;
-            }
-            let times = BlockTimes::at(tip, now);
-            // A block since its acceptance may have spent its sender's money.
-            let is_unpayable = serial < self.accepted_before_block && tip.reserve.is_exact() && {
-                let others = Amount(self.pending.under_way(key.0).debits.0 - debit.0);
-                let verdict = tip.reserve.preview(&signed.transfer, times.next_min, others);
-                matches!(verdict, Err(Code::InsufficientReserve | Code::Duplicate))
-            };
-            if !is_unpayable && signed.transfer.expires_at >= times.spreading_min {
+            if handed_at.is_some_and(|at| self.overdue.covers(at, times.now)) {
+                self.pending.remove(key_of(&signed));
+            } else if signed.transfer.expires_at < times.spreading_min
+                || self.is_unpayable(&signed.transfer, tip)
+            {
+                self.park(key_of(&signed), stage);
+            } else {
                 return Some((serial, Outgoing { signed, caller }));
             }
-            self.park(key, stage);
         }
+    }
+
+    /// Whether blocks have spent the money for a transfer that has just left the queue. The sender's
+    /// transfers that are still queued do not count, or the oldest would give way to them.
+    fn is_unpayable(&mut self, transfer: &Transfer, tip: &Tip) -> bool {
+        if !self.pending.is_doubted(transfer.from) || !tip.reserve.is_exact() {
+            return false;
+        }
+        let available = tip.reserve.available(transfer.from).unwrap_or_default();
+        self.pending.note_available(transfer.from, available);
+        self.pending.under_way(transfer.from).sent > available
     }
 
     /// Puts a transfer back in its caller's flow, if it is at `stage`.
     pub fn requeue(&mut self, key: Key, stage: Stage) {
-        if let Some(&mut Entry { signed, caller, .. }) =
-            self.pending.advance(key, stage, Stage::Queued)
+        if let Some(handle) = self.pending.handle(key)
+            && let Some(&mut Entry { signed, caller, .. }) =
+                self.pending.advance(handle, stage, Stage::Queued)
         {
-            self.push(self.flow(caller, key.0), caller, &signed);
+            let flow = self.flow(caller, signed.transfer.from);
+            self.push(flow, (handle, caller), signed.transfer.expires_at);
             self.resubmitted += 1;
         }
     }
 
     /// Sets a transfer aside until it is judged again after a block, if it is at `stage`.
     pub fn park(&mut self, key: Key, stage: Stage) {
-        if self.pending.advance(key, stage, Stage::Parked).is_some() {
+        if let Some(handle) = self.pending.handle(key)
+            && self.pending.advance(handle, stage, Stage::Parked).is_some()
+        {
             self.parked.push(key);
         }
     }

@@ -1,7 +1,7 @@
 //! Submissions that wait for their signatures to be checked, in batches that span requests.
 //!
 //! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
-//! One forgery fails a whole batch, so each submission from an address in debt is checked alone.
+//! One forgery fails a whole batch, so each submission from a source in debt is checked alone.
 
 use std::{hint::black_box, sync::Arc, time::Duration};
 
@@ -15,10 +15,14 @@ use super::{
         QUEUED_TRANSFERS_MAX, SIGNATURE_BATCH_MAX, SIGNATURE_BATCH_WORTH_A_CORE,
         UNVERIFIED_TRANSFERS_MAX,
     },
-    queue::{FairQueue, Flow},
     waste::Waste,
 };
-use crate::{Caller, Limit, access::Privacy, chain::Tip};
+use crate::{
+    Caller, Limit,
+    access::Privacy,
+    chain::Tip,
+    fair_queue::{FairQueue, Flow},
+};
 
 /// At most [`SIGNATURE_BATCH_MAX`] rows of one request. Each moves from `undecided` to the verdict.
 pub struct Submission<R> {
@@ -35,8 +39,9 @@ pub struct Submission<R> {
 pub(super) struct Candidate {
     pub row: Row,
     pub signed: SignedTransfer,
-    /// Known once it is checked.
+    /// Both are known once it is checked. The second is what the reserve lets its sender spend.
     pub debit: Amount,
+    pub available: Amount,
     /// A refusal that may be given only if the row proves to be signed.
     withheld: Option<Code>,
 }
@@ -76,8 +81,13 @@ impl Verdict {
 impl<R> Submission<R> {
     pub fn new(caller: Caller, submitter: R, first_row: Row, rows: &[SignedTransfer]) -> Self {
         assert!((1..=SIGNATURE_BATCH_MAX).contains(&rows.len()), "a request is split in parts");
-        let candidate =
-            |(row, &signed)| Candidate { row, signed, debit: Amount::ZERO, withheld: None };
+        let candidate = |(row, &signed)| Candidate {
+            row,
+            signed,
+            debit: Amount::ZERO,
+            available: Amount::ZERO,
+            withheld: None,
+        };
         let undecided = (first_row..).zip(rows).map(candidate).collect();
         let (verdict, privacy) = (Verdict::default(), Privacy::Public);
         Self { submitter, verdict, caller, privacy, handed_at: None, undecided }
@@ -103,7 +113,7 @@ impl<R> Submission<R> {
 pub(super) struct Checks<R> {
     queue: FairQueue<Submission<R>>,
     cores: usize,
-    /// The checks under way for addresses that are not in debt, and for those that are.
+    /// The checks under way for sources that are not in debt, and for those that are.
     running: [usize; 2],
     /// Each connection's transfers that are queued or being checked.
     unverified: HashMap<Caller, u64>,
@@ -141,8 +151,7 @@ impl<R> Checks<R> {
         let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
         // Earlier connections keep their larger shares, so an address can exceed the depth. Its
         // shares then shrink in proportion, or they would add up until none of its clients got in.
-        let held =
-            self.queue.address_size(submission.caller.source()).max(UNVERIFIED_TRANSFERS_MAX);
+        let held = self.queue.source_size(submission.caller.source()).max(UNVERIFIED_TRANSFERS_MAX);
         let depth = UNVERIFIED_TRANSFERS_MAX.pow(2) / held;
         if size > 0 && !self.queue.has_room(flow, Timestamp(0), size - 1, depth) {
             submission.refuse_all(Limit::SignatureChecks);
@@ -208,19 +217,19 @@ impl<R> Check<R> {
             submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.from)));
             submission.verdict.bases.push(keys.clone());
             let privacy = submission.privacy;
-            submission.sift(
-                |Candidate { signed: SignedTransfer { transfer, .. }, debit, withheld, .. }| {
-                    let time = times.judging_time(transfer.expires_at);
-                    match tip.reserve.preview(transfer, time, Amount::ZERO) {
-                        Ok(worst_case) => *debit = worst_case,
-                        Err(code) if privacy.withholds(code) => *withheld = Some(code),
-                        Err(code) => return Err(code),
-                    }
-                    times.check_margin(transfer.expires_at)?;
-                    // This checks a new account's key, which is slow, so it comes last.
-                    transfer.worst_case_debit(tip.reserve.rules()).map(drop)
-                },
-            );
+            submission.sift(|Candidate { signed, debit, available, withheld, .. }| {
+                let transfer = &signed.transfer;
+                let time = times.judging_time(transfer.expires_at);
+                match tip.reserve.preview(transfer, time, Amount::ZERO) {
+                    Ok(worst_case) => *debit = worst_case,
+                    Err(code) if privacy.withholds(code) => *withheld = Some(code),
+                    Err(code) => return Err(code),
+                }
+                *available = tip.reserve.available(transfer.from).unwrap_or_default();
+                times.check_margin(transfer.expires_at)?;
+                // This checks a new account's key, which is slow, so it comes last.
+                transfer.worst_case_debit(tip.reserve.rules()).map(drop)
+            });
         }
 
         let all = || self.submissions.iter().flat_map(|(_, submission)| submission.transfers());

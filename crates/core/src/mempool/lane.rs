@@ -1,6 +1,6 @@
 //! The transfers that this gateway has put in its own lane, and who brought them.
 //!
-//! A transfer can hold its place in the lane and then be refused, which pays no fee. So an address
+//! A transfer can hold its place in the lane and then be refused, which pays no fee. So a source
 //! may hold only as many places as it leaves free, plus as many as the last block ordered for it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -10,7 +10,6 @@ use tollway_protocol::{
     Batch, BatchHeader, Block, ChainSpec, LaneTip, SecretKey, SignedTransfer, Timestamp,
 };
 
-use super::copiers::Fates;
 use crate::{
     Caller, Source,
     lanes::{LaneBatch, Load, Writer},
@@ -47,11 +46,17 @@ pub(super) struct Returned {
     pub guests: BTreeMap<u16, Fates>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Fates {
+    pub ordered: u64,
+    pub refused: u64,
+}
+
 pub(super) struct Lane {
     /// A transfer holds its place even after another lane has had it ordered, and it is no longer
     /// pending. So the callers are kept with the batch.
     writer: Writer<(Arc<Batch>, Vec<Caller>)>,
-    /// The places that each address holds, and how many of its transfers the last block ordered.
+    /// The places that each source holds, and how many of its transfers the last block ordered.
     held: HashMap<Source, u64>,
     paid: HashMap<Source, u64>,
     /// When to write a batch that is not full. `None` while there is nothing to write.
@@ -121,7 +126,7 @@ impl Lane {
         Some(self.write_at?.min(now.plus(half)).max(Timestamp(now.0 + 1)))
     }
 
-    /// Whether the address may take one more place in a lane that has so many `free`.
+    /// Whether the source may take one more place in a lane that has so many `free`.
     pub fn may_hold(&self, source: Source, free: u64) -> bool {
         self.places_for(source, free) > 0
     }

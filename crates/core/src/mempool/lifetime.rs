@@ -12,6 +12,8 @@ use crate::chain::Tip;
 /// What a gateway knows and expects of block times at one moment.
 #[derive(Clone, Copy)]
 pub struct BlockTimes {
+    /// By this node's clock.
+    pub now: Timestamp,
     /// The latest committed block's. Only this shows that a transfer has expired.
     committed: Timestamp,
     /// The next block's, by this node's clock, which may be wrong.
@@ -35,7 +37,7 @@ impl BlockTimes {
         let margin = (rules.block_interval() * QUEUE_BLOCKS as u32)
             .min(rules.lifetime_max() / EXPIRY_MARGIN_DIVISOR_MIN);
         let (expiry_min, spreading_min) = (next.plus(margin), next_min.plus(margin / 2));
-        Self { committed, next, next_min, expiry_min, spreading_min }
+        Self { now, committed, next, next_min, expiry_min, spreading_min }
     }
 
     /// The block time at which to apply the admission rule. At that time the rule says `Expired`

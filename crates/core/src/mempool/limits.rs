@@ -74,7 +74,7 @@ pub const REPEATS_MAX: u64 = 1 << 14;
 /// It takes this many ordered transfers, or about this many blocks, to pay off one that was wasted.
 pub const DEBT_BLOCKS: u64 = 16;
 
-/// Addresses whose debts are remembered.
+/// Anonymous addresses whose debts are remembered.
 pub const DEBTORS_MAX: usize = 1 << 16;
 
 /// The longest pause for a sender that keeps overspending, and how long after it the throttle lasts.

@@ -15,11 +15,11 @@
 //! `R` is the caller's handle on a request. Every transfer of a client ends with one [`Notice`] to it.
 //!
 //! One task calls the machine for every client, so the machine does no cryptography. Signatures and
-//! the keys of new accounts are checked once, in a [`Check`], which runs on another thread.
+//! the keys of new accounts are checked once, in a [`Check`], which runs on another thread. That also
+//! looks each sender up in the reserve, so that the machine seldom has to.
 
 mod backlog;
 mod checks;
-mod copiers;
 mod forward;
 mod lag;
 mod lane;
@@ -28,7 +28,6 @@ pub mod limits;
 mod outlet;
 mod overtaken;
 mod pending;
-mod queue;
 mod review;
 mod waste;
 
@@ -55,7 +54,7 @@ pub use self::{
     lifetime::BlockTimes,
 };
 use crate::{
-    Caller, Roster,
+    Caller, Roster, Source,
     access::Privacy,
     chain::Tip,
     lanes::{LaneLimits, Load, Offer, Queued, Writer},
@@ -74,6 +73,12 @@ pub struct Ordered<R> {
     pub index: u16,
     pub submitter: R,
     pub row: Row,
+}
+
+/// A transfer's worst-case debit, and what its sender has at least.
+struct Funds {
+    debit: Amount,
+    available: Amount,
 }
 
 pub struct Mempool<R> {
@@ -123,10 +128,13 @@ impl<R: Clone> Mempool<R> {
         if let Some(peer) = caller.peer() {
             *handed_at = Some(now);
             if self.roster.index_of(peer).is_some() {
-                *caller = Caller::new(self.outlet.copiers.source_of(peer.0), peer.0);
+                let is_copier = self.backlog.waste.is_copier(peer);
+                let source = if is_copier { Source::COPIERS } else { Source::GUESTS };
+                *caller = Caller::new(source, peer.0);
             }
         }
-        let (tip, class) = (self.tip.clone(), Class::of(*caller));
+        let (tip, room) = (self.tip.clone(), self.backlog.room(*caller, load, now));
+        let tip_and_times = tip.as_deref().map(|tip| (tip, BlockTimes::at(tip, now)));
         let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
         undecided.retain(|&Candidate { row, signed, .. }| {
             if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
@@ -135,16 +143,16 @@ impl<R: Clone> Mempool<R> {
             }
             let Transfer { from, expires_at, .. } = signed.transfer;
             self.backlog.count_offer(from);
-            let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
+            let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
             let ahead = ahead.entry(flow).or_insert(unverified);
-            let judged = match &tip {
-                _ if !self.backlog.has_room((class, flow), expires_at, *ahead, load) => {
-                    self.backlog.note_refusal(*caller, &signed, load, now);
+            let judged = match tip_and_times {
+                _ if !self.backlog.has_room(&room, flow, expires_at, *ahead) => {
+                    self.backlog.note_refusal(&room, *caller, &signed);
                     Err(Code::Overloaded)
                 }
                 // Even whether a row takes room among the checks must not depend on its sender.
                 Some(_) if *privacy == Privacy::Private => Ok(()),
-                Some(tip) => self.judge_new(tip, &signed, now, true),
+                Some((tip, times)) => self.screen(tip, &signed, &times),
                 None => Err(Code::NotReady),
             };
             *ahead += u64::from(judged.is_ok());
@@ -183,25 +191,30 @@ impl<R: Clone> Mempool<R> {
                 continue;
             };
             verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
-            let (times, class) = (BlockTimes::at(tip, now), Class::of(*caller));
-            for Candidate { row, signed, debit, .. } in undecided.drain(..) {
+            let (times, room) = (BlockTimes::at(tip, now), self.backlog.room(*caller, load, now));
+            for Candidate { row, signed, debit, available, .. } in undecided.drain(..) {
                 if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
                     verdict.repeat(row, signed, outcome);
                     continue;
                 }
                 let expires_at = signed.transfer.expires_at;
-                let flow = self.backlog.flow_of_offer(*caller, &signed, load, now);
-                let has_room = self.backlog.has_room((class, flow), expires_at, 0, load);
-                let judged = (self.judge_new(tip, &signed, now, is_same_tip))
-                    .and(times.check_margin(expires_at))
-                    .and(has_room.then_some(()).ok_or(Code::Overloaded));
-                if let Err(code) = judged {
-                    if privacy.withholds(code) {
-                        self.backlog.waste.charge(caller.source(), None);
+                let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
+                let known = is_same_tip.then_some(Funds { debit, available });
+                let judged = self.judge_new(tip, &signed, &times, known).and_then(|available| {
+                    times.check_margin(expires_at)?;
+                    let has_room = self.backlog.has_room(&room, flow, expires_at, 0);
+                    if has_room { Ok(available) } else { Err(Code::Overloaded) }
+                });
+                let available = match judged {
+                    Ok(available) => available,
+                    Err(code) => {
+                        if privacy.withholds(code) {
+                            self.backlog.waste.charge(caller.source(), None);
+                        }
+                        verdict.refuse(row, code);
+                        continue;
                     }
-                    verdict.refuse(row, code);
-                    continue;
-                }
+                };
                 let entry = Entry {
                     signed,
                     debit,
@@ -213,8 +226,7 @@ impl<R: Clone> Mempool<R> {
                     retries: 0,
                     stage: Stage::Queued,
                 };
-                self.backlog.insert(flow, entry);
-                self.backlog.note_acceptance((*caller, flow), &signed, load, now);
+                self.backlog.insert(&room, flow, entry, available);
             }
         }
         submissions
@@ -280,7 +292,11 @@ impl<R: Clone> Mempool<R> {
             self.end_ordered(block, &mut notify);
         }
         let last = block.or(tip.as_ref().map(|tip| &*tip.block));
+        let next = self.height.map(Height::next).filter(|_| block.is_some());
         if let Some(block) = last.filter(|block| Some(block.height()) > self.height) {
+            if Some(block.height()) != next {
+                self.backlog.pending.doubt_all();
+            }
             self.height = Some(block.height());
             self.outlet.follow(&mut self.backlog, block);
             self.end_expired(block.header().time, &mut notify);
@@ -325,35 +341,48 @@ impl<R: Clone> Mempool<R> {
         }
     }
 
-    /// Whether the sender can add `transfer` to those that it has under way. For most there are none,
-    /// and then a transfer that `fits_alone` needs no look at the reserve.
-    fn judge(
-        &self,
-        tip: &Tip,
-        transfer: &Transfer,
-        time: Timestamp,
-        fits_alone: bool,
-    ) -> Result<(), Code> {
-        let under_way = self.backlog.pending.under_way(transfer.from);
-        let is_allowed = self.backlog.waste.allows(transfer.from, under_way.transfers);
-        if !fits_alone || !is_allowed || under_way.transfers > 0 {
-            tip.reserve.preview(transfer, time, under_way.debits)?;
-        }
-        is_allowed.then_some(()).ok_or(Code::SenderThrottled)
+    /// Refuses a row that has yet to be checked, if what its sender has pending rules it out. The check
+    /// judges it alone, so a sender with nothing under way is taken to have enough.
+    fn screen(&self, tip: &Tip, signed: &SignedTransfer, times: &BlockTimes) -> Result<(), Code> {
+        let under_way = self.backlog.pending.under_way(signed.transfer.from);
+        let debit = signed.transfer.debit_if_key_is_sound(tip.reserve.rules())?;
+        let available = if under_way.transfers == 0 { debit } else { under_way.available };
+        self.judge_new(tip, signed, times, Some(Funds { debit, available })).map(drop)
     }
 
-    /// As [`Self::judge`], for bytes that are not pending.
+    /// As [`Self::judge`], for bytes that are not pending. It looks at the reserve only if the funds that
+    /// are `known` leave a doubt, or to give the first reason for a refusal.
     fn judge_new(
         &self,
         tip: &Tip,
         signed: &SignedTransfer,
-        now: Timestamp,
-        fits_alone: bool,
-    ) -> Result<(), Code> {
-        let time = BlockTimes::at(tip, now).judging_time(signed.transfer.expires_at);
-        self.judge(tip, &signed.transfer, time, fits_alone)?;
-        // Another transfer with this id is pending. It may never be ordered, so this is no duplicate.
-        self.backlog.pending.get(key_of(signed)).map_or(Ok(()), |_| Err(Code::IdPending))
+        times: &BlockTimes,
+        known: Option<Funds>,
+    ) -> Result<Amount, Code> {
+        let Backlog { pending, waste, .. } = &self.backlog;
+        let Transfer { from, expires_at, .. } = signed.transfer;
+        let (under_way, is_id_pending) =
+            (pending.under_way(from), pending.get(key_of(signed)).is_some());
+        if let Some(Funds { debit, available }) = known
+            && available.checked_sub(under_way.debits) >= Some(debit)
+            && waste.allows(from, under_way.transfers)
+            && !is_id_pending
+        {
+            return Ok(available);
+        }
+        let available = self.judge(tip, &signed.transfer, times.judging_time(expires_at))?;
+        // The other transfer with this id may never be ordered, so this is no duplicate.
+        if is_id_pending { Err(Code::IdPending) } else { Ok(available) }
+    }
+
+    /// What the sender can spend, if it can add `transfer` to those that it has under way.
+    fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
+        let under_way = self.backlog.pending.under_way(transfer.from);
+        tip.reserve.preview(transfer, time, under_way.debits)?;
+        if !self.backlog.waste.allows(transfer.from, under_way.transfers) {
+            return Err(Code::SenderThrottled);
+        }
+        Ok(tip.reserve.available(transfer.from).unwrap_or_default())
     }
 
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
@@ -365,7 +394,7 @@ impl<R: Clone> Mempool<R> {
         for (number, (_, batch)) in parts {
             let mut transfers = Vec::new();
             for (index, signed) in (0..).zip(batch.transfers()) {
-                let Some(entry) = self.backlog.pending.remove_id(key_of(signed)) else { continue };
+                let Some(entry) = self.backlog.pending.remove_ordered(signed) else { continue };
                 if entry.signed == *signed {
                     self.backlog.waste.credit(entry.caller.source(), signed.transfer.from);
                     transfers.push(Ordered { index, submitter: entry.submitter, row: entry.row });
@@ -397,11 +426,15 @@ impl<R: Clone> Mempool<R> {
         notify(Notice::Released { submitter, row, signed });
     }
 
-    /// Queues again each parked transfer that the next block could take.
+    /// Queues again each parked transfer that the next block could take. The earliest expiries have the
+    /// first claim on their senders' money. If too many are left, those that were parked first are dropped.
     fn resubmit(&mut self, tip: &Tip, times: BlockTimes, notify: &mut impl FnMut(Notice<R>)) {
-        let parked = std::mem::take(&mut self.backlog.parked);
-        let surplus = parked.len().saturating_sub(PARKED_TRANSFERS_MAX);
-        for (number, key) in parked.into_iter().enumerate() {
+        let keys = std::mem::take(&mut self.backlog.parked);
+        let surplus = keys.len().saturating_sub(PARKED_TRANSFERS_MAX);
+        let (mut parked, mut left) = (Vec::from_iter(keys.into_iter().enumerate()), Vec::new());
+        let age = |entry: &Entry<R>| (entry.signed.transfer.expires_at, entry.serial);
+        parked.sort_by_cached_key(|&(_, key)| self.backlog.pending.get(key).map(age));
+        for (number, key) in parked {
             let Some(entry) = self.backlog.pending.get(key).filter(|it| it.stage == Stage::Parked)
             else {
                 continue;
@@ -410,18 +443,21 @@ impl<R: Clone> Mempool<R> {
             let expires_at = signed.transfer.expires_at;
             // By a fast clock a live transfer would be left to expire.
             let time = times.judging_time(expires_at).min(times.next_min);
-            match self.judge(tip, &signed.transfer, time, false) {
-                Ok(()) if expires_at >= times.spreading_min => {
-                    self.backlog.requeue(key, Stage::Parked)
+            match self.judge(tip, &signed.transfer, time) {
+                Ok(available) if expires_at >= times.spreading_min => {
+                    self.backlog.requeue(key, Stage::Parked);
+                    self.backlog.pending.note_available(key.0, available);
                 }
                 verdict if number < surplus || verdict == Err(Code::Duplicate) => {
                     let Entry { submitter, row, .. } =
-                        self.backlog.pending.remove(&signed).expect("it is parked");
+                        self.backlog.pending.remove(key).expect("it is parked");
                     notify(Notice::Released { submitter, row, signed });
                 }
-                _ => self.backlog.parked.push(key),
+                _ => left.push((number, key)),
             }
         }
+        left.sort_unstable_by_key(|&(number, _)| number);
+        self.backlog.parked.extend(left.into_iter().map(|(_, key)| key));
     }
 }
 

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp, ValidatorIndex};
 
 use super::{
+    BlockTimes,
     backlog::{Backlog, Class},
-    copiers::Copiers,
     forward::{Forwarder, Role},
-    lane::{Batching, Lane, Outgoing, OwnBatch, Returned},
+    lane::{Batching, Fates, Lane, Outgoing, OwnBatch, Returned},
     limits::FORWARD_TICK,
     pending::{Stage, key_of},
-    queue::Flows,
     review::Reviews,
 };
 use crate::{
-    Source,
+    PeerId, Source,
     chain::Tip,
+    fair_queue::Flows,
     lanes::{Load, Offer, Queued},
 };
 
@@ -29,7 +29,9 @@ pub(super) struct Outlet {
     /// The same for followers. With only their turns among the clients, what they handed over as a flood
     /// began would take blocks to write, and their light clients would wait behind it.
     lent_to_followers: u64,
-    pub copiers: Copiers,
+    /// Copies that any validator may cause in a block, as it does when it takes transfers back.
+    /// From all validators together they come to one equal part.
+    tolerated_copies: u64,
     forwarder: Forwarder,
     /// When to forward next, while there is more than the lane can take.
     forward_at: Option<Timestamp>,
@@ -44,7 +46,7 @@ impl Outlet {
             lane: None,
             lent: 0,
             lent_to_followers: 0,
-            copiers: Copiers::default(),
+            tolerated_copies: 0,
             forwarder: Forwarder::new(seed),
             forward_at: None,
             reviews: Reviews::default(),
@@ -61,10 +63,10 @@ impl Outlet {
         now: Timestamp,
     ) -> Option<Batching> {
         let lane = self.lane.as_mut()?;
-        self.copiers.note_load(load);
+        self.tolerated_copies = load.equal_part().div_ceil(load.limits.lanes);
         let [clients, guests] =
             [Class::Client, Class::Guest].map(|class| backlog.queue(class).size());
-        let copied = backlog.queue(Class::Guest).address_size(Source::COPIERS);
+        let copied = backlog.queue(Class::Guest).source_size(Source::COPIERS);
         let held_by_copiers = lane.held_by(Source::COPIERS);
         let for_copiers =
             lane.places_for(Source::COPIERS, load.spare()).max(load.guaranteed(held_by_copiers));
@@ -75,8 +77,8 @@ impl Outlet {
         let count = lane.due(clients + guests, clients + may_go, load, now);
         let for_guests = may_go.min(count.div_ceil(2).max(count.saturating_sub(clients)));
         let places = load.limits.transfers_written().saturating_sub(load.own);
-        let mut outgoing = Vec::new();
-        let followers = backlog.queue(Class::Client).address_size(Source::FORWARDERS);
+        let (mut outgoing, times) = (Vec::new(), BlockTimes::at(tip, now));
+        let followers = backlog.queue(Class::Client).source_size(Source::FORWARDERS);
         let for_followers = count.min(for_guests + followers.min(self.lent_to_followers));
         let rounds = [
             (Class::Guest, None, for_guests),
@@ -92,7 +94,8 @@ impl Outlet {
                     };
                     has_place && only.is_none_or(|only| only == source)
                 };
-                let next = backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, now);
+                let next =
+                    backlog.dequeue((class, Flows::All), Stage::InLane, may_hold, tip, &times);
                 let Some((serial, next)) = next else { break };
                 lane.hold(next.caller.source());
                 match next.caller.source() {
@@ -126,7 +129,7 @@ impl Outlet {
         let kept = self.lane.as_ref().and_then(|lane| lane.room_in_time(load));
         let queue = backlog.queue(Class::Client);
         let mut excess = queue.size().saturating_sub(kept.unwrap_or(0));
-        excess = excess.min(queue.size() - queue.address_size(Source::FORWARDERS));
+        excess = excess.min(queue.size() - queue.source_size(Source::FORWARDERS));
         let next_tick = now.plus(FORWARD_TICK);
         let is_waiting = self.forward_at.take().filter(|&at| now < at && at <= next_tick);
         if excess == 0 || is_waiting.is_some() {
@@ -140,13 +143,14 @@ impl Outlet {
             (Some(_), None) => (Role::ValidatorWithoutLane, Flows::All),
             (None, _) => (Role::Follower, Flows::All),
         };
-        let mut handed = Vec::new();
+        let (mut handed, times) = (Vec::new(), BlockTimes::at(tip, now));
         for (offer, room) in self.forwarder.rank(offers(), role, load, now) {
             let count = excess.min(room);
             excess -= count;
             let is_direct = |source| source != Source::FORWARDERS;
-            let next =
-                |_| backlog.dequeue((Class::Client, flows), Stage::Forwarded, is_direct, tip, now);
+            let next = |_| {
+                backlog.dequeue((Class::Client, flows), Stage::Forwarded, is_direct, tip, &times)
+            };
             let outgoing = in_order_of_acceptance((0..count).map_while(next).collect());
             let transfers: Vec<_> = outgoing.into_iter().map(|outgoing| outgoing.signed).collect();
             if transfers.is_empty() {
@@ -180,7 +184,11 @@ impl Outlet {
     pub fn follow<R>(&mut self, backlog: &mut Backlog<R>, block: &Block) {
         let returned = self.lane.as_mut().map(|lane| lane.follow(block));
         let Returned { refused, dropped, guests } = returned.unwrap_or_default();
-        self.copiers.follow(guests);
+        for (validator, Fates { ordered, refused }) in guests {
+            if refused > self.tolerated_copies && 2 * refused > ordered {
+                backlog.waste.charge_copier(PeerId(validator));
+            }
+        }
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
         for Outgoing { signed, caller } in &refused {
             if backlog.pending.holds(signed) {
@@ -199,11 +207,11 @@ impl Outlet {
     pub fn queued_for_lane<R>(&self, backlog: &Backlog<R>, load: &Load) -> Option<Queued> {
         let clients = backlog.queue(Class::Client);
         // Copiers cannot take all of the spare room, so what they have queued must not hide it.
-        let copied = backlog.queue(Class::Guest).address_size(Source::COPIERS);
+        let copied = backlog.queue(Class::Guest).source_size(Source::COPIERS);
         self.lane.as_ref().filter(|lane| lane.is_open(load)).map(|_| Queued {
             transfers: backlog.queued() - copied,
-            forwarded: clients.address_size(Source::FORWARDERS),
-            addresses: clients.addresses_with(Source::FORWARDERS),
+            forwarded: clients.source_size(Source::FORWARDERS),
+            addresses: clients.sharing_with(Source::FORWARDERS),
             forwarders: clients.connections(Source::FORWARDERS),
         })
     }

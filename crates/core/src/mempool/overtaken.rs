@@ -7,15 +7,9 @@
 //! A client that drains a backlog loses few turns by this. Its new transfers find little room, and
 //! it offers only its oldest again.
 
-use std::time::Duration;
-
 use foldhash::HashSet;
-use tollway_protocol::Timestamp;
 
-use super::{
-    limits::{OVERTAKEN_TRANSFERS_MAX, SHORT_LIFE_INTERVALS},
-    pending::Key,
-};
+use super::{limits::OVERTAKEN_TRANSFERS_MAX, pending::Key};
 
 /// The refused transfers, in a newer half and an older, which is forgotten when the newer is full.
 #[derive(Default)]
@@ -33,15 +27,4 @@ impl Overtaken {
     pub fn contains(&self, key: Key) -> bool {
         self.0.iter().any(|half| half.contains(&key))
     }
-}
-
-/// Whether a flow's `first` transfer is about to expire, and one that `expires_at` is far from it.
-pub(super) fn is_far_behind(
-    expires_at: Timestamp,
-    first: Timestamp,
-    interval: Duration,
-    now: Timestamp,
-) -> bool {
-    let short = interval * SHORT_LIFE_INTERVALS;
-    first < now.plus(short) && expires_at > now.plus(2 * short)
 }

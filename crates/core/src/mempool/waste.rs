@@ -1,11 +1,14 @@
 //! Who pays for work that earns no fee: forgeries, and transfers that are spread and cannot be paid.
 //!
-//! The address that brought them goes into debt, which its ordered transfers and time pay off. Honest
-//! clients can share that address, so a debtor is slowed and never refused: its turns are half as long,
+//! The source that brought them goes into debt, which its ordered transfers and time pay off. Honest
+//! clients can share a source, so a debtor is slowed and never refused: its turns are half as long,
 //! its transfers are checked apart from others', and all debtors together get half of the cores.
 //!
 //! A sender can also overspend through many gateways at once, from any number of addresses. Nobody
 //! else can make it do so. So a sender that wastes more than it gets ordered is throttled.
+//!
+//! A validator can hand the same transfers to every lane, so that one fee takes all spare room. It then
+//! goes into debt too. A lying lane can make copies of anyone's transfers, so a *copier* is not shut out.
 
 use foldhash::HashMap;
 use tollway_protocol::{AccountId, Height};
@@ -13,7 +16,7 @@ use tollway_protocol::{AccountId, Height};
 use super::limits::{
     DEBT_BLOCKS, DEBTORS_MAX, QUANTUM_TRANSFERS, THROTTLE_BLOCKS, THROTTLE_PAUSE_BLOCKS_MAX,
 };
-use crate::Source;
+use crate::{PeerId, Source};
 
 /// No result depends on the order in which these maps are visited.
 #[derive(Default)]
@@ -40,7 +43,16 @@ impl Waste {
         self.debts.contains_key(&source)
     }
 
-    /// The length of the address's turn in a queue.
+    pub fn is_copier(&self, validator: PeerId) -> bool {
+        self.is_in_debt(Source::internal(validator.0.into()))
+    }
+
+    /// Notes a block that refused much of what the validator forwarded.
+    pub fn charge_copier(&mut self, validator: PeerId) {
+        self.debts.insert(Source::internal(validator.0.into()), DEBT_BLOCKS);
+    }
+
+    /// The length of the source's turn in a queue.
     pub fn quantum(&self, source: Source) -> i64 {
         QUANTUM_TRANSFERS >> u32::from(self.is_in_debt(source))
     }
@@ -57,7 +69,7 @@ impl Waste {
 
     /// Notes one wasted transfer, and its sender if that is to blame.
     pub fn charge(&mut self, source: Source, sender: Option<AccountId>) {
-        if self.debts.len() < DEBTORS_MAX || self.is_in_debt(source) {
+        if self.debts.len() < DEBTORS_MAX || source.is_named() || self.is_in_debt(source) {
             *self.debts.entry(source).or_default() += DEBT_BLOCKS;
         }
         sender.inspect(|&sender| *self.wasted.entry(sender).or_default() += 1);

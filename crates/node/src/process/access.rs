@@ -33,6 +33,8 @@ pub struct Access {
     pub private: Option<bool>,
     /// Besides the node's own key.
     pub issuers: Vec<PublicKey>,
+    /// The weight of all callers without a credential, together. It is 1 unless it is set.
+    pub anonymous_weight: Option<std::num::NonZeroU8>,
     /// If there are none, those at which `api.listen` is reached directly.
     pub origins: Vec<Origin>,
     /// Empty by default, so that no page on the web can call a node inside a firewall. List the pages
@@ -114,6 +116,7 @@ fn read_policy(dir: &Path, me: PublicKey) -> Result<Policy> {
         origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
         issuers: config.access.issuers.into_iter().chain([me]).collect(),
         revoked: read_revoked(dir)?.1,
+        anonymous_weight: config.access.anonymous_weight,
     })
 }
 

@@ -2,13 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use axum::{Extension, Json, routing::get};
 use reqwest::RequestBuilder;
 use serde_json::Value;
 use tollway_core::access::Policy;
 use tollway_ledger::State;
 use tollway_node::{
     Watch,
-    rpc::{Privacy, http::Server},
+    rpc::{Holder, Privacy, Source, http::Server},
 };
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
@@ -86,6 +87,36 @@ impl Private {
     async fn report_on(&self, signed: &SignedTransfer) -> TransferReport {
         self.served.with_retries(self.showing(signed)).await.json().await.unwrap()
     }
+}
+
+#[test]
+fn a_request_is_charged_to_its_credentials_name_and_to_its_address_if_the_token_is_not_accepted() {
+    serve_private(async |node| {
+        let server =
+            Server::new(node.served.gateway.clone(), AMPLE).with_policy(node.policy.clone());
+        let who = async |Extension(Holder { caller, .. })| Json(caller.source().key());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/who", listener.local_addr().unwrap());
+        let router = server.router().route("/who", get(who));
+        tokio::spawn(server.serve(router, listener));
+        let source = async |token: Token| {
+            let response = node.served.client.get(&url).bearer_auth(token.to_text()).send().await;
+            Source::from_key(response.unwrap().json().await.unwrap())
+        };
+        let address = source(node.of_owner(1)).await;
+        let [plain, heavy] = ["ledger", "weight:6"].map(|scopes| node.with_scopes(scopes));
+        let plain = source(plain).await;
+        assert!(plain.is_named() && !address.is_named());
+        assert_eq!(plain.weight(), address.weight());
+        assert_eq!(source(node.with_scopes("metrics")).await, plain, "one name, one share");
+        assert_eq!(source(heavy.clone()).await.weight(), 6 * address.weight());
+
+        let policy = Policy { anonymous_weight: 2.try_into().ok(), ..(*node.policy.get()).clone() };
+        node.policy.set(policy.clone().into());
+        assert_eq!(source(heavy.clone()).await.weight(), 3 * address.weight());
+        node.policy.set(Policy { revoked: [node.holder.public().0].into(), ..policy }.into());
+        assert_eq!(source(heavy).await, address);
+    });
 }
 
 #[test]

@@ -21,7 +21,7 @@ class Credential:
 
     name: str
     holder: bytes
-    #: Each is `ledger`, `metrics`, `account:7` or `account:100-199`.
+    #: Each is `ledger`, `metrics`, `account:7`, `account:100-199` or `weight:5`.
     scopes: tuple[str, ...]
     expires_at: int
     issuer: bytes
@@ -91,4 +91,6 @@ def _encode_scope(scope: str) -> bytes:
             return b"\x01"
         case ["metrics"]:
             return b"\x02"
+        case ["weight", weight] if 1 <= int(weight) <= 255:
+            return bytes([3, int(weight)])
     raise ValueError(f"`{scope}` is no scope")

@@ -71,6 +71,56 @@ fn an_address_gains_no_turns_by_connecting_again_and_takes_no_room_from_another(
     assert_eq!(served.filter(|it| it.0 == 1).count(), 320);
 }
 
+fn named(name: &str, weight: u8) -> Source {
+    Source::named(tollway_protocol::Hash::of(&[name.as_bytes()]), weight, 2)
+}
+
+#[test]
+fn credentials_share_full_blocks_by_weight_and_any_number_of_addresses_share_one_weight() {
+    let mut network = Network::new(1);
+    network.budget = 240;
+    let [heavy, light] = [("heavy", 5), ("light", 1)].map(|(name, weight)| named(name, weight));
+    let mut shares = [0_usize; 3];
+    for block in 0..12 {
+        let mut offer = |source, riders: std::ops::Range<u32>| {
+            let fares = Vec::from_iter(riders.map(|rider| network.payment(rider, block, 2)));
+            network.offer(0, Caller::new(source, 1), &fares);
+        };
+        for address in 0..40 {
+            offer(Source::from_key(address.into()), 3000 + 4 * address..3004 + 4 * address);
+        }
+        offer(heavy, 1000..1300);
+        offer(light, 2000..2100);
+        let ordered = network.run();
+        if block >= 2 {
+            ordered
+                .transfers()
+                .for_each(|fare| shares[fare.transfer.from.0 as usize / 1000 - 1] += 1);
+        }
+    }
+    let is_near = |(share, expected): (usize, usize)| share.abs_diff(expected) <= expected / 20;
+    assert!(shares.into_iter().zip([1500, 300, 600]).all(is_near), "{shares:?}");
+}
+
+#[test]
+fn a_credential_has_room_by_its_weight_in_a_queue_that_strangers_have_filled() {
+    let mut network = Network::new(1);
+    network.budget = 100;
+    assert_eq!(network.offer(0, TILL, &network.fares(10..211)), [(200, Code::Overloaded)]);
+    let back_end = TILL.with_name(named("back end", 6));
+    assert_eq!(network.offer(0, back_end, &network.fares(300..451)), [(150, Code::Overloaded)]);
+}
+
+#[test]
+fn a_credentials_waste_follows_it_to_any_address_and_spares_its_neighbours() {
+    let mut network = Network::new(1);
+    let forger = named("forger", 1);
+    network.offer(0, TILL.with_name(forger), &[network.forgery()]);
+    let elsewhere = Caller::new(Source::from_key(2), 7).with_name(forger);
+    let waste = &network.gateways[0].backlog.waste;
+    assert_eq!([TILL, elsewhere].map(|caller| waste.is_in_debt(caller.source())), [false, true]);
+}
+
 #[test]
 fn an_address_in_debt_gets_half_as_much_of_the_lane_as_one_that_is_not() {
     let other = Caller::new(Source::from_key(2), TILL.connection());

@@ -11,11 +11,13 @@ use tollway_protocol::Signature;
 use self::network::{BANK, BLOCK_MS, LIFETIME_BLOCKS, Network, PAYER, START};
 use super::{
     limits::{HOT_TRANSFERS_MIN, QUEUED_TRANSFERS_MAX},
-    queue::{FairQueue, Flow},
     waste::Waste,
     *,
 };
-use crate::{Caller, Source};
+use crate::{
+    Caller, Source,
+    fair_queue::{FairQueue, Flow},
+};
 
 const TILL: Caller = Caller::new(Source::from_key(1), 1);
 
@@ -145,6 +147,25 @@ fn a_refused_transfer_holds_up_no_other_and_is_not_spread_again_until_it_can_be_
     assert_eq!(network.blocks_until_resubmission(), Some(network.node.spec.k() - 1));
     network.run();
     assert_eq!(network.ordered.len(), 2);
+}
+
+/// Another gateway leaves the payer 40 of its 100, while five payments of 20 are queued here or in the lane.
+#[test]
+fn a_sender_that_cannot_pay_all_that_was_accepted_pays_its_oldest() {
+    for is_in_lane in [false, true] {
+        let mut network = Network::new(1);
+        let newest_first = [5, 4, 3, 2, 1]
+            .map(|id| network.expiring(network.payment(PAYER, id, 20), 50 + u64::from(id)));
+        assert_eq!(network.offer(0, TILL, &newest_first), []);
+        if is_in_lane {
+            network.name_all(&[network.payment(PAYER, 9, 100), network.payment(BANK, 1, 41)]);
+        } else {
+            network.commit_elsewhere(&[network.payment(PAYER, 9, 60)]);
+        }
+        (0..6).for_each(|_| _ = network.run());
+        network.ordered.sort_unstable();
+        assert_eq!(network.ordered, [3, 4], "in the lane: {is_in_lane}");
+    }
 }
 
 #[test]

@@ -7,7 +7,10 @@ use axum::{
     http::{HeaderMap, header::AUTHORIZATION, request::Parts},
 };
 use quick_cache::sync::Cache;
-use tollway_core::access::{Bearer, Policy, Privacy};
+use tollway_core::{
+    Source,
+    access::{Bearer, Policy, Privacy},
+};
 use tollway_protocol::{
     AccountId, Code, Hash, SignedTransfer,
     access::{SHOWN_TRANSFER_HEADER, Scope, Token},
@@ -34,6 +37,13 @@ pub(super) struct Tokens {
 impl Tokens {
     pub fn new(policy: Watch<Arc<Policy>>) -> Self {
         Self { policy, verified: Cache::new(VERIFIED_TOKENS_MAX) }
+    }
+
+    /// The name that a request's work is charged to. Paying needs no token, so a request with a bad one
+    /// is anonymous.
+    pub fn source(&self, node: &Node, headers: &HeaderMap) -> Option<Source> {
+        bearer_text(headers)?;
+        self.policy.get().source(&*self.admit(node, headers).ok()?)
     }
 
     fn admit(&self, node: &Node, headers: &HeaderMap) -> Result<Arc<Bearer>, Rejection> {
@@ -65,7 +75,7 @@ fn unauthorized(why: impl ToString) -> Rejection {
 
 /// Whoever sent a request. As an argument of a handler, it refuses one that has no good token.
 pub(super) enum Reader {
-    /// The node is public, and does not look at tokens.
+    /// The node is public.
     Anyone,
     Bearer(Arc<Bearer>),
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tollway_core::{Caller, Source};
 
 use crate::limits::{CONNECTION_TURN, PAID_TIME_A_TRANSFER, PAID_TIME_MAX, PAID_TURN};
 
@@ -17,9 +18,20 @@ pub struct Allowance(Arc<Mutex<Time>>);
 struct Time {
     turn_end: Option<Instant>,
     paid: Duration,
+    /// Whose credential its last request showed.
+    name: Option<Source>,
 }
 
 impl Allowance {
+    pub fn set_name(&self, name: Option<Source>) {
+        self.0.lock().name = name;
+    }
+
+    /// In whose turns the `connection` runs.
+    pub fn caller(&self, connection: Caller) -> Caller {
+        self.0.lock().name.map_or(connection, |name| connection.with_name(name))
+    }
+
     pub fn pay(&self, new_transfers: usize) {
         let paid = &mut self.0.lock().paid;
         *paid = PAID_TIME_MAX.min(*paid + PAID_TIME_A_TRANSFER * new_transfers as u32);

@@ -107,7 +107,7 @@ impl Connection {
         loop {
             let Quotas { sockets, paid_sockets, .. } = &*self.api.quotas;
             let turns = if allowance.has_paid_time() { paid_sockets } else { sockets };
-            let turn = turns.take_for(self.holder.caller).await;
+            let turn = turns.take_for(allowance.caller(self.holder.caller)).await;
             // The runtime serves tasks in order of waking. Only if turns are held in its queue do
             // they run out, and decide the order.
             requeue().await;

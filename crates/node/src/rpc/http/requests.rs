@@ -25,7 +25,7 @@ use tollway_core::{Caller, Limit};
 use tollway_protocol::access::SHOWN_TRANSFER_HEADER;
 use tower_service::Service;
 
-use super::{Api, proxies::unlisted_client, quota::charged};
+use super::{Api, allowance::Allowance, proxies::unlisted_client, quota::charged};
 use crate::{
     limits::{OPEN_REQUEST_BYTES, UNCHARGED_REFUSALS_MAX},
     rpc::{
@@ -108,22 +108,27 @@ impl Requests {
         let (mut request, size) = trim(request);
         let entry = Arc::new(self.enter(size, client.as_ref()));
         let is_closed_alone = client.is_some() && request.version() == Version::HTTP_2;
-        let holder = client.unwrap_or(own);
-        let (caller, api, mut router) = (holder.caller, self.api.clone(), self.router.clone());
-        request.extensions_mut().insert(holder);
+        let mut holder = client.unwrap_or(own);
+        let (api, mut router) = (self.api.clone(), self.router.clone());
         request.extensions_mut().insert(Carrier(self.holder.clone()));
-        CALLER.scope(caller, async move {
+        async move {
+            // A token may take a signature's check, so this waits for the request's time on the cores.
+            let name = api.tokens.source(&api.gateway.node, request.headers());
+            request.extensions().get::<Allowance>().inspect(|allowance| allowance.set_name(name));
+            let caller = name.map_or(holder.caller, |name| holder.caller.with_name(name));
+            holder.caller = caller;
+            request.extensions_mut().insert(holder);
             let Ok(response) = match entry.charge {
                 Charge::Refused | Charge::Client(None) => {
                     Ok(api.gateway.rejections.overloaded(Limit::OpenRequests).into_response())
                 }
-                _ => router.call(request).await,
+                _ => CALLER.scope(caller, async { router.call(request).await }).await,
             };
             response.map(|body| {
                 let unsent = (is_closed_alone && !body.is_end_stream()).then(Unsent::new);
                 Answer { body, caller, entry, unsent }
             })
-        })
+        }
     }
 
     fn enter(&self, size: usize, client: Option<&Holder>) -> Entry {

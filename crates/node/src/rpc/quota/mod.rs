@@ -1,10 +1,12 @@
 //! A bound on what clients hold, at which whoever holds most gives way.
 //!
-//! An address may take as much as it leaves free. Beyond that it gets only what another has too
-//! much of: an address that holds twice as much, or else such a connection of its own address. That
-//! connection is closed, which frees all that it holds without its client's help.
+//! A source may take as much as it leaves free. Beyond that it gets only what another has too much of:
+//! a party that holds twice as much for its weight, an anonymous address that holds twice as much, or else
+//! such a connection of its own. That connection is closed, which frees all that it holds without its
+//! client's help.
 
 mod ranking;
+mod sources;
 
 use std::{
     sync::{
@@ -17,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use tollway_core::{Caller, Limit};
 
-use self::ranking::Ranking;
+use self::{ranking::Ranking, sources::Sources};
 use crate::{
     Watch,
     limits::{FEW_CONNECTIONS_MAX, FEW_CONNECTIONS_ONE_IN, HOLDING_GRACE, OVERDRAFT_ONE_IN},
@@ -34,7 +36,7 @@ struct Usage {
     /// What closed connections have yet to drop. It counts as free, or one need would close many.
     closing: usize,
     /// By source, and then by [`Holder::number`].
-    addresses: Ranking<Ranking<Option<Closer>>>,
+    sources: Sources<Ranking<Option<Closer>>>,
     /// The source of each favoured connection. All have one unit, so the largest is the oldest.
     favoured: Ranking<u64>,
     /// Only in the quota of connections.
@@ -114,9 +116,9 @@ impl Quota {
     }
 
     pub fn with_grace(limit: Limit, size: usize, grace: Duration) -> Self {
-        let (addresses, favoured) = Default::default();
+        let (sources, favoured) = Default::default();
         let usage =
-            Usage { limit, size, grace, free: size, closing: 0, addresses, favoured, ages: None };
+            Usage { limit, size, grace, free: size, closing: 0, sources, favoured, ages: None };
         Self(Arc::new(Mutex::new(usage)))
     }
 
@@ -159,10 +161,10 @@ impl Quota {
 
     /// While a connection has an open request, it does not give way to a larger address.
     pub fn set_idle(&self, holder: &Holder, is_idle: bool) {
-        let Usage { addresses, ages: Some(ages), .. } = &mut *self.0.lock() else { return };
+        let Usage { sources, ages: Some(ages), .. } = &mut *self.0.lock() else { return };
         let (source, number) = (holder.caller.source().key(), holder.number());
         // One that has been closed stays out of the ranking.
-        let Some(favour) = addresses.get(source).and_then(|it| it.favour_left(number)) else {
+        let Some(favour) = sources.get(source).and_then(|it| it.favour_left(number)) else {
             return;
         };
         ages.idle.change(number, |held, at| (*held, *at) = (is_idle.into(), source));
@@ -178,7 +180,7 @@ impl Quota {
 impl Usage {
     /// Has a connection, and its address, count as having begun so far from now.
     fn date(&mut self, (source, number): (u64, u64), ahead: Duration) {
-        if let Some(connections) = self.addresses.favour(source, ahead) {
+        if let Some(connections) = self.sources.favour(source, ahead) {
             connections.favour(number, ahead);
         }
         if let Some(ages) = &mut self.ages {
@@ -187,7 +189,7 @@ impl Usage {
     }
 
     fn has_room(&self, holder: &Holder, more: usize) -> bool {
-        self.free >= self.addresses.size(holder.caller.source().key()) + 2 * more
+        self.free >= self.sources.size(holder.caller.source().key()) + 2 * more
     }
 
     /// Whether `holder` may have `more`. If so, that much is free.
@@ -206,8 +208,8 @@ impl Usage {
             }
             return true;
         }
-        while let Some(other) = self.addresses.giving_way_to(source, more, self.grace)
-            && let Some(largest) = self.addresses.get(other).and_then(Ranking::largest)
+        while let Some(other) = self.sources.giving_way_to(source, more, self.grace)
+            && let Some(largest) = self.sources.get(other).and_then(Ranking::largest)
             && let Some(closer) = self.closer(other, largest)
         {
             if self.free < more {
@@ -217,7 +219,7 @@ impl Usage {
                 return true;
             }
         }
-        let neighbours = self.addresses.get(source);
+        let neighbours = self.sources.get(source);
         let neighbour =
             neighbours.and_then(|it| it.giving_way_to(holder.number(), more, self.grace));
         let Some(closer) = neighbour.and_then(|it| self.closer(source, it)) else { return false };
@@ -228,8 +230,8 @@ impl Usage {
     /// The connection that gives way to `holder` by [`Ages`], and its source.
     fn oldest_of_equals(&self, holder: &Holder) -> Option<(u64, Closer)> {
         let Ages { idle, few, old } = self.ages.as_ref()?;
-        let most = self.addresses.size(self.addresses.largest()?);
-        if most > *few || self.addresses.size(holder.caller.source().key()) >= *few {
+        let most = self.sources.size(self.sources.largest()?);
+        if most > *few || self.sources.size(holder.caller.source().key()) >= *few {
             return None;
         }
         let oldest = idle.giving_way_to(holder.number(), 1, *old)?;
@@ -238,7 +240,7 @@ impl Usage {
     }
 
     fn closer(&self, source: u64, number: u64) -> Option<Closer> {
-        self.addresses.get(source)?.get(number)?.clone()
+        self.sources.get(source)?.get(number)?.clone()
     }
 
     fn close(&mut self, source: u64, closer: &Closer) {
@@ -249,7 +251,7 @@ impl Usage {
     }
 
     fn held(&self, source: u64, number: u64) -> usize {
-        self.addresses.get(source).map_or(0, |connections| connections.size(number))
+        self.sources.get(source).map_or(0, |connections| connections.size(number))
     }
 
     fn charge(&mut self, holder: &Holder, size: usize) {
@@ -259,7 +261,7 @@ impl Usage {
                 (*held, *at) = (1, holder.caller.source().key())
             });
         }
-        self.addresses.change(holder.caller.source().key(), |held, connections| {
+        self.sources.change(holder.caller.source().key(), |held, connections| {
             *held += size;
             connections.change(holder.number(), |held, closer| {
                 *held += size;
@@ -273,7 +275,7 @@ impl Usage {
         if let Some(Ages { idle, .. }) = &mut self.ages {
             idle.change(number, |held, _| *held = 0);
         }
-        self.addresses.change(source, |held, connections| {
+        self.sources.change(source, |held, connections| {
             *held -= size;
             connections.change(number, |held, _| *held -= size);
         });

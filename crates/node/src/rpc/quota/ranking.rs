@@ -63,6 +63,11 @@ impl<V: Default> Ranking<V> {
         Some(self.holdings.get(&key)?.since.saturating_duration_since(Instant::now()))
     }
 
+    /// Each key with what it holds.
+    pub fn sizes(&self) -> impl Iterator<Item = (u64, usize)> {
+        self.order.iter().map(|&(size, _, key)| (key, size))
+    }
+
     pub fn largest(&self) -> Option<u64> {
         self.order.last().map(|&(.., key)| key)
     }

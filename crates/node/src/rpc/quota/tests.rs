@@ -21,7 +21,7 @@ fn each_greedy_source_gets_half_of_what_is_left_and_gives_it_back() {
     let permits = [1, 2, 3].map(|source| grab(&quota, &holder(source)));
     assert_eq!(permits.each_ref().map(Vec::len), [32, 16, 8]);
     drop(permits);
-    assert_eq!(quota.0.lock().addresses.largest(), None);
+    assert_eq!(quota.0.lock().sources.largest(), None);
     assert_eq!(quota.take(&holder(1), usize::MAX).err(), Some(Limit::Reads));
     assert!(quota.take(&holder(1), 32).is_ok());
 }
@@ -39,7 +39,24 @@ fn nobody_is_closed_while_there_is_room_and_then_the_largest_is() {
     assert!(quota.take(&holders[0], 1).is_err());
     drop(permits);
     let usage = quota.0.lock();
-    assert_eq!((usage.free, usage.closing, usage.addresses.largest()), (64, 0, None));
+    assert_eq!((usage.free, usage.closing, usage.sources.largest()), (64, 0, None));
+}
+
+#[test]
+fn a_credential_gets_and_keeps_its_part_beside_any_number_of_addresses() {
+    for (weight, anonymous_weight, expected) in [(1, 1, 40), (4, 1, 80), (1, 2, 24)] {
+        let quota = Quota::with_grace(Limit::Reads, 120, Duration::ZERO);
+        let name = Source::named(tollway_protocol::Hash::of(&[b"tills"]), weight, anonymous_weight);
+        let (named, mut open) = (connection(name.key()), Vec::new());
+        let mut take = |holder: Holder| {
+            open.retain(|(holder, _): &(Holder, Permit)| !is_closed(holder));
+            quota.take(&holder, 1).map(|permit| open.push((holder, permit))).is_ok()
+        };
+        assert!((0..200).all(|address| take(connection(address))));
+        assert_eq!((0..200).filter(|_| take(named.clone())).count(), expected);
+        assert!((200..400).all(|address| take(connection(address))));
+        assert!(!is_closed(&named));
+    }
 }
 
 #[test]
