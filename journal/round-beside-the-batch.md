@@ -19,6 +19,9 @@ A gateway with a quorum's promises, which has executed H + 2 - k, hands rows to 
 If rows were sent on and the round then fails, the request ends as `unconfirmed`. We had thought that this needed a stopped clock. It also happens in the first 0.7 s after a node is cut off, when the promises are true and no answer comes.
 A restarted validator forgets its promises. At worst that turns a `not_ready` into an `unconfirmed`.
 
+**Gain.** With 48 validators on one machine, 20 ms apart, at 2,000/s, three runs each in turn: the mean wait at intake fell from 28, 27 and 27 ms to 2, and the p99 from 684, 674 and 693 ms to 650, 659 and 652.
+The audits were clean. The new build also had [the lighter mempool](lighter-mempool.md), which saves microseconds at that rate. It has not been timed among 100.
+
 **Fewer messages.** A round that only confirms is in no hurry, so those are 2.5 times as far apart, up to half an interval. Among 100 that is four rounds a second, and by arithmetic 79,200 messages. The lease alone needs 39,600.
 
 **Costs.** Among 100, a request's first answer takes up to 280 ms, where it took up to 130. A transfer that just catches a block can wait for that, which moves the shortest waits and not the longest.

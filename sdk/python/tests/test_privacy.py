@@ -60,7 +60,7 @@ async def test_a_stranger_pays_and_gets_its_receipt_and_only_the_owner_reads_the
 async def test_a_credential_from_the_command_reads_the_accounts_that_it_names(
     private: Folder,
 ) -> None:
-    out, scopes = private.path / "tills.json", "account:10-19,account:30,metrics"
+    out, scopes = private.path / "tills.json", "account:10-19,account:30,metrics,weight:5"
     issue = ["credential", "issue", "--dir", str(private.path), "--name", "Café tills"]
     subprocess.run([PROGRAM, *issue, "--scope", scopes, "--out", str(out)], check=True)
     async with private.client(Signer.load(out)) as client:
