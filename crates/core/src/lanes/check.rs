@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tollway_ledger::{DamagedKey, State, Verification, Verified};
 use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader, ValidatorIndex};
 
-use super::{LaneBatch, log::Stage};
+use super::{LaneBatch, limits::OPENINGS_A_SIGNATURE, log::Stage};
 use crate::PeerId;
 
 /// Work for one thread. Signatures are cheaper by the thousand, so it spans lanes.
@@ -74,6 +74,16 @@ impl Check {
             checked.verify(&[index], spec, keys, &verified);
         }
         checked
+    }
+}
+
+impl Verify {
+    /// How long the batch takes, in signatures.
+    pub fn cost(self, batch: &LaneBatch) -> u64 {
+        match self {
+            Self::No => batch.weight().div_ceil(OPENINGS_A_SIGNATURE),
+            Self::Together | Self::Apart => batch.weight(),
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use tollway_protocol::ValidatorIndex;
 use super::{
     Action, Check, Checked, Lane, Lanes,
     check::{Job, Verify},
-    limits::{CHECK_APART_TRANSFERS, CHECK_DELAY_DIVISOR, CHECK_TOGETHER_TRANSFERS},
+    limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS},
     log::{Slot, Stage},
 };
 
@@ -48,15 +48,17 @@ impl Lanes {
         slot: Slot,
         now: SystemTime,
     ) -> Option<Slot> {
-        // Timers tell no less than a millisecond.
-        let delay = (self.frame_pause(now) / CHECK_DELAY_DIVISOR).as_millis() as u64;
+        // A batch waits for others to be checked with: for a quarter of a tick just before a block, and
+        // otherwise for nearly half of the pause between frames. Timers tell no less than a millisecond.
+        let delay = (self.frame_pause(now) / 2 - self.limits.tick() / 4).as_millis() as u64;
         let lane = &mut self.lanes[id.index()];
         let is_sought = lane.sought.is_some_and(|sought| slot.tip.number <= sought.number);
-        let weight = slot.batch.weight();
+        let verify = if lane.duty.is_on { Verify::Together } else { Verify::No };
+        let cost = verify.cost(&slot.batch);
         if let Some(slot) = lane.log.append(slot) {
             return Some(slot);
         }
-        self.unchecked += weight;
+        self.unchecked += cost;
         let is_urgent = is_sought || self.unchecked >= CHECK_TOGETHER_TRANSFERS;
         let latest = if is_urgent { now } else { now + Duration::from_millis(delay) };
         self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
@@ -84,7 +86,7 @@ impl Lanes {
                 let next_turn = turn + job.batch.weight();
                 self.lanes[id.index()].check_turn = next_turn;
                 turns.push(Reverse((next_turn, id)));
-                (self.check_turn, transfers) = (turn, transfers + job.batch.weight());
+                (self.check_turn, transfers) = (turn, transfers + job.verify.cost(&job.batch));
                 jobs.push(job);
             }
         }

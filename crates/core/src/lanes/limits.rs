@@ -40,8 +40,8 @@ pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 /// What a cut waits for is spread over the free threads, in checks of at least this many signatures.
 pub const CHECK_APART_TRANSFERS: u64 = 128;
 
-/// A batch waits for others to be checked with for the pause between frames over this.
-pub const CHECK_DELAY_DIVISOR: u32 = 4;
+/// Opening this many transfers takes about as long as verifying one.
+pub const OPENINGS_A_SIGNATURE: u64 = 12;
 
 /// The most block intervals for which a lane that has forked stays closed. The least is half as many.
 pub const CLOSED_INTERVALS: u32 = 7200;

@@ -179,7 +179,7 @@ pub struct Lanes {
     verified: Arc<Verified>,
     /// When this node last sent vouches.
     vouched_at: SystemTime,
-    /// The transfers that have come since checks last caught up, and when they stop waiting for more.
+    /// The work that has come since checks last caught up, in signatures, and when it stops waiting for more.
     unchecked: u64,
     check_at: Option<SystemTime>,
     repair_at: Option<SystemTime>,
