@@ -35,9 +35,9 @@ struct Holding {
     /// Its highest claims whose tags matched this node's version.
     held: u64,
     ready: u64,
-    /// A claim whose tag cannot be compared until this node has that batch. The lowest is kept: a
-    /// node that is always a little behind would never reach the latest.
-    uncompared: Option<Uncompared>,
+    /// Claims whose tags cannot be compared until this node has their batches. The lowest is kept, since
+    /// a node that is always a little behind would never reach the latest. So is that, which may be the last.
+    uncompared: [Option<Uncompared>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -54,7 +54,14 @@ pub struct Mismatch;
 impl Holding {
     fn compare(&mut self, log: &Log) -> Result<(), Mismatch> {
         let end = log.end().number;
-        let Some(claim) = self.uncompared.take_if(|claim| claim.held <= end) else { return Ok(()) };
+        let reached =
+            self.uncompared.each_mut().map(|kept| kept.take_if(|claim| claim.held <= end));
+        let [lowest, latest] =
+            reached.map(|claim| claim.map_or(Ok(()), |claim| self.count(claim, log)));
+        lowest.and(latest)
+    }
+
+    fn count(&mut self, claim: Uncompared, log: &Log) -> Result<(), Mismatch> {
         match log.hash_at(claim.held) {
             Some(hash) if claim.salt.tag(hash) == claim.tag => {
                 self.held = self.held.max(claim.held);
@@ -97,10 +104,9 @@ impl Claims {
         let (held, ready) = (claim.held.near(known), claim.ready.near(known));
         let earlier = holding.compare(log);
         holding.claimed = held;
-        if holding.uncompared.is_none_or(|kept| kept.held >= held) {
-            let ready = ready.min(held);
-            holding.uncompared = Some(Uncompared { held, ready, salt, tag: claim.tag });
-        }
+        let latest = Uncompared { held, ready: ready.min(held), salt, tag: claim.tag };
+        let lowest = holding.uncompared.into_iter().flatten().find(|kept| kept.held < held);
+        holding.uncompared = [lowest, Some(latest)];
         holding.compare(log).and(earlier)
     }
 
@@ -134,7 +140,7 @@ impl Claims {
             return;
         }
         for holding in &mut self.by_validator {
-            // That validator's next frame will show a mismatch again.
+            // That validator's next claim will show a mismatch again.
             let _ = holding.compare(log);
         }
         let target = self.reached_by(others, |holding| holding.held).min(log.held().number);

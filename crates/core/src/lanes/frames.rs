@@ -6,22 +6,37 @@ use rand::RngExt;
 use tollway_protocol::{LaneTip, ValidatorIndex};
 
 use super::{
-    Action, Capacity, Claim, Frame, Heard, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
+    Action, Capacity, Claim, Frame, Heard, Lane, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
     claims::Mismatch,
     limits::{FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
     log::{Slot, Stage},
 };
 use crate::PeerId;
 
-/// All that makes a frame worth sending: what kind of room the sender has, if any, its stance, and what
-/// it holds and calls ready.
-pub(super) type News = (Room, Stance, Vec<(LaneTip, u64)>);
+/// What this node last claimed of a lane, and when.
+#[derive(Clone, Copy)]
+pub(super) struct Told {
+    held: LaneTip,
+    ready: u64,
+    at: SystemTime,
+}
+
+/// What makes a frame worth sending, beside a batch, claims and vouches: the kind of room that the sender
+/// has, if any, and its stance.
+pub(super) type News = (Room, Stance);
+
+impl Lane {
+    fn claim(&self, salt: Salt) -> Claim {
+        let (held, ready) = (self.log.held(), ShortNumber::of(self.claims.ready()));
+        Claim { held: ShortNumber::of(held.number), ready, tag: salt.tag(held.hash) }
+    }
+}
 
 impl Lanes {
     pub(super) fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
         let Frame { batch, capacity, stance, salt, claims, vouches } = frame;
         let count = self.lanes.len();
-        let fits = claims.len() == count
+        let fits = (claims.is_empty() || claims.len() == count)
             && vouches.len() <= count
             && vouches.iter().all(|vouch| usize::from(vouch.lane) < count);
         let Some(sender) = self.roster.index_of(from).filter(|_| fits) else {
@@ -37,6 +52,7 @@ impl Lanes {
         vouches.into_iter().for_each(|vouch| self.on_vouch(sender, vouch, now));
         let (mut mismatches, mut is_lacking) = (0, false);
         for ((id, lane), claim) in (0..).map(ValidatorIndex).zip(&mut self.lanes).zip(claims) {
+            let Some(claim) = claim else { continue };
             let end = lane.log.end().number;
             is_lacking |= claim.held.near(end) > end;
             if let Err(Mismatch) = lane.claims.record(sender, claim, salt, &lane.log)
@@ -67,25 +83,60 @@ impl Lanes {
             Room::Turns(turns) => Room::Turns(turns.min(1)),
             Room::Closed => Room::Closed,
         };
-        let holdings = self.lanes.iter().map(|lane| (lane.log.held(), lane.claims.ready()));
-        let news: News = (kind, self.stance, holdings.collect());
+        let news: News = (kind, self.stance);
         let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
         let vouches = self.take_vouches(now);
-        let is_empty = batch.is_none() && vouches.is_empty();
+        let salt = Salt(self.rng.random());
+        let mut claims = self.take_claims(salt, now);
+        let is_empty = batch.is_none() && claims.is_empty() && vouches.is_empty();
         if !self.is_validator() || (is_empty && self.last_frame.as_ref().is_some_and(is_told)) {
             return;
         }
-        let salt = Salt(self.rng.random());
-        let claims = news.2.iter().map(|&(held, ready)| Claim {
-            held: ShortNumber::of(held.number),
-            ready: ShortNumber::of(ready),
-            tag: salt.tag(held.hash),
-        });
+        if self.claims_in_full {
+            claims = self.lanes.iter().map(|lane| Some(lane.claim(salt))).collect();
+        }
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let frame =
-            Frame { batch, capacity, stance: self.stance, salt, claims: claims.collect(), vouches };
+        let frame = Frame { batch, capacity, stance: self.stance, salt, claims, vouches };
         self.actions.push(Action::Broadcast(frame));
         self.last_frame = Some((news, now));
+    }
+
+    /// The claims that are due. Every node reads every validator's, so a large network sends them seldom.
+    /// The pause between them shrinks as a block nears.
+    ///
+    /// A claim is repeated in case it was lost: soon if it is of an uncommitted batch, and otherwise rarely.
+    fn take_claims(&mut self, salt: Salt, now: SystemTime) -> Vec<Option<Claim>> {
+        let pause = match self.next_block_in(self.claimed_at) {
+            Duration::ZERO => self.limits.report_pause(),
+            left => self.limits.report_pause().min(left / 3),
+        };
+        if now < self.claimed_at + pause && !self.claims_in_full {
+            return Vec::new();
+        }
+        let lifetime = self.epoch.rules().batch_lifetime();
+        let claims = Vec::from_iter(self.lanes.iter_mut().map(|lane| {
+            let (held, ready) = (lane.log.held(), lane.claims.ready());
+            let repeat_after = if held == lane.log.committed() { lifetime } else { HEARTBEAT };
+            let is_told = |told: Told| {
+                (told.held, told.ready) == (held, ready) && now < told.at + repeat_after
+            };
+            if lane.told.is_some_and(is_told) {
+                return None;
+            }
+            lane.told = Some(Told { held, ready, at: now });
+            Some(lane.claim(salt))
+        }));
+        if claims.iter().all(Option::is_none) {
+            return Vec::new();
+        }
+        self.claimed_at = now;
+        claims
+    }
+
+    /// Has every frame claim every lane, so that whoever alters frames has all the claims to work on. Only
+    /// the test rig's liars need it. It costs what journal/claims.md says that naming changes saves.
+    pub fn claim_in_full(&mut self) {
+        self.claims_in_full = true;
     }
 
     pub(super) fn advance_ready(&mut self, now: SystemTime) {

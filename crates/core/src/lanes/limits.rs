@@ -139,15 +139,15 @@ impl LaneLimits {
         (TICK_A_VALIDATOR * self.lanes as u32).clamp(TICK_MIN, TICK_MAX)
     }
 
-    /// The longest that a validator holds back its vouches. They are long, and a large network has many.
-    pub fn vouch_pause(&self) -> Duration {
+    /// The longest that a validator holds back claims and vouches. Each node gets n² of them in that time.
+    pub fn report_pause(&self) -> Duration {
         (9 * TICK_A_VALIDATOR * self.lanes as u32).min(self.interval / 4)
     }
 
     /// How long a node waits for others to vouch for a batch that it has opened. They have to verify it,
     /// wait for a frame, and send that.
     pub fn vouch_patience(&self) -> Duration {
-        self.vouch_pause() + 3 * FRAME_PAUSE_MAX
+        self.report_pause() + 3 * FRAME_PAUSE_MAX
     }
 
     /// For this long before its cut, a leader waits for no vouch.

@@ -38,8 +38,8 @@ pub struct Frame {
     pub capacity: Capacity,
     pub stance: Stance,
     pub salt: Salt,
-    /// One for each lane.
-    pub claims: Vec<Claim>,
+    /// By lane, or empty. `None` leaves the sender's last claim as it is.
+    pub claims: Vec<Option<Claim>>,
     /// At most one for each lane.
     pub vouches: Vec<Vouch>,
 }

@@ -65,7 +65,7 @@ pub use self::{
 };
 use self::{
     claims::Claims,
-    frames::News,
+    frames::{News, Told},
     limits::*,
     log::{Log, Slot, Stage},
     owed::Expectation,
@@ -177,8 +177,10 @@ pub struct Lanes {
     /// The clock of the fair queue of checks, in transfers.
     check_turn: u64,
     verified: Arc<Verified>,
-    /// When this node last sent vouches.
+    /// When this node last sent vouches, and claims.
     vouched_at: SystemTime,
+    claimed_at: SystemTime,
+    claims_in_full: bool,
     /// The work that has come since checks last caught up, in signatures, and when it stops waiting for more.
     unchecked: u64,
     check_at: Option<SystemTime>,
@@ -201,6 +203,7 @@ struct Heard {
 struct Lane {
     log: Log,
     claims: Claims,
+    told: Option<Told>,
     duty: Duty,
     /// When its next batch is due, by [`Lanes::check_turn`].
     check_turn: u64,
@@ -243,6 +246,7 @@ impl Lanes {
         let lane = |_| Lane {
             log: Log::new(*epoch.rules(), limits),
             claims: Claims::new(&limits),
+            told: None,
             duty: Duty::new(),
             check_turn: 0,
             has_forged: false,
@@ -279,6 +283,8 @@ impl Lanes {
             checks_free: checks_max,
             verified: Arc::default(),
             vouched_at: now,
+            claimed_at: now - limits.report_pause(),
+            claims_in_full: false,
             check_turn: 0,
             unchecked: 0,
             check_at: None,

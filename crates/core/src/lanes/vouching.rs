@@ -100,8 +100,8 @@ impl Lanes {
     pub(super) fn take_vouches(&mut self, now: SystemTime) -> Vec<Vouch> {
         let last_call = self.next_block_at - 2 * self.limits.tick();
         let pauses_to = |at: SystemTime| match at.duration_since(last_call) {
-            Ok(after) => after.div_duration_f64(self.limits.vouch_pause()).floor(),
-            Err(before) => -before.duration().div_duration_f64(self.limits.vouch_pause()).ceil(),
+            Ok(after) => after.div_duration_f64(self.limits.report_pause()).floor(),
+            Err(before) => -before.duration().div_duration_f64(self.limits.report_pause()).ceil(),
         };
         if pauses_to(now) == pauses_to(self.vouched_at) {
             return Vec::new();

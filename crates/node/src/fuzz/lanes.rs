@@ -67,7 +67,7 @@ fn write(samples: &Samples, lane: PeerId, previous: LaneTip, index: usize) -> La
 fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
     let claim = |tip: LaneTip| {
         let number = ShortNumber::of(tip.number);
-        Claim { held: number, ready: number, tag: SALT.tag(tip.hash) }
+        Some(Claim { held: number, ready: number, tag: SALT.tag(tip.hash) })
     };
     let mut claims = vec![claim(LaneTip::default()); 4];
     claims[LIAR.index()] = claim(held);

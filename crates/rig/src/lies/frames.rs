@@ -46,7 +46,7 @@ impl Tactic for Frames {
             && let Ok(Frame { batch, claims, .. }) = decode(bytes)
         {
             let is_honest = liar.honest.contains(&peer);
-            if let Some(claim) = claims.get(liar.me.index()).filter(|_| is_honest) {
+            if let Some(Some(claim)) = claims.get(liar.me.index()).filter(|_| is_honest) {
                 liar.lane.lock().claims.insert(peer, (claim.held, liar.host.clock()));
             }
             if let Some(batch) = batch {
@@ -114,6 +114,8 @@ fn vouch_blindly(liar: &Liar, gateway: PeerId, batch: &LaneBatch) {
 
 fn send_frame(liar: &Liar, mut frame: Frame) {
     let batch = frame.batch.take();
+    // A frame may go before the node is told to claim in full.
+    frame.claims.resize(liar.epoch().validators().len(), None);
     liar.memory.lock().frame = Some(frame.clone());
     let mut rest = Vec::from_iter((0..liar.nodes as u16).map(PeerId).filter(|&it| it != liar.me));
     let is_needed = liar.lies.planned.iter().any(|lie| lie.needs_lane());
@@ -157,7 +159,7 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
         for lane in lanes {
             let tip = block.compact().lane(lane.index());
             let (number, tag) = (ShortNumber::of(tip.number), frame.salt.tag(tip.hash));
-            frame.claims[lane.index()] = Claim { held: number, ready: number, tag };
+            frame.claims[lane.index()] = Some(Claim { held: number, ready: number, tag });
         }
     };
     frame.stance = stance(liar, frame.stance);
@@ -200,6 +202,7 @@ fn stance(liar: &Liar, truth: Stance) -> Stance {
 
 /// Keeps [`Liar::view`], and complains of a new leader without waiting for the node's next frame.
 pub async fn follow_view(liar: Arc<Liar>, node: Node) {
+    node.lanes.update(|lanes, _| lanes.claim_in_full());
     let (views, mut view) = (node.lanes.view(), 0);
     loop {
         let term = Term::of(view);
@@ -220,7 +223,7 @@ pub async fn follow_view(liar: Arc<Liar>, node: Node) {
 fn boast(liar: &Liar, frame: &mut Frame) {
     frame.capacity = Capacity { budget: u32::MAX, executed: Height(u64::MAX), ..frame.capacity };
     let invented = if liar.roll(2) == 0 { BOASTED_BATCHES } else { 0 };
-    for claim in &mut frame.claims {
+    for claim in frame.claims.iter_mut().flatten() {
         claim.held = ShortNumber(claim.held.0.wrapping_add(invented));
         claim.ready = claim.held;
     }

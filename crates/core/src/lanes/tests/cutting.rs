@@ -301,7 +301,7 @@ fn a_short_batch_is_in_the_next_block_however_small_the_blocks_and_long_the_liar
             network.run(20);
             for from in 2..70 {
                 let mut frame = network.frame(from, None);
-                for (lane, claim) in frame.claims.iter_mut().enumerate() {
+                for (lane, claim) in frame.claims.iter_mut().flatten().enumerate() {
                     let end = network.log(0, lane).end();
                     claim.held = ShortNumber::of(end.number);
                     claim.tag = frame.salt.tag(end.hash);

@@ -335,6 +335,46 @@ fn frames_are_heartbeats_without_news_and_quickest_just_before_a_block() {
 }
 
 #[test]
+fn among_a_hundred_claims_go_a_few_times_a_block_and_only_for_lanes_that_changed() {
+    let mut network = Network::new(100, 1);
+    network.run(200);
+    network.frames.clear();
+    network.apply(0, Event::BlockDue(Duration::from_millis(500)));
+    for batch in network.batches(1, 25, 1) {
+        network.send(1, 0, &[batch]);
+        network.run(20);
+    }
+    let reports = Vec::from_iter(network.frames.iter().filter(|(.., it)| !it.claims.is_empty()));
+    assert!((6..=10).contains(&reports.len()), "{}", reports.len());
+    assert!(reports.iter().all(|(.., frame)| frame.claims.iter().flatten().count() == 1));
+    assert_eq!(reports.last().unwrap().2.claims[1].unwrap().held, ShortNumber(25));
+}
+
+#[test]
+fn a_claim_that_was_lost_is_repeated() {
+    let mut network = Network::new(4, 3);
+    network.route = Box::new(|from, _, _| (from != 2).then_some(DELAY_MS));
+    network.write(1, 1).unwrap();
+    network.run(1000);
+    assert_eq!(network.ready(0, 1), 0);
+    network.route = Box::new(|_, _, _| Some(DELAY_MS));
+    network.run(350);
+    assert_eq!(network.ready(0, 1), 1);
+}
+
+#[test]
+fn claims_that_came_before_their_batches_count_without_being_repeated() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(1, 3, 1);
+    for batch in &batches {
+        (2..4).for_each(|from| network.claim(from, 1, tip(batch), 0));
+    }
+    network.send(1, 0, &batches);
+    network.run(60);
+    assert_eq!(network.ready(0, 1), 3);
+}
+
+#[test]
 fn a_short_number_is_read_as_the_nearest_across_a_wrap() {
     for known in [0_u64, 1, 32_768, 65_535, 65_536, (1 << 40) - 1] {
         for number in

@@ -200,7 +200,7 @@ impl Network {
             let tag = salt.tag(held.hash);
             Claim { held: ShortNumber::of(held.number), ready: ShortNumber::of(ready), tag }
         };
-        let claims = (0..self.limits.lanes as usize).map(claim).collect();
+        let claims = (0..self.limits.lanes as usize).map(claim).map(Some).collect();
         Frame {
             batch,
             capacity: Capacity::default(),

@@ -80,7 +80,7 @@ impl Offer {
                 capacity,
                 stance: lanes::Stance::Content,
                 salt: Salt(0),
-                claims: vec![claim],
+                claims: vec![Some(claim)],
                 vouches: Vec::new(),
             };
             lanes::Event::Frame(PeerId(0), frame)
