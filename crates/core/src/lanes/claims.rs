@@ -16,6 +16,8 @@ pub struct Claims {
     by_validator: Vec<Holding>,
     /// The number of the last ready batch.
     ready: u64,
+    /// That of the last which this node, as leader, may cut though it is not ready.
+    pub ahead: u64,
     pace: Bucket,
     /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
     owed: VecDeque<(u64, SystemTime)>,
@@ -80,6 +82,7 @@ impl Claims {
         Self {
             by_validator: vec![Holding::default(); limits.lanes as usize],
             ready: 0,
+            ahead: 0,
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
             owed: VecDeque::new(),
             lapses: 0,
@@ -184,9 +187,12 @@ impl Claims {
     }
 
     /// The last batch that this node may put in a cut: it is checked here, and ready here or for so many
-    /// `others` that one of them is honest.
+    /// `others` that one of them is honest, or only a little ahead.
     pub fn cuttable(&self, log: &Log, others: usize) -> u64 {
-        self.reached_by(others, |holding| holding.ready).max(self.ready).min(log.checked().number)
+        self.reached_by(others, |holding| holding.ready)
+            .max(self.ready)
+            .max(self.ahead)
+            .min(log.checked().number)
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.

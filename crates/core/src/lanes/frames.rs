@@ -151,6 +151,7 @@ impl Lanes {
                 self.check_at.get_or_insert(now);
             }
         }
+        self.look_ahead(now);
     }
 
     /// Only what is said just before a block has to be quick. Once the block is due, frequent frames

@@ -34,6 +34,9 @@ pub const REQUEST_LOST: Duration = Duration::from_millis(500);
 /// The most transfers in one answer, which keeps it under a megabyte.
 pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 
+/// A leader that had to supply more than that of one cut, cuts only what is ready for so many intervals.
+pub const AHEAD_PAUSE_INTERVALS: u32 = 128;
+
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 

@@ -177,4 +177,8 @@ pub enum Repair {
         headers: Vec<SignedBatchHeader>,
     },
     Fork(Box<ForkProof>),
+    /// To a leader: the lanes in which the asker lacks something that the cut names.
+    Lacking(Vec<u16>),
+    /// The leader's answer: what it cut of those lanes before it was ready, each batch with its lane.
+    Ahead(Vec<(u16, LaneBatch)>),
 }

@@ -11,7 +11,7 @@
 //! | Return | While catching up, keep what gateways send, and fetch only the rest of each block | `log`, `copies` |
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
 //! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `frames`, `claims` |
-//! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut` |
+//! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut`, `ahead` |
 //! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
 //! | Owe | Time how long a leader leaves a batch that a quorum calls ready | `owed` |
@@ -21,6 +21,7 @@
 //! Every bound is for one lane or one peer, so none can use up another's. Whether a block is valid
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
+mod ahead;
 mod check;
 mod checking;
 mod claims;
@@ -50,6 +51,16 @@ use tollway_protocol::{
     Batch, Block, ChainSpec, Epoch, ForkProof, Height, Timestamp, ValidatorIndex,
 };
 
+use self::{
+    ahead::Ahead,
+    claims::Claims,
+    frames::{News, Told},
+    limits::*,
+    log::{Log, Slot, Stage},
+    owed::Expectation,
+    repair::{Exchange, Sought},
+    vouching::Duty,
+};
 pub use self::{
     check::{Check, Checked},
     copies::BatchCopy,
@@ -62,15 +73,6 @@ pub use self::{
     owed::Owed,
     pace::{Load, Queued},
     writer::{Ended, Writer},
-};
-use self::{
-    claims::Claims,
-    frames::{News, Told},
-    limits::*,
-    log::{Log, Slot, Stage},
-    owed::Expectation,
-    repair::{Exchange, Sought},
-    vouching::Duty,
 };
 use crate::{PeerId, Roster, term::Term};
 
@@ -172,6 +174,7 @@ pub struct Lanes {
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
+    ahead: Ahead,
 
     checks_free: usize,
     /// The clock of the fair queue of checks, in transfers.
@@ -280,6 +283,7 @@ impl Lanes {
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),
+            ahead: Ahead::new(now),
             checks_free: checks_max,
             verified: Arc::default(),
             vouched_at: now,
@@ -330,6 +334,7 @@ impl Lanes {
             Event::Frame(..) | Event::Timer => {}
         }
         if self.is_current {
+            self.append_supplied(now);
             if self.repair_at.is_some_and(|at| at <= now) {
                 self.repair_tick(now);
             } else if self.seek_at.is_some_and(|at| at <= now) {
@@ -352,6 +357,7 @@ impl Lanes {
             self.began_at = now.checked_sub(age).unwrap_or(now);
             self.settle(&block, now);
             self.review_duties(block.compact());
+            self.ahead.note_commit(accounts, self.spec.k() as usize);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {
@@ -372,9 +378,16 @@ impl Lanes {
 
     fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Block, now: SystemTime) {
         self.is_leading = Some(leader) == self.own_lane;
+        self.ahead.note_cut(self.roster.peer_of(leader), now);
         for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {
             let number = parent.compact().lane(index).number + u64::from(reach.batches);
-            let sought = Sought { number, salt: cut.salt, tag: reach.tag };
+            let sought = Sought {
+                number,
+                salt: cut.salt,
+                tag: reach.tag,
+                ready: lane.claims.ready(),
+                base: None,
+            };
             (lane.sought, lane.ask_at) = ((reach.batches > 0).then_some(sought), now);
             lane.unanswered = 0;
             lane.log.pin(&[]);

@@ -46,6 +46,10 @@ pub(super) struct Sought {
     pub number: u64,
     pub salt: Salt,
     pub tag: [u8; 6],
+    /// The last batch that was ready here when the cut came.
+    pub ready: u64,
+    /// Where what the leader has supplied begins, while this node lacks that batch.
+    pub base: Option<LaneTip>,
 }
 
 impl Exchange {
@@ -72,9 +76,14 @@ impl Sought {
 }
 
 impl Lane {
-    /// The batch that the cut names, unless it is here.
-    fn unfound(&self) -> Option<Sought> {
+    /// The batch that the cut names, unless it is here. If the leader has supplied the end of the lane,
+    /// which others may lack, it is the batch before that.
+    pub(super) fn unfound(&self) -> Option<Sought> {
         let Self { log, sought, .. } = self;
+        let sought = sought.map(|sought| match sought.base {
+            Some(base) => Sought { number: base.number, tag: sought.salt.tag(base.hash), ..sought },
+            None => sought,
+        });
         sought.filter(|&sought @ Sought { number, .. }| {
             number > log.committed().number
                 && !log.hash_at(number).is_some_and(|hash| sought.is(LaneTip { number, hash }))
@@ -102,6 +111,7 @@ impl Lanes {
     /// Runs every [`REPAIR_TICK`] while anyone claims what this node lacks.
     pub(super) fn repair_tick(&mut self, now: SystemTime) {
         self.request_missing(now);
+        self.ask_leader(now);
         // An honest gateway has then committed a block that this node has not. Until it has, it could
         // not take the answers.
         let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
@@ -181,6 +191,8 @@ impl Lanes {
         let lane = match message {
             Repair::Request { lane, after } => return self.serve(from, lane, after, now),
             Repair::Fork(proof) => return self.on_fork(from, *proof),
+            Repair::Lacking(lanes) => return self.supply_ahead(from, &lanes, now),
+            Repair::Ahead(batches) => return self.take_ahead(from, batches, now),
             Repair::Batches { lane, .. } | Repair::Headers { lane, .. } => ValidatorIndex(lane),
         };
         let asked = self.exchanges[from.index()].asked.take_if(|asked| asked.lane == lane);
@@ -254,7 +266,7 @@ impl Lanes {
 
     /// Closes the lane if the headers show a fork, and changes to their version if the cut names it.
     /// Returns whether they did either.
-    fn take_headers(
+    pub(super) fn take_headers(
         &mut self,
         id: ValidatorIndex,
         headers: &[SignedBatchHeader],
@@ -321,7 +333,7 @@ impl Lanes {
 }
 
 /// A signed header is about as long as this many transfers.
-const HEADER_TRANSFERS: u64 = 2;
+pub(super) const HEADER_TRANSFERS: u64 = 2;
 
 /// The headers that end with the `sought` one, as far back as each names the one before.
 fn leading_to(sought: Sought, headers: &[SignedBatchHeader]) -> &[SignedBatchHeader] {

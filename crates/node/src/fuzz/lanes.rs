@@ -233,7 +233,8 @@ fn repair(start: &Start, bytes: &[u8]) -> Option<bool> {
     let mut message = decode_exactly::<Repair>(bytes)?;
     match &mut message {
         _ if is_one_in(4, bytes) => {}
-        Repair::Request { .. } => {}
+        Repair::Request { .. } | Repair::Lacking(_) => {}
+        Repair::Ahead(batches) => batches.iter_mut().for_each(|(_, batch)| start.sign_batch(batch)),
         Repair::Batches { batches, .. } => {
             batches.iter_mut().for_each(|batch| start.sign_batch(batch));
         }

@@ -28,7 +28,7 @@ impl Tactic for Repairs {
             return outbox.send(to, channel, bytes);
         }
         match decode(&bytes).expect("the node encoded it") {
-            Repair::Request { .. } => outbox.send(to, channel, bytes),
+            Repair::Request { .. } | Repair::Lacking(_) => outbox.send(to, channel, bytes),
             // It could only be an ally's.
             Repair::Fork(_) => {}
             _ if liar.tells(Lie::IgnoreRequests) || lays_decoys(liar) => {}

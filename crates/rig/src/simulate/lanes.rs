@@ -41,6 +41,9 @@ impl LaneTraffic {
                         }
                     }
                 }
+                Ok(Repair::Ahead(batches)) => {
+                    batches.into_iter().for_each(|(_, batch)| _ = self.keep(batch))
+                }
                 Ok(Repair::Fork(proof)) if is_honest => self.closed.push(proof.0[0].header.gateway),
                 _ => {}
             },

@@ -1,5 +1,6 @@
 //! What a node keeps of a lane and how it checks it, and the frames that it sends.
 
+mod ahead;
 mod cutting;
 mod forks;
 mod network;

@@ -1,0 +1,175 @@
+//! Cutting ahead of readiness.
+//!
+//! A batch is ready a frame and a hop after the leader has it, though voters nearly always have it just as
+//! soon. So the leader also cuts the newest few transfers of each lane, and undertakes to supply them.
+//! If that turns out to take much of its link, it goes back to cutting only what is ready.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::SystemTime,
+};
+
+use tollway_protocol::{SignedTransfer, ValidatorIndex};
+
+use super::{
+    Action, Lane, LaneBatch, Lanes, Repair,
+    limits::{AHEAD_PAUSE_INTERVALS, ANSWER_TRANSFERS_MAX, REPAIR_TICK},
+    log::{Slot, Stage},
+    repair::HEADER_TRANSFERS,
+};
+use crate::PeerId;
+
+pub(super) struct Ahead {
+    /// When this node may next cut ahead.
+    allowed_at: SystemTime,
+    /// How many transfers it has supplied of its last cut, and to whom.
+    supplied: u64,
+    askers: BTreeSet<PeerId>,
+    /// The leader of the last cut.
+    leader: Option<PeerId>,
+    request: Request,
+    /// What that leader has supplied, until this node has the batches before it.
+    waiting: BTreeMap<ValidatorIndex, Vec<Slot>>,
+    /// How many accounts this node knew at each of the last k + 1 commits.
+    accounts: VecDeque<u32>,
+}
+
+/// A voter asks the leader once for each cut, if at all.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Request {
+    Due(SystemTime),
+    Sent,
+    Over,
+}
+
+impl Ahead {
+    pub fn new(now: SystemTime) -> Self {
+        let (waiting, accounts) = (BTreeMap::new(), [0].into());
+        Self {
+            allowed_at: now,
+            supplied: 0,
+            askers: BTreeSet::new(),
+            leader: None,
+            request: Request::Over,
+            waiting,
+            accounts,
+        }
+    }
+
+    /// What is still on its way gets a tick to arrive.
+    pub fn note_cut(&mut self, leader: PeerId, now: SystemTime) {
+        (self.supplied, self.leader) = (0, Some(leader));
+        self.request = Request::Due(now + REPAIR_TICK);
+        self.askers.clear();
+        self.waiting.clear();
+    }
+
+    pub fn note_commit(&mut self, accounts: u32, k: usize) {
+        self.accounts.push_back(accounts);
+        self.accounts.drain(..self.accounts.len().saturating_sub(k + 1));
+    }
+}
+
+impl Lanes {
+    /// Marks how far past what is ready a cut may go now. All lanes' parts together fit in one answer.
+    pub(super) fn look_ahead(&mut self, now: SystemTime) {
+        let is_allowed = self.is_leading && now >= self.ahead.allowed_at;
+        // A newer sender would make voters wait until they had executed more than the block's base.
+        let is_in_base =
+            |signed: &SignedTransfer| signed.transfer.signer().0 < self.ahead.accounts[0];
+        for Lane { log, claims, .. } in &mut self.lanes {
+            let mut length = 0;
+            let fits = |slot: &&Slot| {
+                length += slot.batch.weight() + HEADER_TRANSFERS;
+                // An older batch would be ready by now, if the others had it.
+                let is_new = now < slot.arrived_at + self.limits.vouch_patience();
+                is_allowed
+                    && is_new
+                    && length <= ANSWER_TRANSFERS_MAX / self.limits.lanes
+                    && slot.checked().is_some_and(|batch| batch.transfers().iter().all(is_in_base))
+            };
+            let ahead = log.between(claims.ready(), log.checked().number).take_while(fits);
+            claims.ahead = ahead.last().map_or(0, |slot| slot.tip.number);
+        }
+    }
+
+    /// Only the leader is sure to have what it cut ahead, so it is asked for all lanes at once.
+    pub(super) fn ask_leader(&mut self, now: SystemTime) {
+        if let (Request::Due(at), Some(leader)) = (self.ahead.request, self.ahead.leader)
+            && at <= now
+        {
+            let short = (0..).zip(&self.lanes).filter(|(_, lane)| lane.unfound().is_some());
+            let lanes = Vec::from_iter(short.map(|(id, _)| id));
+            self.ahead.request = Request::Over;
+            if !lanes.is_empty() && leader != self.me {
+                self.ahead.request = Request::Sent;
+                self.actions.push(Action::Send(leader, Repair::Lacking(lanes)));
+            }
+        }
+    }
+
+    /// This is outside the peer's share of repair, which liars could have had it use up.
+    pub(super) fn supply_ahead(&mut self, peer: PeerId, lanes: &[u16], now: SystemTime) {
+        if !self.is_leading || !self.ahead.askers.insert(peer) {
+            return;
+        }
+        let (mut batches, mut length) = (Vec::new(), 0);
+        for &id in lanes.iter().take(self.lanes.len()) {
+            let Some(Lane { log, sought: Some(sought), .. }) = self.lanes.get(usize::from(id))
+            else {
+                continue;
+            };
+            for slot in log.between(sought.ready, sought.number.min(log.held().number)) {
+                let weight = slot.batch.weight() + HEADER_TRANSFERS;
+                if length + weight > ANSWER_TRANSFERS_MAX {
+                    break;
+                }
+                length += weight;
+                batches.push((id, slot.batch.clone()));
+            }
+        }
+        self.ahead.supplied += length;
+        if self.ahead.supplied > ANSWER_TRANSFERS_MAX {
+            self.ahead.allowed_at = now + AHEAD_PAUSE_INTERVALS * self.limits.interval;
+        }
+        if !batches.is_empty() {
+            self.actions.push(Action::Send(peer, Repair::Ahead(batches)));
+        }
+    }
+
+    pub(super) fn take_ahead(
+        &mut self,
+        from: PeerId,
+        batches: Vec<(u16, LaneBatch)>,
+        now: SystemTime,
+    ) {
+        if (self.ahead.request, self.ahead.leader) != (Request::Sent, Some(from)) {
+            return;
+        }
+        self.ahead.request = Request::Over;
+        for (id, batch) in batches {
+            if let Some(Lane { sought: Some(sought), .. }) = self.lanes.get_mut(usize::from(id)) {
+                sought.base.get_or_insert(batch.signed.header.previous);
+                let slot = Slot::new(batch, from, now, Stage::Unchecked);
+                self.ahead.waiting.entry(ValidatorIndex(id)).or_default().push(slot);
+            }
+        }
+    }
+
+    /// Appends what the leader has supplied wherever the ready batches before it are here. It takes the
+    /// place of any other version.
+    pub(super) fn append_supplied(&mut self, now: SystemTime) {
+        let follows = |id: &ValidatorIndex, slots: &mut Vec<Slot>| {
+            self.lanes[id.index()].log.passes_through(slots[0].batch.signed.header.previous)
+        };
+        for (id, slots) in Vec::from_iter(self.ahead.waiting.extract_if(.., follows)) {
+            self.lanes[id.index()].sought.iter_mut().for_each(|sought| sought.base = None);
+            self.take_headers(id, &Vec::from_iter(slots.iter().map(|slot| slot.batch.signed)), now);
+            for slot in slots {
+                if !self.lanes[id.index()].log.passes_through(slot.tip) {
+                    self.receive(id, slot, now);
+                }
+            }
+        }
+    }
+}

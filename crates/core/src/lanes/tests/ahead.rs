@@ -1,0 +1,123 @@
+//! What a leader cuts before it is ready, and what liars can make of that.
+
+use super::*;
+
+impl Network {
+    fn led_by_the_first(validators: usize, running: usize) -> Self {
+        let mut network = Self::new(validators, running);
+        network.seek(0, 0, &network.cut_to(&[]));
+        network.apply(0, Event::BlockDue(Duration::from_millis(10)));
+        network
+    }
+
+    /// Each validator that does not run shows the leader alone a window of batches, just before the cut.
+    fn cut_with_secrets(&mut self) -> Arc<Cut> {
+        for liar in self.peers.len()..self.limits.lanes as usize {
+            let batches = self.batches(liar, WINDOW as usize / LONGEST, LONGEST);
+            self.send(liar, 0, &batches);
+        }
+        self.run(9);
+        self.choose(0, 100_000)
+    }
+}
+
+#[test]
+fn a_leader_cuts_a_batch_one_hop_after_it_was_written_and_no_voter_asks_for_it() {
+    let mut network = Network::led_by_the_first(7, 7);
+    network.write(1, 10).unwrap();
+    network.run(DELAY_MS + 2);
+    let cut = network.choose(0, 1000);
+    assert_eq!((cut.reaches[1].batches, network.ready(0, 1)), (1, 0));
+    for voter in 1..7 {
+        network.seek(voter, 0, &cut);
+        assert!(network.named(voter, &cut).unwrap().is_ok());
+    }
+    network.run(100);
+    assert!(network.repairs.is_empty());
+}
+
+#[test]
+fn a_batch_that_has_had_time_to_become_ready_is_not_cut_ahead() {
+    let mut network = Network::led_by_the_first(4, 1);
+    let batches = network.batches(3, 1, 1);
+    network.send(3, 0, &batches);
+    network.run(200);
+    assert_eq!((network.held(0, 3), network.choose(0, 1000).reaches[3].batches), (1, 0));
+}
+
+#[test]
+fn f_lanes_shown_only_to_the_leader_cost_one_round_of_repair_and_cannot_do_so_again_soon() {
+    let mut network = Network::led_by_the_first(31, 21);
+    let cut = network.cut_with_secrets();
+    assert!(cut.reaches[21..].iter().all(|reach| reach.batches == 3), "{:?}", cut.reaches);
+    (0..21).for_each(|node| network.seek(node, 0, &cut));
+    let round = REPAIR_TICK.as_millis() as u64 + 2 * DELAY_MS;
+    let all_have = |network: &Network| (0..21).all(|node| network.named(node, &cut).is_some());
+    assert!(network.time_until(round, all_have).is_some());
+
+    network.commit(20, &cut);
+    network.show_all();
+    network.apply(0, Event::BlockDue(Duration::from_millis(10)));
+    let next = network.cut_with_secrets();
+    assert!(network.log(0, 30).checked().number > 3);
+    assert!(next.reaches.iter().all(|reach| reach.batches == 0));
+}
+
+#[test]
+fn batches_that_nobody_asked_the_leader_for_are_not_taken() {
+    let mut network = Network::new(4, 1);
+    let batch = network.batches(3, 1, 1).remove(0);
+    network.seek(0, 1, &network.cut_to(&[(3, tip(&batch))]));
+    for (ms, from, kept) in [(0, 1, 0), (25, 2, 0), (0, 1, 1)] {
+        network.run(ms);
+        let answer = Repair::Ahead(vec![(4, batch.clone()), (3, batch.clone())]);
+        network.apply(0, Event::Repair(peer(from), answer));
+        assert_eq!(network.kept(0, 3), kept);
+    }
+}
+
+/// Only the leader has the last batch of its version, and it answers for one lane at a time.
+#[test]
+fn f_lanes_that_fork_under_what_is_cut_ahead_are_repaired_together() {
+    for ready in [0, 1] {
+        let mut network = Network::led_by_the_first(31, 21);
+        network.route = Box::new(|_, _, _| Some(15));
+        let versions =
+            Vec::from_iter((21..31).map(|liar| (liar, network.batches(liar, ready + 1, 1))));
+        for (liar, version) in versions.iter().filter(|_| ready > 0) {
+            (0..11).for_each(|node| network.send(*liar, node, &version[..1]));
+        }
+        network.run(9);
+        for (liar, version) in &versions {
+            network.send(*liar, 0, &version[ready..]);
+            let rival = network.batches(*liar, ready + 1, 1);
+            (1 + 10 * ready..21).for_each(|node| network.send(*liar, node, &rival));
+        }
+        let cut = network.cut_to(&Vec::from_iter(
+            versions.iter().map(|(liar, version)| (*liar, tip(&version[ready]))),
+        ));
+        (0..21).for_each(|node| network.seek(node, 0, &cut));
+        for lane in &mut network.peers[0].machine.lanes[21..] {
+            lane.sought.as_mut().unwrap().ready = ready as u64;
+        }
+        let all_have = |network: &Network| (0..21).all(|node| network.named(node, &cut).is_some());
+        let took = network.time_until(2000, all_have).unwrap();
+        assert!(took <= [50, 250][ready], "{took} ms with {ready} ready");
+    }
+}
+
+#[test]
+fn a_sender_that_voters_may_not_know_yet_is_not_cut_ahead() {
+    let mut network = Network::led_by_the_first(4, 1);
+    let (key, fares) = (SecretKey::from_seed([9; 32]), network.fares(2));
+    let (to, fee_limit) = (Payee::New(key.public()), Amount(100));
+    let opening = network.node.sign(Transfer { to, fee_limit, ..fares[0].transfer });
+    network.finalize(network.node.child(network.node.top(), 100, &[opening]));
+    network.show_all();
+    let fare = Transfer { from: AccountId(3), ..fares[1].transfer }.sign(&network.node.spec, &key);
+    network.send(1, 0, &[network.batch(1, LaneTip::default(), &[fare])]);
+    network.run(9);
+    assert_eq!((network.held(0, 1), network.choose(0, 1000).reaches[1].batches), (1, 0));
+    network.pass_blocks(3);
+    assert_eq!(network.choose(0, 1000).reaches[1].batches, 1);
+}
