@@ -65,6 +65,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [fair-queue.md](fair-queue.md) | One fair queue and a paced lane, so that a backlog drains in order and a light client hardly waits |
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
 | [vouching.md](vouching.md) | Verifying fewer signatures: two sound ways, why the chosen one is sound, and what junk still costs |
+| [claims.md](claims.md) | What frames cost a large committee, and what 1,000 validators need |
+| [cutting-ahead.md](cutting-ahead.md) | Cutting batches before they are ready, and what liars can make of that |
 | [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |
 | [lying-gateways.md](lying-gateways.md) | How a client tells that a gateway is late, what that costs the gateway, and how a first payment gets past 33 liars |

@@ -35,3 +35,41 @@ A batch that is only opened is claimed as held, served in repair, written ahead 
 
 **The price is paid beyond f liars.** Before, a forgery needed a quorum of liars, though f + 1 could fork the chain. Now f + 1 can commit one. The drawn quorum has the same price. An audit of the ledger still shows it.
 
+## The race
+
+One program with switches, run alternately on 12 cores with IFMA, with no burn, for 8 to 12 s. Every run was audited. Figures are one validator's µs a transfer. Checking includes what it does as a gateway.
+
+| Network | All | Drawn quorum | Vouches |
+|---|---|---|---|
+| 10 validators at 50,000/s: checking | 6.7, 6.7, 6.7 | 5.2, 5.2, 5.2 | **3.6, 3.7, 3.6** |
+| The whole node | 12.7, 12.8, 12.7 | 11.3, 11.1, 11.5 | **9.8, 10.7, 9.6** |
+| p99, ms | 581, 588, 586 | 582, 586, 589 | 579, 584, 579 |
+| The same with 3 killed, one run: checking; the node | 7.3; 16.2 | 6.4; 14.4 | **5.6; 13.8** |
+| 4 validators at 90,000/s, one run: checking; the node | 6.9; 12.8 | 6.1; 12.5 | **4.6; 10.9** |
+
+A signature took 3.2 to 4.2 µs in a batch of 1,024. So four validators in ten would take about 1.5 µs, and 3.6 is over twice that. The rest is small batches, opening, and the gateway's own judging.
+Vouches cost a voter about 1.2 ms for each cut, in verifying the newest batches. It was not run among 100.
+
+**Larger checks.** Verifying fewer made each check smaller. A batch now waits up to 19 ms for others, where it waited 10, and one that is only opened counts for a twelfth.
+By itself that took checking among 10 from 4.0 and 4.3 µs to 3.7 and 3.6. Among 4 it showed no gain. All three columns above have it.
+
+**Who is on duty.** A fixed 40% gives too few vouches with a third down, and then everyone verifies everything. So each node counts the vouches of those before it in a ring, and the duty moves within one block.
+Liars that vouch for only half of each block can still make everyone verify, as before this change, and 120 to 250 ms later.
+
+**Dropped on paper: one hash for all of a frame's vouches.** It would save 1.3 KB a frame among 100. But a node that lacks one liar's batch could then use none of them.
+
+## Junk
+
+- **A copy costs no second check.** That stops replays, and clients that race one transfer through many gateways. It does not stop a liar, who can sign a new transfer with one hash by reusing a nonce. The rig's floods now do, or they would have become free.
+- **Lanes take turns by transfers,** and no longer by batches. Among 100 a liar's batch has 150 transfers and an honest one about 22, so on full cores a third of the lanes got three quarters of the checks.
+- **A lane that has held a forgery is verified apart,** so that it does not make honest batches be verified twice.
+
+**That does not cure [the starved fares](bug-backlog-after-outage.md).** Fares that seed 11019 starved, on quiet cores with IFMA:
+
+| Cores | Before | After |
+|---|---|---|
+| 8 | 0 | 0 |
+| 6 | 21,254 | 898 |
+| 4 | 42,934; 45,791; 79,835 | 41,906; 44,709; 49,404 |
+
+Not built: screening a lane against the reserve before verifying it, and refusing to verify more than a cut could take of a lane whose batches are dated to expire.
