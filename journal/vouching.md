@@ -69,7 +69,9 @@ Liars that vouch for only half of each block can still make everyone verify, as 
 | Cores | Before | After |
 |---|---|---|
 | 8 | 0 | 0 |
-| 6 | 21,254 | 898 |
+| 6 | 21,254 | 898, and 0 in a run that owed half as many |
 | 4 | 42,934; 45,791; 79,835 | 41,906; 44,709; 49,404 |
+
+Four cores are too few for this load: with two harmless liars they starved 7,877.
 
 Not built: screening a lane against the reserve before verifying it, and refusing to verify more than a cut could take of a lane whose batches are dated to expire.
