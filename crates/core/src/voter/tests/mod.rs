@@ -1,5 +1,6 @@
 //! Each voting rule, from the batches that a node is sent to its verdict.
 
+mod changes;
 mod derivation;
 
 use std::time::SystemTime;
