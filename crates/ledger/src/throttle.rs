@@ -116,6 +116,12 @@ impl Pace {
         !self.is_tried && self.budget(rules, 0) < rules.block_transfers_max
     }
 
+    /// Whether this node has been timed, and could not keep up with blocks of the floor's size.
+    pub fn is_below_floor(&self, rules: &Rules) -> bool {
+        let floor = rules.block_transfers_floor.min(rules.block_transfers_max);
+        !self.speeds.is_empty() && self.budget(rules, 0) < floor
+    }
+
     /// With a light burn it is signatures that fill the cores. Queues sized by execution alone would
     /// then hold several seconds of checking, and the blocks made of them would miss their views.
     fn checkable(&self, rules: &Rules) -> f64 {
@@ -156,14 +162,17 @@ fn execution_time(rules: &Rules) -> Duration {
 
 /// The largest budget that a quorum can meet, or with fewer budgets than that, the smallest known.
 ///
-/// The slowest f cannot lower it, and f liars cannot raise it above every honest budget. But f liars
-/// could have the one slowest honest validator decide it. So it is no less than the floor, or than
-/// the largest budget if that is less.
-pub fn agreed(rules: &Rules, mut budgets: Vec<u32>, quorum: usize) -> u32 {
+/// The slowest f cannot lower it, and f liars cannot raise it above every honest budget.
+pub fn of_quorum(rules: &Rules, mut budgets: Vec<u32>, quorum: usize) -> u32 {
     budgets.sort_unstable();
-    let Some(&largest) = budgets.last() else { return BUDGET_TRANSFERS_MIN };
-    let of_quorum = budgets[budgets.len().saturating_sub(quorum)];
-    of_quorum.max(largest.min(rules.block_transfers_floor)).clamp(1, rules.block_transfers_max)
+    let budget = budgets.get(budgets.len().saturating_sub(quorum));
+    budget.map_or(BUDGET_TRANSFERS_MIN, |&budget| budget.clamp(1, rules.block_transfers_max))
+}
+
+/// f liars could have the one slowest honest validator decide the quorum's budget. So the lanes share no
+/// less than the floor, or than the `largest` budget if that is less.
+pub fn with_floor(rules: &Rules, of_quorum: u32, largest: u32) -> u32 {
+    of_quorum.max(largest.min(rules.block_transfers_floor)).min(rules.block_transfers_max)
 }
 
 /// A floor for new networks: about two thirds of what eight cores can check and execute.

@@ -64,6 +64,9 @@ impl Executor {
         self.metrics.stages.observe("execute", took);
         self.metrics.executed_transfers.inc_by(count.into());
         self.metrics.budget.set(self.budget().into());
+        let pace = self.pace.lock();
+        self.metrics.capacity.set(pace.budget(&rules, 0).into());
+        self.metrics.below_floor.set(pace.is_below_floor(&rules).into());
         Ok(after)
     }
 

@@ -195,6 +195,11 @@ impl Claims {
             .min(log.checked().number)
     }
 
+    /// The last batch that so many `others` call ready.
+    pub fn called_ready(&self, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.ready)
+    }
+
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.
     pub fn worth_repairing(&self, gateway: ValidatorIndex, others: usize) -> u64 {
         self.reached_by(others, |holding| holding.claimed).max(self.claimed_by(gateway))

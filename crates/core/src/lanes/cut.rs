@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::SystemTime};
 use tollway_protocol::{Batch, BatchHeader, CompactBlock};
 
 use super::{
-    Cut, Lanes, Load, Reach, Salt,
+    Budget, Cut, Lanes, Reach, Salt,
     log::{Slot, Stage},
 };
 
@@ -18,10 +18,11 @@ pub struct Named(pub Vec<Vec<(BatchHeader, Arc<Batch>)>>);
 pub struct Forgery;
 
 impl Lanes {
-    /// How far a child of `parent` goes along each lane, if it is to hold at most `budget` transfers.
+    /// How far a child of `parent` goes along each lane, if it is to keep to `budget`.
     ///
     /// The next batch always comes from the lane that has had least, so each gets an equal part of a
-    /// full block, and whatever the others leave. The first is taken whatever its length, so that no
+    /// full block, and whatever the others leave of what the voters can execute.
+    /// The first is taken whatever its length, so that no
     /// small budget stops the chain.
     ///
     /// A batch that is longer than an equal part, which an honest gateway would not write now, counts in
@@ -30,7 +31,7 @@ impl Lanes {
     pub fn choose(
         &mut self,
         parent: &CompactBlock,
-        budget: u64,
+        budget: Budget,
         salt: Salt,
         now: SystemTime,
     ) -> Vec<Reach> {
@@ -47,7 +48,7 @@ impl Lanes {
         }));
 
         let first_lane = parent.header.height.next().0 as usize % count;
-        let equal_part = Load { budget, ..self.load(now) }.equal_part();
+        let equal_part = budget.shared.div_ceil(self.sharers(now));
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
             let too_long = next.map(|slot| slot.batch.weight()).filter(|&it| it > equal_part);
             let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));
@@ -61,7 +62,8 @@ impl Lanes {
             let lane = (first_lane + rank) % count;
             let Some(slot) = waiting[lane].next() else { continue };
             let weight = slot.batch.weight();
-            if total == 0 || (total + weight <= budget && taken + weight <= lane_max) {
+            let most = if taken < equal_part { budget.shared } else { budget.executable };
+            if total == 0 || (total + weight <= most && taken + weight <= lane_max) {
                 let batches = reaches[lane].batches + 1;
                 reaches[lane] = Reach { batches, tag: salt.tag(slot.tip.hash) };
                 total += weight;

@@ -5,6 +5,7 @@
 //!
 //! | Rule | | In |
 //! |---|---|---|
+//! | Vote | Only validators that vote in time share the blocks, and set their size | `voters` |
 //! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
 //! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `checking`, `check` |
 //! | Vouch | Verify a lane's signatures, unless enough others vouch for them | `vouching` |
@@ -36,6 +37,7 @@ mod pace;
 mod repair;
 #[cfg(test)]
 mod tests;
+mod voters;
 mod vouching;
 mod writer;
 
@@ -46,7 +48,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::ChaCha8Rng};
-use tollway_ledger::{Verified, throttle};
+use tollway_ledger::Verified;
 use tollway_protocol::{
     Batch, Block, ChainSpec, Epoch, ForkProof, Height, Timestamp, ValidatorIndex,
 };
@@ -72,9 +74,10 @@ pub use self::{
     },
     owed::Owed,
     pace::{Load, Queued},
+    voters::{Budget, Turnout},
     writer::{Ended, Writer},
 };
-use crate::{PeerId, Roster, term::Term};
+use crate::{PeerId, Roster, attendance::Arrears, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
@@ -93,6 +96,10 @@ pub enum Event {
     Tip(Option<ChainTip>),
     /// The child of the newest block that this node holds is due after this long.
     BlockDue(Duration),
+    /// A block of this time has been notarized, so long after that time.
+    Notarized(Timestamp, Duration),
+    /// This validator's record of who votes, by validator.
+    Arrears(Vec<Arrears>),
     /// The size of block that this node can execute has changed.
     Budget(u32),
     /// Whether this node has yet to execute a block that tells its speed.
@@ -158,6 +165,9 @@ pub struct Lanes {
     exchanges: Vec<Exchange>,
     /// What each other validator last said of itself.
     heard: BTreeMap<ValidatorIndex, Heard>,
+    /// By validator: its last record of who votes. This node's own goes in its next frame if it is new.
+    reports: Vec<Vec<Arrears>>,
+    is_report_new: bool,
     actions: Vec<Action>,
 
     is_current: bool,
@@ -166,6 +176,7 @@ pub struct Lanes {
     /// The last committed block's time, and when that was by this node's clock.
     time: Timestamp,
     began_at: SystemTime,
+    notarized: Notarized,
     next_block_at: SystemTime,
     executed: Height,
     accounts: u32,
@@ -203,6 +214,15 @@ struct Heard {
     at: SystemTime,
 }
 
+/// The newest notarized block.
+struct Notarized {
+    /// Its time, and when that was by this node's clock.
+    time: Timestamp,
+    began_at: SystemTime,
+    /// How long after that it was notarized.
+    delay: Duration,
+}
+
 struct Lane {
     log: Log,
     claims: Claims,
@@ -214,6 +234,7 @@ struct Lane {
     has_forged: bool,
     /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
+    turnout: Turnout,
     sought: Option<Sought>,
     /// The last batch that was worth asking for a tick ago, and so is not just on its way.
     overdue: u64,
@@ -224,6 +245,10 @@ struct Lane {
 }
 
 impl Lane {
+    fn is_silent(&self) -> bool {
+        self.turnout == Turnout::Silent
+    }
+
     /// `time` is that of the last committed block.
     fn is_closed_at(&self, time: Timestamp) -> bool {
         time < self.closed_until
@@ -254,6 +279,7 @@ impl Lanes {
             check_turn: 0,
             has_forged: false,
             closed_until: Timestamp(0),
+            turnout: Turnout::Prompt,
             sought: None,
             overdue: 0,
             ask_at: now,
@@ -270,11 +296,14 @@ impl Lanes {
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
             heard: BTreeMap::new(),
+            reports: vec![Vec::new(); limits.lanes as usize],
+            is_report_new: false,
             actions: Vec::new(),
             is_current: false,
             is_leading: false,
             time: Timestamp(0),
             began_at: now,
+            notarized: Notarized { time: Timestamp(0), began_at: now, delay: Duration::ZERO },
             next_block_at: now,
             executed: Height::GENESIS,
             accounts: 0,
@@ -305,6 +334,14 @@ impl Lanes {
             Event::Tip(Some(tip)) => self.follow(tip, now),
             Event::Tip(None) => self.is_current = false,
             Event::BlockDue(delay) => self.next_block_at = now + delay.min(self.limits.interval),
+            Event::Notarized(time, delay) => {
+                let began_at = now.checked_sub(delay).unwrap_or(now);
+                self.notarized = Notarized { time, began_at, delay };
+            }
+            Event::Arrears(report) => {
+                let own = self.own_lane.expect("only a validator hears votes");
+                (self.reports[own.index()], self.is_report_new) = (report, true);
+            }
             Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
             Event::Budget(budget) => {
                 self.own_budget = budget;
@@ -358,6 +395,7 @@ impl Lanes {
             self.settle(&block, now);
             self.review_duties(block.compact());
             self.ahead.note_commit(accounts, self.spec.k() as usize);
+            self.count_voters(now);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {
@@ -407,25 +445,40 @@ impl Lanes {
     }
 
     pub fn load(&self, now: SystemTime) -> Load {
-        let open = self.lanes.iter().filter(|lane| !lane.is_closed_at(self.time));
-        let all: u64 = open.map(|lane| lane.log.transfers()).sum();
+        let is_open =
+            |lane: &&Lane| !lane.is_closed_at(self.time) && lane.turnout < Turnout::Warned;
+        let all: u64 = self.lanes.iter().filter(is_open).map(|lane| lane.log.transfers()).sum();
         let lane = self.own_lane.map(|own| &self.lanes[own.index()]);
-        let own = lane
-            .filter(|lane| !lane.is_closed_at(self.time))
-            .map_or(0, |lane| lane.log.transfers());
+        let own = lane.filter(is_open).map_or(0, |lane| lane.log.transfers());
         let elapsed = now.duration_since(self.began_at).unwrap_or_default();
+        let Budget { shared, executable } = self.budget(now);
         Load {
             limits: self.limits,
-            budget: self.budget(now),
+            budget: shared,
+            executable,
+            sharers: self.sharers(now),
             is_budget_a_guess: self.is_budget_a_guess,
             own,
             others: all - own,
             time: self.time,
             intervals: elapsed.div_duration_f64(self.limits.interval),
+            intervals_max: self.intervals_max(now),
             usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
-            is_closed: lane.is_some_and(|lane| lane.is_closed_at(self.time)),
+            is_closed: lane.is_some_and(|lane| !is_open(&lane)),
         }
+    }
+
+    /// A notarized block makes room for another. A late block takes no more for being late, so the lanes
+    /// fill no further once the next should have been notarized, going by how long the last took.
+    fn intervals_max(&self, now: SystemTime) -> f64 {
+        let Notarized { time, began_at, delay } = self.notarized;
+        let intervals = |span: Duration| span.div_duration_f64(self.limits.interval);
+        let until_next = 1.0 + intervals(delay).clamp(HEAD_START_INTERVALS, 1.0);
+        if time <= self.time {
+            return until_next;
+        }
+        1.0 + intervals(now.duration_since(began_at).unwrap_or_default()).min(until_next)
     }
 
     fn usual_wait(&self, now: SystemTime) -> Duration {
@@ -435,22 +488,13 @@ impl Lanes {
         *waits.select_nth_unstable((self.lanes.len() - 1) / 2).1
     }
 
-    /// The size of block that the validators can keep up with, by those that have lately been heard.
-    pub fn budget(&self, now: SystemTime) -> u64 {
-        let others = self.lately_heard(now).map(|(_, heard)| heard.capacity.budget);
-        let mut budgets: Vec<u32> = others.collect();
-        if self.is_validator() || budgets.is_empty() {
-            budgets.push(self.own_budget);
-        }
-        throttle::agreed(self.epoch.rules(), budgets, self.epoch.quorum()).into()
-    }
-
     /// What the other validators whose lanes are open have lately offered.
     pub fn offers(&self, now: SystemTime) -> Vec<Offer> {
         let offer = |(id, Heard { capacity, .. }): (ValidatorIndex, Heard)| {
             let lane =
                 Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed_at(self.time))?;
-            Some(Offer { lane: id, room: capacity.room, end: lane.log.end().number })
+            let room = if lane.turnout < Turnout::Warned { capacity.room } else { Room::Closed };
+            Some(Offer { lane: id, room, end: lane.log.end().number })
         };
         self.lately_heard(now).filter_map(offer).collect()
     }

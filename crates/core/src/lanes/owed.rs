@@ -90,7 +90,8 @@ impl Lanes {
     /// Takes a block that has just been committed, while the logs still have its batches.
     ///
     /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
-    /// the clock of each lane that got no less than any other, give or take a batch.
+    /// the clock of each lane that got no less than any other, give or take a batch. So does a fair block
+    /// that gives the lane 1/n of the floor, since only the leader knows what the voters told it of a surplus.
     pub(super) fn settle(&mut self, block: &Block, now: SystemTime) {
         let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let slots = lane.log.between(0, block.compact().lane(number).number);
@@ -106,16 +107,15 @@ impl Lanes {
         let (floor, batch) = (self.epoch.rules().block_transfers_floor, self.limits.batch_length);
         // No leader that hears this node has a smaller budget, whatever others tell it.
         let full = u64::from(floor.min(self.expectation.least_budget));
-        if taken.iter().sum::<u64>() + batch >= full {
-            let most = taken.iter().max().copied().unwrap_or(0);
-            for (lane, taken) in self.lanes.iter_mut().zip(taken) {
-                if taken + batch >= most {
-                    lane.claims.restart_clock(now);
-                }
+        let is_full = taken.iter().sum::<u64>() + batch >= full;
+        let most = taken.iter().max().copied().unwrap_or(0);
+        for (lane, taken) in self.lanes.iter_mut().zip(taken) {
+            if (is_full || taken * self.limits.lanes >= full) && taken + batch >= most {
+                lane.claims.restart_clock(now);
             }
         }
 
-        let budget = self.budget(now);
+        let budget = self.budget(now).shared;
         let most = OVERFULL_BUDGETS * budget.max(self.expectation.budget) as f64;
         let weight = block.weight();
         let overfilled_in = if weight > self.never_overfull() && weight as f64 > most {

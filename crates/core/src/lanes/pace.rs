@@ -20,8 +20,10 @@ use super::{
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
     pub limits: LaneLimits,
-    /// What a block can take.
+    /// The two parts of the [`Budget`](super::Budget), and how many lanes share it.
     pub budget: u64,
+    pub executable: u64,
+    pub sharers: u64,
     /// Whether this node has yet to execute a block that tells its speed.
     pub is_budget_a_guess: bool,
     /// What waits in this node's lane, and in all the others.
@@ -30,11 +32,13 @@ pub struct Load {
     /// The time of the last committed block, and the block intervals since then.
     pub time: Timestamp,
     pub intervals: f64,
+    /// The most of those intervals that the lanes are filled for.
+    pub intervals_max: f64,
     /// Most lanes have a batch that has waited this long for a block. Liars are too few to set it.
     pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
-    /// Whether this node's lane has been proved to fork.
+    /// Whether this node's lane has been proved to fork, or is lost for want of votes.
     pub is_closed: bool,
 }
 
@@ -54,13 +58,11 @@ impl Load {
     /// How many more transfers this node's lane may hold now: what the lanes together are short of
     /// the allowance, or what this one is short of its equal part. So lanes that liars have filled
     /// keep nobody below that part.
-    ///
-    /// A late block takes no more for being late, so the allowance stops growing once the next block
-    /// should have committed.
     pub fn room(&self) -> u64 {
-        let intervals = HEAD_START_INTERVALS + self.intervals.min(1.0 + HEAD_START_INTERVALS);
-        let allowance = (self.budget as f64 * intervals).ceil() as u64;
-        let most = allowance.saturating_sub(self.others).max(allowance.div_ceil(self.limits.lanes));
+        let intervals = HEAD_START_INTERVALS + self.intervals.min(self.intervals_max);
+        let allowance = |budget: u64| (budget as f64 * intervals).ceil() as u64;
+        let surplus = allowance(self.executable).saturating_sub(self.others);
+        let most = surplus.max(allowance(self.budget).div_ceil(self.sharers));
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
     }
 
@@ -132,7 +134,7 @@ impl Load {
 
     /// One lane's part of a block, if all are full.
     pub fn equal_part(&self) -> u64 {
-        self.budget.div_ceil(self.limits.lanes)
+        self.budget.div_ceil(self.sharers)
     }
 
     /// A batch that is longer than an equal part could wait for many full blocks.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::{
     Pace,
-    throttle::{agreed, floor},
+    throttle::{floor, of_quorum, with_floor},
 };
 use tollway_protocol::Rules;
 
@@ -195,4 +195,10 @@ impl<L: Law> Executor<L> {
 fn quorum_reached(mut times: [f64; NODES]) -> f64 {
     times.sort_by(f64::total_cmp);
     times[QUORUM - 1]
+}
+
+/// The budget that the lanes share if every validator votes.
+pub fn agreed(rules: &Rules, budgets: Vec<u32>, quorum: usize) -> u32 {
+    let largest = budgets.iter().max().copied().unwrap_or(0);
+    with_floor(rules, of_quorum(rules, budgets, quorum), largest)
 }

@@ -1,12 +1,9 @@
 use std::time::Duration;
 
-use tollway_ledger::{
-    Pace,
-    throttle::{agreed, floor},
-};
+use tollway_ledger::{Pace, throttle::floor};
 use tollway_protocol::Rules;
 
-use crate::queue::{Outcome, SCENARIOS};
+use crate::queue::{Outcome, SCENARIOS, agreed};
 
 fn outcomes(name: &str, k: u64) -> impl Iterator<Item = Outcome> {
     let scenario = SCENARIOS.into_iter().find(|scenario| scenario.name == name).unwrap();
@@ -106,6 +103,13 @@ fn quick_blocks_of_the_smallest_budget_lift_it_again() {
 fn empty_tiny_and_untimed_blocks_leave_the_estimate_alone() {
     let odd = [[(100_000, 500)], [(0, 0)], [(0, 900)], [(10, 900)], [(5000, 0)]];
     assert_eq!(pace(&odd.concat()).budget(&Rules::default(), 0), 98_000);
+}
+
+#[test]
+fn a_node_is_below_the_floor_only_once_it_has_been_timed_as_too_slow_for_it() {
+    let rules = Rules { block_transfers_floor: 200_000, ..Rules::default() };
+    let paces = [Pace::on(1), pace(&[(190_000, 500)]), pace(&[(210_000, 500)])];
+    assert_eq!(paces.map(|pace| pace.is_below_floor(&rules)), [false, true, false]);
 }
 
 #[test]

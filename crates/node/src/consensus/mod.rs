@@ -13,6 +13,7 @@
 
 use tollway_protocol::Height;
 
+mod attendance;
 mod deriver;
 mod engine;
 mod holder;

@@ -64,7 +64,7 @@ impl Proposer {
         // An overdue block is made smaller, in case its size is why views are failing.
         let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
         let reaches = lanes.update(|machine, now| {
-            machine.choose(parent.compact(), machine.budget(now) >> halvings, salt, now)
+            machine.choose(parent.compact(), machine.budget(now).halved(halvings), salt, now)
         });
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
         cut.change = self.voter.epochs.to_record(parent.compact(), time);

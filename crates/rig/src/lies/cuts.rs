@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::{
-    lanes::{Cut, Named, Reach},
+    lanes::{Budget, Cut, Named, Reach},
     voter::earliest_time,
 };
 use tollway_ledger::Reserve;
@@ -158,7 +158,7 @@ impl Draft {
     fn fill(&mut self, most: u32) {
         let parent = self.parent.compact();
         let named = self.node.lanes.update(|lanes, now| {
-            let reaches = lanes.choose(parent, most.into(), self.cut.salt, now);
+            let reaches = lanes.choose(parent, Budget::of(most.into()), self.cut.salt, now);
             lanes.named(&Cut { reaches, ..self.cut.clone() }, parent)
         });
         if let Some(Ok(Named(runs))) = named {

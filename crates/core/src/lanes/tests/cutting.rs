@@ -212,15 +212,19 @@ fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_ne
             let frame = Frame { capacity, ..network.frame(from, None) };
             network.apply(0, Event::Frame(peer(from), frame));
         }
-        assert_eq!(network.peers[0].machine.budget(network.now()), budget, "{case}");
+        assert_eq!(network.peers[0].machine.budget(network.now()).shared, budget, "{case}");
         network.run(FRAME_MEMORY.as_millis() as u64);
-        assert_eq!(network.peers[0].machine.budget(network.now()), 100_000, "{case}, long ago");
+        assert_eq!(
+            network.peers[0].machine.budget(network.now()).shared,
+            100_000,
+            "{case}, long ago"
+        );
     }
 }
 
 #[test]
 fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns() {
-    let mut network = Network::new(4, 2);
+    let mut network = Network::new(4, 4);
     let paced = network.peers[0].machine.load(network.now()).paced() as u32;
     let queued =
         |transfers, forwarded| Some(Queued { transfers, forwarded, addresses: 2, forwarders: 4 });
@@ -235,7 +239,10 @@ fn a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_ne
         network.apply(1, Event::Queued(queued));
         network.run(300);
         let offers = network.peers[0].machine.offers(network.now());
-        assert!(offers.iter().map(|offer| offer.room).eq([room]), "{offers:?}");
+        assert!(
+            offers.iter().map(|offer| offer.room).eq([room, Room::Closed, Room::Closed]),
+            "{offers:?}"
+        );
     }
 }
 

@@ -7,6 +7,7 @@ mod network;
 mod owing;
 mod random;
 mod repairing;
+mod voting;
 mod vouching;
 mod writing;
 

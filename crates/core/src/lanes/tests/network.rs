@@ -205,6 +205,7 @@ impl Network {
             batch,
             capacity: Capacity::default(),
             stance: Stance::Content,
+            arrears: None,
             salt,
             claims,
             vouches: Vec::new(),
@@ -325,7 +326,8 @@ impl Network {
 
     pub fn choose(&mut self, leader: usize, budget: u64) -> Arc<Cut> {
         let (cut, top, now) = (self.cut_to(&[]), self.top(), self.now());
-        let reaches = self.peers[leader].machine.choose(top.compact(), budget, cut.salt, now);
+        let reaches =
+            self.peers[leader].machine.choose(top.compact(), Budget::of(budget), cut.salt, now);
         Cut { reaches, ..Cut::clone(&cut) }.into()
     }
 
