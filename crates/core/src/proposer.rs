@@ -6,10 +6,10 @@ use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 
 use crate::{
     chain::Chain,
-    lanes::{Cut, Reach, Salt},
+    lanes::{Budget, Cut, Reach, Salt},
     leaders::limits::HEAD_START,
     term::Term,
-    voter::earliest_time,
+    voter::{Weights, earliest_time},
 };
 
 /// A block that is late by less than the block interval over this counts as on time.
@@ -22,6 +22,43 @@ const HALVINGS_MAX: u128 = 5;
 /// A leader builds on at most this many blocks that are not finalized. One is usual, since a view begins when
 /// its parent is notarized.
 const UNFINALIZED_MAX: usize = 1;
+
+/// A leader spends at most the block interval over this on making room beside junk.
+const EXTENSION_DIVISOR: u32 = 8;
+
+/// A leader's search for the longest cut whose block keeps to the budget, so that junk takes no room from fares.
+///
+/// Each cut is longer than the first by what the last one's block refused. That is never guessed, since liars
+/// could then put paid transfers behind their junk, and overfill the block.
+pub struct Extension {
+    budget: Budget,
+    /// The longest cut that is known to keep to the budget.
+    pub best: Vec<Reach>,
+}
+
+impl Extension {
+    /// `first` names no more than `budget`.
+    pub fn new(budget: Budget, first: Vec<Reach>) -> Self {
+        Self { budget, best: first }
+    }
+
+    pub fn time_limit(rules: &Rules) -> Duration {
+        rules.block_interval() / EXTENSION_DIVISOR
+    }
+
+    /// Takes what a cut's block admits and refuses, and returns how much the next may name, if one is worth trying.
+    pub fn after(
+        &mut self,
+        tried: Vec<Reach>,
+        Weights { admitted, refused }: Weights,
+    ) -> Option<Budget> {
+        if admitted > self.budget.shared {
+            return None;
+        }
+        self.best = tried;
+        Some(self.budget.beside_junk(refused))
+    }
+}
 
 pub struct Turn {
     rules: Rules,

@@ -68,6 +68,10 @@ pub const WINDOWS_BLOCKS_MAX: u64 = 5;
 pub const RECOVERING_WINDOWS: u64 = 4;
 pub const RECOVERING_BATCHES_FACTOR: u64 = 16;
 
+/// What a block refuses takes none of its room, up to the block's size over this. That is enough for f lanes
+/// of nothing but junk.
+pub const JUNK_DIVISOR: u64 = 2;
+
 /// A block of more than so many budgets is overfull. Validators see the budget a little differently.
 pub const OVERFULL_BUDGETS: f64 = 1.25;
 

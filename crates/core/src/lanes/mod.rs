@@ -186,6 +186,8 @@ pub struct Lanes {
     stance: Stance,
     expectation: Expectation,
     ahead: Ahead,
+    /// A batch's lifetime after the last block that refused a lane's worth of junk.
+    junk_until: Timestamp,
 
     checks_free: usize,
     /// The clock of the fair queue of checks, in transfers.
@@ -235,6 +237,8 @@ struct Lane {
     /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
     turnout: Turnout,
+    /// The part that the last block refused of what it named here.
+    refused_part: f64,
     sought: Option<Sought>,
     /// The last batch that was worth asking for a tick ago, and so is not just on its way.
     overdue: u64,
@@ -280,6 +284,7 @@ impl Lanes {
             has_forged: false,
             closed_until: Timestamp(0),
             turnout: Turnout::Prompt,
+            refused_part: 0.0,
             sought: None,
             overdue: 0,
             ask_at: now,
@@ -313,6 +318,7 @@ impl Lanes {
             stance: Stance::Absent,
             expectation: Expectation::new(now),
             ahead: Ahead::new(now),
+            junk_until: Timestamp(0),
             checks_free: checks_max,
             verified: Arc::default(),
             vouched_at: now,
@@ -456,7 +462,10 @@ impl Lanes {
             limits: self.limits,
             budget: shared,
             executable,
-            sharers: self.sharers(now),
+            sharers: self
+                .sharers(now)
+                .saturating_sub(self.junk_lanes())
+                .max(self.epoch.quorum() as u64),
             is_budget_a_guess: self.is_budget_a_guess,
             own,
             others: all - own,

@@ -6,9 +6,9 @@
 use std::{cmp::Reverse, time::SystemTime};
 
 use tollway_ledger::throttle;
-use tollway_protocol::ValidatorIndex;
+use tollway_protocol::{Block, ValidatorIndex};
 
-use super::{Lanes, Stance};
+use super::{Lanes, Stance, limits::JUNK_DIVISOR};
 use crate::attendance::Arrears;
 
 /// How much a block may hold.
@@ -24,6 +24,12 @@ pub struct Budget {
 impl Budget {
     pub fn of(transfers: u64) -> Self {
         Self { shared: transfers, executable: transfers }
+    }
+
+    /// What a cut may name, if the block refuses this much of it.
+    pub fn beside_junk(self, refused: u64) -> Self {
+        let extra = refused.min(self.shared / JUNK_DIVISOR);
+        Self { shared: self.shared + extra, executable: self.executable + extra }
     }
 
     pub fn halved(self, times: u32) -> Self {
@@ -81,6 +87,32 @@ impl Lanes {
         let heard = self.lately_heard(now).map(|(validator, _)| validator).chain(self.own_lane);
         let sharers = heard.filter(|&validator| self.turnout(validator) < Turnout::Warned);
         sharers.count().max(self.epoch.quorum()) as u64
+    }
+
+    /// Takes a block that has just been committed, and how much its cut `named` of each lane.
+    pub(super) fn note_junk(&mut self, block: &Block, named: &[u64]) {
+        let mut refused = named.to_vec();
+        for (entry, batch) in block.parts() {
+            let lane = &mut refused[usize::from(entry.lane)];
+            *lane = lane.saturating_sub(batch.weight());
+        }
+        for ((lane, refused), &named) in self.lanes.iter_mut().zip(refused).zip(named) {
+            lane.refused_part = refused as f64 / named.max(1) as f64;
+        }
+        if self.junk_lanes() > 0 {
+            self.junk_until = block.header().time.plus(self.epoch.rules().batch_lifetime());
+        }
+    }
+
+    /// How many lanes' worth of junk the last block refused, in lanes that share the next.
+    pub(super) fn junk_lanes(&self) -> u64 {
+        let sharers = self.lanes.iter().filter(|lane| lane.turnout < Turnout::Warned);
+        sharers.map(|lane| lane.refused_part).sum::<f64>().round() as u64
+    }
+
+    /// Whether blocks have lately refused enough to make [a longer cut](crate::proposer::Extension) worth its time.
+    pub fn has_junk(&self) -> bool {
+        self.time < self.junk_until
     }
 
     /// By the validators that have lately been heard.

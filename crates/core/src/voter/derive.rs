@@ -9,7 +9,7 @@ use tollway_protocol::{Batch, Block, Code, CompactBlock, EpochMark, LaneTip, Tim
 use super::{Doubt, Fault, Objection};
 use crate::{
     chain::ValidBlock,
-    lanes::{Cut, Named},
+    lanes::{Budget, Cut, Named},
 };
 
 /// A block without its header.
@@ -20,6 +20,14 @@ pub struct Body {
     summary: Arc<Summary>,
     /// How many of the named transfers the admission rule refused.
     pub refused: usize,
+    pub weights: Weights,
+}
+
+/// The weight of the named transfers that a block admits, and of the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct Weights {
+    pub admitted: u64,
+    pub refused: u64,
 }
 
 /// Applies the admission rule to the named transfers, and keeps those that it admits. It checks no
@@ -56,7 +64,8 @@ pub fn derive(
         starts.push(starts[starts.len() - 1] + batch.transfers().len());
     }
     let weight: u64 = named.iter().map(|(_, batch)| batch.weight()).sum();
-    if weight > u64::from(rules.block_transfers_max) {
+    let largest = Budget::of(rules.block_transfers_max.into());
+    if weight > largest.beside_junk(weight).shared {
         return Err(Fault::Field("size").into());
     }
     let mut transfers: Vec<&Transfer> = Vec::with_capacity(starts[named.len()]);
@@ -68,6 +77,11 @@ pub fn derive(
     let refused = &admission.refused;
     if refused.iter().any(|&(_, code)| code == Code::NotReady) {
         return Err(Doubt::Stale.into());
+    }
+    let refused_weight: u64 =
+        refused.iter().map(|&(index, _)| u64::from(transfers[index].weight())).sum();
+    if weight - refused_weight > largest.shared {
+        return Err(Fault::Field("size").into());
     }
     // A balance that is damaged in memory would only ever show as a block that nobody else derives.
     // One is proved for each block, since proving all would make junk dear.
@@ -90,7 +104,8 @@ pub fn derive(
         true => named.iter().map(|&(lane, batch)| (lane, batch.clone())).collect(),
         false => named.par_iter().enumerate().filter_map(admitted).collect(),
     };
-    Ok(Body { batches, lanes, refused: refused.len(), summary: admission.summary.into() })
+    let weights = Weights { admitted: weight - refused_weight, refused: refused_weight };
+    Ok(Body { batches, lanes, refused: refused.len(), weights, summary: admission.summary.into() })
 }
 
 impl Body {

@@ -24,7 +24,7 @@ use tollway_protocol::{Block, ChainSpec, ChangeError, Hash, Header, Rules, Times
 
 pub use self::{
     change::judge_change,
-    derive::{Body, derive},
+    derive::{Body, Weights, derive},
     hindrance::Hindrance,
     repeat::{judge_repeat, may_repeat_in},
 };

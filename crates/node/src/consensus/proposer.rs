@@ -4,8 +4,8 @@ use std::{sync::Arc, time::SystemTime};
 
 use tollway_core::{
     chain::Event,
-    lanes::{Cut, Salt},
-    proposer::{Turn, awaited_view},
+    lanes::{Budget, Cut, Reach, Salt},
+    proposer::{Extension, Turn, awaited_view},
     voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
@@ -63,11 +63,14 @@ impl Proposer {
         let (started, salt) = (host.clock(), Salt(host.random()));
         // An overdue block is made smaller, in case its size is why views are failing.
         let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
-        let reaches = lanes.update(|machine, now| {
-            machine.choose(parent.compact(), machine.budget(now).halved(halvings), salt, now)
-        });
+        let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
+        let reaches =
+            lanes.update(|machine, now| machine.choose(parent.compact(), budget, salt, now));
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
         cut.change = self.voter.epochs.to_record(parent.compact(), time);
+        if lanes.read(|machine, _| machine.has_junk()) {
+            cut.reaches = self.extend(cut.clone(), budget, &reserve, &parent).await;
+        }
         if spec.k() == 0 {
             cut = self.execute_first(cut, reserve, parent).await?;
         }
@@ -85,6 +88,40 @@ impl Proposer {
             host.sleep(early_by().min(spec.epoch_at(ENGINE_START).rules().block_interval())).await;
         }
         Some(hash)
+    }
+
+    /// Lengthens a cut that `budget` has stopped short, by as much as its block would refuse.
+    async fn extend(
+        &self,
+        mut cut: Cut,
+        budget: Budget,
+        reserve: &Reserve,
+        parent: &Arc<Block>,
+    ) -> Vec<Reach> {
+        let Voter { host, lanes, deriver, metrics, .. } = &self.voter;
+        let (salt, time, started) = (cut.salt, cut.time, host.clock());
+        let choose =
+            |budget| lanes.update(|lanes, now| lanes.choose(parent.compact(), budget, salt, now));
+        if choose(budget.beside_junk(u64::MAX)) == cut.reaches {
+            return cut.reaches;
+        }
+        let mut extension = Extension::new(budget, cut.reaches.clone());
+        let search = async {
+            loop {
+                let named = lanes.read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
+                let (deriver, reserve, parent) = (deriver.clone(), reserve.clone(), parent.clone());
+                let derive =
+                    move || Some(deriver.derive(&reserve, &parent, time, &named).ok()?.weights);
+                let weights = host.compute(Priority::Vote, derive).await?;
+                cut.reaches = choose(extension.after(cut.reaches, weights)?);
+                if cut.reaches == extension.best {
+                    return Some(());
+                }
+            }
+        };
+        host.timeout(Extension::time_limit(reserve.rules()), search).await;
+        metrics.stages.observe("extend_cut", host.since(started));
+        extension.best
     }
 
     /// Returns once the batches that gateways write when they commit `parent` have had time to get ready.

@@ -120,13 +120,24 @@ fn batches_must_follow_on_from_the_very_tip_that_the_parent_has() {
     assert_eq!(derived(&node, &part(&taken, 1)).err(), None);
 }
 
-/// Otherwise a leader could have every node judge any amount of junk.
+/// A cut may name half as much again as a block may hold. Otherwise a leader could have every node judge any amount of junk.
 #[test]
 fn refused_transfers_count_towards_a_blocks_size() {
     let node = node();
-    let copies = [node.payment(1, 2); 513];
-    for (length, expected) in [(512, Ok(1023)), (513, Err(Fault::Field("size").into()))] {
-        let named = named(&node, Timestamp(0), [&[&copies[..512]], &[], &[&copies[..length]]]);
+    let copies = [node.payment(1, 2); 769];
+    for (length, expected) in [(768, Ok(1535)), (769, Err(Fault::Field("size").into()))] {
+        let named = named(&node, Timestamp(0), [&[&copies[..768]], &[], &[&copies[..length]]]);
+        assert_eq!(derived(&node, &named).map(|(_, refused)| refused), expected);
+    }
+}
+
+#[test]
+fn a_block_admits_no_more_than_the_largest_size() {
+    let rules = Rules { block_transfers_max: 1024, ..Rules::default() };
+    let node = Node::among(LANES, rules, &[Amount(1_000_000); 3]);
+    let fares = Vec::from_iter((0..1025).map(|id| node.payment(id, 2)));
+    for (end, expected) in [(1024, Ok(12)), (1025, Err(Fault::Field("size").into()))] {
+        let named = named(&node, Timestamp(0), [&[&fares[..512]], &[], &[&fares[500..end]]]);
         assert_eq!(derived(&node, &named).map(|(_, refused)| refused), expected);
     }
 }

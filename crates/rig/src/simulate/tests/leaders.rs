@@ -163,8 +163,7 @@ fn slow_leaders_starve_no_client_whose_rate_the_network_carries() {
 /// A block's room stands for scarce cores here, since it is they that set the budget:
 /// `journal/bug-backlog-after-outage.md`.
 #[test]
-#[should_panic(expected = "junk has taken the room of funded fares")]
-fn known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries() {
+fn a_lane_of_junk_starves_no_client_whose_rate_the_network_carries() {
     let rules = Rules { block_transfers_max: 1024, lifetime_max_ms: 12_000, ..Rules::default() };
     let clients = vec![Bulk { address: 0, senders: 40, rate: 920 }];
     let overload = Overload { during: INTERVAL * 2..Duration::from_secs(36), clients };
