@@ -106,6 +106,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
+| [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
 | [small-model.md](small-model.md) | A failing third of the full network on 12 cores, and where that model misleads |
 | [what-0.2-costs.md](what-0.2-costs.md) | What the fixes of 0.2.0 cost at the peak, and with a third failing |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |

@@ -377,3 +377,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_slow_disk_is_believed_once_honest_leaders_fail_and_until_a_finalization_is_quick`, `a_term_with_only_a_few_slow_finalizations_has_failed`, `timeouts_grow_only_while_terms_end_without_a_commit_and_shrink_after_quick_commits`, `a_slow_disk_counts_only_if_every_quorum_of_voters_has_one`, `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk`, `a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync` | Tables for the timing of disks | Deleted. `core/leaders/backoff.rs` has tables, and `strikes_are_shared_only_if_a_majority_has_them` is new | Their code is gone. The simulated scenes of slow disks are unchanged | Pending |
 | `a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_disks`, `a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow` | Set a sync time. The last allowed 2.5 s to complain and 5 s to evict | `late_terms_raise_the_bound…`, `…and_under_a_long_bound` and `…however_long_the_bound…` use strikes. The last allows 2.7 s for both | Only strikes raise the bound | Pending |
 | `the_grace_does_not_grow_with_the_bound`, `a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after_all`, and `BOUND_MS` in their file | Raised the bound by a sync time. It was 224 ms | Raise it by strikes. It is 210 ms | The same | Pending |
+| `known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` | Expected to fail | Must pass, without its prefix | [Budgets count what is admitted](capacity-for-voters.md) | Pending |
+| `refused_transfers_count_towards_a_blocks_size` | A cut may name the largest block's size | Half as much again | The same. `a_block_admits_no_more_than_the_largest_size` keeps the old bound for what is admitted | Pending |
+| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | Two of four validators ran | All four run, with the same figures | Lanes that are not heard [no longer share the budget](capacity-for-voters.md) | Pending |

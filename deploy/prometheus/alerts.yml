@@ -128,6 +128,18 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "For ten minutes, no leader has kept its place for three." }
 
+      - alert: BelowFloor
+        expr: avg_over_time(tollway_below_floor[10m]) > 0.5 and tollway_is_validator == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The validator cannot execute blocks of the floor's size in time." }
+
+      - alert: LaneSuspended
+        expr: avg_over_time(tollway_lane_suspended[10m]) > 0.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Most validators find this one's votes late or missing." }
+
       - alert: Overloaded
         expr: >-
           rate(tollway_gateway_refused_total{code="overloaded"}[2m])
