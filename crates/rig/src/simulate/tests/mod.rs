@@ -16,6 +16,7 @@ mod slow_execution;
 mod slow_validators;
 mod stale_nodes;
 mod uncommitted;
+mod voters;
 
 use std::time::Duration;
 
