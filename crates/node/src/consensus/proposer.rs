@@ -112,7 +112,7 @@ impl Proposer {
                 let (deriver, reserve, parent) = (deriver.clone(), reserve.clone(), parent.clone());
                 let derive =
                     move || Some(deriver.derive(&reserve, &parent, time, &named).ok()?.weights);
-                let weights = host.compute(Priority::Vote, derive).await?;
+                let weights = host.compute_on_all_cores(derive).await?;
                 cut.reaches = choose(extension.after(cut.reaches, weights)?);
                 if cut.reaches == extension.best {
                     return Some(());
