@@ -23,7 +23,7 @@ The riders offer twice their half of what the core carries, so theirs have to ex
 **Fix.** The two flows of riders share the riders' half. While the nodes are full or large requests wait, the Rust client gathers new transfers for a tick. And transfers that can still be paid wait apart from those that
 have expired or nearly, which no longer count against their window. From 5 s after the second restart until the load ended, the hot sender then had 44 to 51% of every ten blocks, where it had 37 to 47%. It is owed 40%.
 
-**Open.** A node that lags refuses old and new alike, so a hot sender's new fares pass its backlog, and the oldest can expire though its share would have carried them in order. In the first 5 s after a restart it had only 24 and 31%.
+**Left open then.** A node that lags refuses old and new alike, so a hot sender's new fares pass its backlog, and the oldest can expire though its share would have carried them in order. In the first 5 s after a restart it had only 24 and 31%.
 We tried sending the sender's oldest in place of each new fare. That put them in order, but its share fell to about 40%, and 26,179 and 6,483 expired. So it was not kept. Counting small requests towards the window let more look-ups through, and did not help.
 `known_bug_a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag` shows it.
 
@@ -32,3 +32,5 @@ While live transfers fill the window, look-ups go one request at a time, so an e
 
 **Tests.** `a_hot_sender_keeps_half_of_its_connection_beside_riders_both_old_and_new`, `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer`,
 `fares_that_can_still_be_paid_and_look_ups_of_expired_ones_do_not_hold_each_other_up`.
+
+**Since fixed** by [one queue, and a window for each gateway](client-windows.md), which names the tests.

@@ -5,21 +5,28 @@ use std::{ops::RangeInclusive, time::Duration};
 /// Transfers in one request. Larger loads are dealt over several nodes.
 pub const REQUEST_ROWS_MAX: usize = tollway_protocol::limits::BATCH_TRANSFERS_MAX;
 
-/// A request of this many rows is an upload, and waits its turn for the link. A smaller one waits only if it
-/// is a retry, and at least so many rows of retries are unanswered.
-pub const UPLOAD_ROWS_MIN: usize = 256;
+/// While fewer new transfers than this wait, they wait for no window.
+pub const STEADY_ROWS_MAX: usize = 256;
 
-/// While the nodes are busy, new transfers are gathered for a tick or until there are so many. Gathering
-/// must not make an upload of them.
-pub const GATHERED_ROWS_MAX: usize = UPLOAD_ROWS_MIN / 2;
+/// While the nodes are full, new transfers are gathered for a tick or until there are so many.
+pub const GATHERED_ROWS_MAX: usize = STEADY_ROWS_MAX / 2;
 
-/// So many uploads may be unanswered, or as many rows as were answered within [`UPLOAD_MEMORY`].
-pub const UPLOADS_MIN: usize = 4;
-pub const UPLOAD_MEMORY: Duration = Duration::from_millis(2500);
+/// The gateways' first windows hold so many rows together, and each at least so many. A link of 0.1 Mbit/s
+/// carries the former in the time that a node waits for a body.
+pub const FIRST_WINDOWS_ROWS: usize = 1024;
+pub const FIRST_WINDOW_ROWS_MIN: usize = 16;
 
-/// After this long an upload no longer counts, in case all that are under way went to silent nodes.
-/// A node waits as long for a body, and the least window takes as long at 0.1 Mbit/s.
-pub const UPLOAD_PATIENCE: Duration = Duration::from_secs(10);
+/// A window holds what its gateway has acknowledged in about this long.
+pub const WINDOW_MEMORY: Duration = Duration::from_secs(2);
+
+/// A window counts as full until one of so many parts of it is free.
+pub const WINDOW_PARTS_MAX: usize = 4;
+
+/// While the windows are full, transfers that will probably be refused again get one row for so many others.
+pub const DOUBTFUL_ONE_IN: usize = 8;
+
+/// How many of a sender's oldest transfers are considered for a newer one's turn.
+pub const OLDER_TRANSFERS_SEARCHED: usize = 32;
 
 /// Submissions, and answers, that wait for the submitter's task.
 pub const CHANNEL_MESSAGES_MAX: usize = 4096;

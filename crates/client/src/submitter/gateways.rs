@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use rand::{Rng, seq::SliceRandom};
 
-use super::{RequestId, request::Purpose};
+use super::{Kind, RequestId, window::Window};
 use crate::{
     limits::{
         PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX,
         QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
+        WINDOW_MEMORY,
     },
     timing::Timing,
 };
@@ -48,6 +49,11 @@ struct Gateway {
     stated_at: Duration,
     /// How many transfers it has lately certified. Older ones count less and less.
     pace: f32,
+    /// How long its last acknowledgement took, and when that came.
+    round_trip: Duration,
+    acknowledged_at: Duration,
+    /// By [`Kind`]. Look-ups can take a busy node seconds, and must not hold up submissions.
+    windows: [Window; 2],
 }
 
 pub(super) struct Gateways {
@@ -74,6 +80,8 @@ pub(super) struct Turn {
     pub avoided: Vec<usize>,
     /// A gateway to try with one transfer.
     pub trial: Option<usize>,
+    /// By number: the rows that each one's window has room for.
+    pub room: Vec<usize>,
 }
 
 impl Gateways {
@@ -82,7 +90,10 @@ impl Gateways {
         round.shuffle(rng);
         Self {
             timing,
-            gateways: vec![Gateway::default(); count],
+            gateways: vec![
+                Gateway { windows: [Window::new(count); 2], ..Gateway::default() };
+                count
+            ],
             round,
             queue_wait: Duration::ZERO,
             pace: 0,
@@ -108,7 +119,33 @@ impl Gateways {
         self.extra_slack -= self.extra_slack.mul_f32(TICK.div_duration_f32(SLACK_MEMORY));
     }
 
-    pub fn next_turn(&mut self, purpose: Purpose, now: Duration) -> Turn {
+    pub fn window(&mut self, node: usize, kind: Kind) -> &mut Window {
+        &mut self.gateways[node].windows[kind as usize]
+    }
+
+    pub fn is_link_unused(&self) -> bool {
+        self.gateways.iter().flat_map(|gateway| &gateway.windows).all(Window::is_unused)
+    }
+
+    /// `None` while no gateway that is in use has room. Any that is not silent has `room_min`.
+    pub fn next_turn(
+        &mut self,
+        (kind, room_min): (Kind, usize),
+        may_try: bool,
+        now: Duration,
+    ) -> Option<Turn> {
+        let room = |gateway: &Gateway| match gateway.windows[kind as usize] {
+            window if window.is_silent() => window.room(now),
+            window => window.room(now).max(room_min),
+        };
+        self.turn(self.gateways.iter().map(room).collect(), may_try, now)
+    }
+
+    pub fn next_for_scout(&mut self, now: Duration) -> Vec<usize> {
+        self.turn(vec![1; self.count()], false, now).expect("all have room").order
+    }
+
+    fn turn(&mut self, room: Vec<usize>, may_try: bool, now: Duration) -> Option<Turn> {
         // In a full network every transfer waits, so a gateway's room matters more than its record.
         let is_full = self.is_network_full();
         let rank = |gateway: &Gateway| {
@@ -118,18 +155,21 @@ impl Gateways {
         };
         let usual = self.median(rank);
         let mut order = self.round.clone();
-        order.sort_by_key(|&node| rank(&self.gateways[node]).max(usual));
+        order.sort_by_key(|&node| (rank(&self.gateways[node]).max(usual), room[node] == 0));
+        if room[order[0]] == 0 {
+            return None;
+        }
 
         let is_avoided = |&node: &usize| rank(&self.gateways[node]) > usual;
         let avoided = (0..self.gateways.len()).filter(is_avoided).collect();
 
         let passed = self.round.iter().position(|&node| node == order[0]).expect("all are in it");
-        let (mut trial, may_try) = (None, matches!(purpose, Purpose::First | Purpose::Backlog));
+        let mut trial = None;
         for &node in &self.round[..=passed] {
             let gateway = &mut self.gateways[node];
             let (health, (penalties, _)) = rank(gateway);
             let is_due_trial = health > usual.0 && penalties == 0 && now >= gateway.rests_until;
-            if is_due_trial && may_try && trial.is_none() {
+            if is_due_trial && may_try && trial.is_none() && room[node] > 0 {
                 (trial, gateway.rests_until) = (Some(node), now + self.timing.hedge_delay);
             }
             if now >= gateway.penalized_at + PENALTY_TIME_MAX {
@@ -141,9 +181,9 @@ impl Gateways {
         let mut trusted_first = order.clone();
         trusted_first.sort_by_key(|&node| {
             let gateway = &self.gateways[node];
-            gateway.health != Health::Delivering || gateway.penalty > 0
+            room[node] == 0 || gateway.health != Health::Delivering || gateway.penalty > 0
         });
-        Turn { order, trusted_first, avoided, trial }
+        Some(Turn { order, trusted_first, avoided, trial, room })
     }
 
     pub fn is_any_delivering_besides(&self, node: usize) -> bool {
@@ -172,6 +212,18 @@ impl Gateways {
     /// word counts, or a liar would say that its queue is long and then take its time.
     pub fn queue_patience(&self) -> Duration {
         2 * self.queue_wait
+    }
+
+    /// On a slow link a small request overtakes a large one by as long as that takes to cross.
+    pub fn link_patience(&self, now: Duration) -> Duration {
+        let is_recent = |it: &Gateway| now < it.acknowledged_at + 2 * WINDOW_MEMORY;
+        let usual = self.median(|it| if is_recent(it) { it.round_trip } else { Duration::ZERO });
+        usual.min(WINDOW_MEMORY)
+    }
+
+    pub fn on_round_trip(&mut self, node: usize, sent_at: Duration, now: Duration) {
+        let gateway = &mut self.gateways[node];
+        (gateway.round_trip, gateway.acknowledged_at) = (now - sent_at, now);
     }
 
     /// How far honest gateways' times may differ. It grows while most are late, so that a noisy
@@ -265,7 +317,9 @@ mod tests {
 
     /// Those that get requests in so many turns, and the trials.
     fn used(gateways: &mut Gateways, turns: u32, now: Duration) -> (Vec<usize>, Vec<usize>) {
-        let turns = Vec::from_iter((0..turns).map(|_| gateways.next_turn(Purpose::First, now)));
+        let turns = Vec::from_iter(
+            (0..turns).map(|_| gateways.next_turn((Kind::Submit, 0), true, now).unwrap()),
+        );
         let in_use = BTreeSet::from_iter(turns.iter().map(|turn| turn.order[0]));
         (Vec::from_iter(in_use), turns.iter().filter_map(|turn| turn.trial).collect())
     }

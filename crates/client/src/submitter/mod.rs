@@ -1,27 +1,25 @@
 //! The retry logic as a state machine: events and the time in, [`Action`]s out, and no I/O.
 //!
-//! A pending transfer is in one of four places:
+//! A pending transfer is either in a **request** or in the **queue**. It leaves a request when its node
+//! refuses it, or is late. In that case it is *hedged*: sent to another node as well.
 //!
-//! - **ready** to be sent. A new transfer leaves at once, or within a tick if the nodes are busy. One of many, or a retry
-//!   on a jammed link, may wait for `uploads`;
-//! - in a **request**, until its node answers or it is late. It is then *hedged*: sent to another as well;
-//! - **paused**, with exponential backoff, after a refusal that is about this transfer or that node;
-//! - in the **backlog**, if the whole network is full or down. That is resent oldest first.
-//!
-//! `gateways` chooses the nodes. `overtaking` and `request` say when one is late. `pending` holds the
-//! rules for when an outcome is certain.
+//! `queue` says which transfers go next, and `gateways` where. Each gateway has a `window` for the link,
+//! and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
+//! say when a node is late. `pending` holds the rules for when an outcome is certain.
 
-mod backlog;
+mod credit;
 mod events;
 mod gateways;
 mod overtaking;
 mod pending;
+mod queue;
 mod request;
-mod uploads;
+mod sending;
+mod window;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem::{replace, take},
+    mem::replace,
     sync::Arc,
     time::Duration,
 };
@@ -29,22 +27,26 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 use slotmap::SlotMap;
 use tollway_protocol::{
-    ChainSpec, Code, SignedTransfer,
+    ChainSpec, Code, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
 pub use self::events::{Action, Connection, End, Kind, Now, Order, Progress, RequestId, Ticket};
 use self::{
-    backlog::Backlog,
-    gateways::{Gateways, Turn},
+    credit::Credit,
+    gateways::Gateways,
     overtaking::Overtaking,
     pending::{Denial, Key, Pending},
+    queue::{Lack, Line, Place, Queue},
     request::{Evidence, Purpose, Request},
-    uploads::{Life, Uploads, Waiting},
+    sending::{BACKLOG, NEW},
+    window::Arrival,
 };
 use crate::{
     Answer, Outcome, Policy,
-    limits::{GATHERED_ROWS_MAX, REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK, UPLOAD_ROWS_MIN},
+    limits::{
+        BACKLOG_LIFE_MIN_INTERVALS, GATHERED_ROWS_MAX, REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK,
+    },
     timing::Timing,
 };
 
@@ -58,14 +60,17 @@ pub struct Submitter<T> {
     pending: SlotMap<Key, Pending<T>>,
     requests: BTreeMap<RequestId, Request>,
     last_request: RequestId,
-    /// Ready for a first request, which leaves no sooner than `send_at`.
-    fresh: Vec<Key>,
-    /// Ready for another. They leave at the next tick, so that many share a request.
-    ready: Vec<Key>,
-    /// The end of each pause, and any deadline that may pass in the backlog.
-    timers: BTreeSet<(Duration, Key)>,
-    backlog: Backlog,
-    uploads: Uploads,
+    handed_over: u64,
+    queue: Queue,
+    credit: Credit,
+    /// What is left of this tick's credit.
+    resends: usize,
+    /// The rows that have left while doubtful ones waited.
+    sent_past_doubtful: usize,
+    /// A window has gained room since the queue was last served.
+    has_new_room: bool,
+    /// New transfers wait for others to share their request, until `send_at`.
+    is_gathering: bool,
     send_at: Duration,
     tick_at: Duration,
     actions: Vec<Action<T>>,
@@ -79,8 +84,6 @@ impl<T: Ticket> Submitter<T> {
         Self {
             gateways: Gateways::new(nodes, timing, &mut rng),
             overtaking: Overtaking::new(timing, spec.newest_epoch().faults()),
-            backlog: Backlog::default(),
-            uploads: Uploads::default(),
             policy: *policy,
             spec,
             timing,
@@ -88,9 +91,13 @@ impl<T: Ticket> Submitter<T> {
             pending: SlotMap::default(),
             requests: BTreeMap::new(),
             last_request: RequestId(0),
-            fresh: Vec::new(),
-            ready: Vec::new(),
-            timers: BTreeSet::new(),
+            handed_over: 0,
+            queue: Queue::default(),
+            credit: Credit::default(),
+            resends: 0,
+            sent_past_doubtful: 0,
+            has_new_room: false,
+            is_gathering: false,
             send_at: Duration::ZERO,
             tick_at: Duration::ZERO,
             actions: Vec::new(),
@@ -103,16 +110,25 @@ impl<T: Ticket> Submitter<T> {
         order: Order,
         transfers: impl IntoIterator<Item = (T, SignedTransfer)>,
     ) {
+        self.is_gathering = true;
         for (ticket, signed) in transfers {
-            let key = self.pending.insert(Pending::new(ticket, signed, order));
+            let key = self.pending.insert(Pending::new(ticket, signed, order, self.handed_over));
+            self.handed_over += 1;
             match signed.transfer.worst_case_debit(self.spec.newest_epoch().rules()) {
-                Ok(_) => self.fresh.push(key),
-                Err(code @ Code::FeeLimitTooLow) => {
-                    self.pending[key].await_absence(code);
-                    self.fresh.push(key);
+                Ok(_) => {}
+                Err(code @ Code::FeeLimitTooLow) => self.pending[key].await_absence(code),
+                Err(code) => {
+                    self.conclude(key, Outcome::Refused(code));
+                    continue;
                 }
-                Err(code) => self.conclude(key, Outcome::Refused(code)),
             }
+            let Pending { order, serial, .. } = self.pending[key];
+            let line = match order.kind {
+                Kind::Submit => Line::New(self.queue.senders_like(signed.transfer.from)),
+                Kind::LookUp => Line::LookUps,
+            };
+            let place = Place::new(line, Purpose::First);
+            self.queue.insert(key, (&signed.transfer, serial), order.deadline, place);
         }
     }
 
@@ -134,20 +150,22 @@ impl<T: Ticket> Submitter<T> {
         let Some(request) = self.requests.get_mut(&id) else { return };
         let (kind, was_heard) = (request.kind, replace(&mut request.is_heard, true));
         self.gateways.on_answer(request.node);
-        self.uploads.on_arrived(id, now.elapsed);
         if !was_heard {
-            self.uploads.on_carried(request.size, now.elapsed);
+            let window = self.gateways.window(request.node, kind);
+            window.on_arrival(request.size, Arrival::Acknowledged, now.elapsed);
+            self.gateways.on_round_trip(request.node, request.sent_at, now.elapsed);
+            self.has_new_room = true;
         }
         match answer {
             Answer::Refused(refusals) => {
                 if request.purpose == Purpose::Backlog && !was_heard {
                     let no_room = refusals.iter().filter(|it| means_no_room(it.code)).count();
-                    self.backlog.on_resent(request.size, no_room);
+                    self.credit.on_resent(request.size, no_room);
                 }
                 self.on_refusals(now, id, &refusals);
             }
             Answer::Certified { rows, positions, certificate } => {
-                self.backlog.on_certified(rows.len());
+                self.credit.on_certified(rows.len());
                 self.gateways.on_certified(request.node, rows.len());
                 request.served_at = Some(now.elapsed);
                 // In a full network honest queues differ by seconds, and to avoid one loses a share.
@@ -157,7 +175,7 @@ impl<T: Ticket> Submitter<T> {
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(key) = request.take(row) else { continue };
                     let Some(transfer) = self.pending.remove(key) else { continue };
-                    self.backlog.remove(key, &transfer.signed.transfer);
+                    self.queue.remove(key);
                     self.overtaking.on_certified(
                         request,
                         key,
@@ -197,14 +215,12 @@ impl<T: Ticket> Submitter<T> {
             let refuse = |row| Refusal { row, code, retry_after_ms };
             self.on_refusals(now, id, &Vec::from_iter((0..request.size as Row).map(refuse)));
         }
-        match end {
-            End::Refused { code: Code::Overloaded, .. } => self.uploads.on_arrived(id, now.elapsed),
-            _ => self.uploads.on_ended(id),
-        }
-        let Some(request) = self.requests.remove(&id) else { return };
-        if !request.is_heard && matches!(end, End::Refused { code: Code::Overloaded, .. }) {
-            self.uploads.on_carried(request.size, now.elapsed);
-        }
+        let arrival = match end {
+            End::Refused { code: Code::Overloaded, .. } => Arrival::Acknowledged,
+            End::Unreachable | End::Refused { .. } => Arrival::NeverRead,
+            End::Finished | End::Broken => Arrival::Lost,
+        };
+        let Some(request) = self.close(now, id, arrival) else { return };
         let is_submission = request.kind == Kind::Submit;
         let has_outwaited =
             end == End::Finished && now.elapsed >= request.sent_at + SUBMISSION_WAIT;
@@ -231,11 +247,22 @@ impl<T: Ticket> Submitter<T> {
             }
             transfer.note_failure(id, &request);
             match transfer.leave(id) {
-                true if fails_over => self.ready.push(key),
+                true if fails_over => self.retry_now(now, key),
                 true => self.retry_later(now, key, Duration::ZERO, is_network_full),
                 false => {}
             }
         }
+    }
+
+    /// `arrival` counts only if the node had not begun to answer.
+    fn close(&mut self, now: Now, id: RequestId, arrival: Arrival) -> Option<Request> {
+        let request = self.requests.remove(&id)?;
+        if !request.is_heard {
+            let window = self.gateways.window(request.node, request.kind);
+            window.on_arrival(request.size, arrival, now.elapsed);
+            self.has_new_room |= arrival == Arrival::Acknowledged;
+        }
+        Some(request)
     }
 
     /// A node's wait has ended with transfers still in its queue. They keep their places there, since a
@@ -256,29 +283,21 @@ impl<T: Ticket> Submitter<T> {
         self.pending.values_mut().for_each(|transfer| transfer.order.deadline = now.elapsed);
         let unsent = self.pending.iter().filter(|(_, transfer)| transfer.request.is_none());
         Vec::from_iter(unsent.map(|(key, _)| key)).into_iter().for_each(|key| self.give_up(key));
-        (self.timers, self.backlog) = (BTreeSet::new(), Backlog::default());
     }
 
     /// Does what is due. Call it after any events, and at [`Self::wake_at`].
     pub fn poll(&mut self, now: Now) {
         let is_due = self.fresh_due_at().is_some_and(|at| now.elapsed >= at);
-        if is_due || self.fresh.len() >= REQUEST_ROWS_MAX {
-            self.send_at = now.elapsed + self.policy.linger;
-            let fresh = take(&mut self.fresh);
-            self.send(now, &fresh, Purpose::First);
+        if is_due {
+            (self.is_gathering, self.send_at) = (false, now.elapsed + self.policy.linger);
         }
         if now.elapsed >= self.tick_at {
             self.tick_at = now.elapsed + TICK;
             self.tick(now);
+        } else if is_due || self.has_new_room {
+            self.send(now);
         }
-        while let Some(Waiting { keys, purpose, life, .. }) = self.uploads.pop(now.elapsed) {
-            let first = RequestId(self.last_request.0 + 1);
-            self.dispatch(now, &keys, purpose);
-            // Even those that came out short, or splitting an upload would get it past the window.
-            for (&id, request) in self.requests.range(first..) {
-                self.uploads.on_sent(id, life, request.size, now.elapsed);
-            }
-        }
+        self.has_new_room = false;
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -297,15 +316,32 @@ impl<T: Ticket> Submitter<T> {
 
     /// When the new transfers leave, if there are any.
     ///
-    /// While the nodes are full or slow to answer, those of a tick share a request. Hundreds of small
+    /// While the nodes are full, those of a tick share a request. Hundreds of small
     /// requests a second would queue for a busy node's cores, ahead of its fair queue and of the backlog.
     fn fresh_due_at(&self) -> Option<Duration> {
-        let is_busy = || self.gateways.is_network_full() || self.uploads.is_any_waiting();
-        match self.fresh.len() {
-            0 => None,
-            1..GATHERED_ROWS_MAX if is_busy() => Some(self.send_at + TICK),
-            _ => Some(self.send_at),
+        if !self.is_gathering {
+            return None;
         }
+        Some(match self.queue.len_of(&NEW) {
+            REQUEST_ROWS_MAX.. => Duration::ZERO,
+            ..GATHERED_ROWS_MAX if self.gateways.is_network_full() => self.send_at + TICK,
+            _ => self.send_at,
+        })
+    }
+
+    /// A transfer that expires before this might do so in a node's queue. Under lasting overload the
+    /// oldest would all be such, so they lose their priority.
+    fn expiry_min(&self, now: Now) -> Timestamp {
+        now.clock.plus(self.timing.interval * BACKLOG_LIFE_MIN_INTERVALS)
+    }
+
+    fn enqueue(&mut self, now: Now, key: Key, mut place: Place) {
+        let transfer = &self.pending[key];
+        if transfer.next_kind(now.clock) == Kind::LookUp {
+            (place.line, place.lacks) = (Line::LookUps, None);
+        }
+        let entry = (&transfer.signed.transfer, transfer.serial);
+        self.queue.insert(key, entry, transfer.order.deadline, place);
     }
 
     /// Costs a step for each request and each transfer that moves, and none for those that wait.
@@ -315,9 +351,12 @@ impl<T: Ticket> Submitter<T> {
         let evidence = Evidence {
             overtaken_before: self.overtaking.overtaken_before,
             scouted_before: self.overtaking.scouted_before,
-            slack: self.gateways.slack(),
+            slack: self.gateways.slack().max(self.gateways.link_patience(now.elapsed)),
             queue_patience: self.gateways.queue_patience(),
-            oldest_in_backlog: self.backlog.oldest(),
+            oldest_in_backlog: BACKLOG
+                .iter()
+                .filter_map(|&line| Some(self.queue.first(line)?.0))
+                .min(),
             hedge_delay: self.timing.hedge_delay,
             is_draining: false,
         };
@@ -338,23 +377,37 @@ impl<T: Ticket> Submitter<T> {
             );
         }
 
+        self.advance_queue(now);
+        self.send(now);
+        self.send_scout(now);
+    }
+
+    /// Moves the transfers whose deadline, life or pause has run out.
+    fn advance_queue(&mut self, now: Now) {
+        while let Some(key) = self.queue.first_overdue(now.elapsed) {
+            self.give_up(key);
+        }
+        for line in NEW.into_iter().chain(BACKLOG).chain([Line::Urgent]) {
+            while let Some((expiry, key)) = self.queue.first(line)
+                && expiry < self.expiry_min(now)
+            {
+                let place = self.queue.remove(key).expect("it is in a line");
+                match line {
+                    Line::Backlog(_) => self.retry_later(now, key, Duration::ZERO, false),
+                    _ => self.enqueue(now, key, Place { line: Line::Doubtful, ..place }),
+                }
+            }
+        }
         let retries_max =
             (self.policy.retries_per_second as f64 * TICK.as_secs_f64()).ceil() as usize;
-        for key in self.backlog.take_before(Backlog::expiry_min(now, self.timing), retries_max) {
-            self.retry_later(now, key, Duration::ZERO, false);
+        let backlog = self.queue.len_of(&BACKLOG);
+        self.resends =
+            self.credit.tick(now.elapsed, self.timing, backlog).min(backlog).min(retries_max);
+        for _ in self.resends..retries_max {
+            let Some(key) = self.queue.first_unpaused(now.elapsed) else { break };
+            let place = self.queue.remove(key).expect("it is paused");
+            self.enqueue(now, key, Place { paused_until: None, ..place });
         }
-        let oldest = self.backlog.take_oldest(now, self.timing, retries_max);
-        self.send(now, &oldest, Purpose::Backlog);
-
-        let mut ready = take(&mut self.ready);
-        let due = self.timers.extract_if(..(now.elapsed, Key::default()), |_| true);
-        let is_unsent = |&key: &Key| self.pending.get(key).is_some_and(|it| it.request.is_none());
-        ready.extend(due.map(|(_, key)| key).filter(is_unsent).take(retries_max - oldest.len()));
-        self.send(now, &ready, Purpose::Retry);
-        while let Some(Waiting { keys, purpose, .. }) = self.uploads.pop_overdue(now.elapsed) {
-            self.dispatch(now, &keys, purpose);
-        }
-        self.send_scout(now);
     }
 
     /// Cancels a request that is of no more use, ends transfers at their deadline, or hedges.
@@ -364,7 +417,7 @@ impl<T: Ticket> Submitter<T> {
         if request.is_empty() {
             // An honest node is about to end its answer, and cutting it short would cost a reset.
             if !is_young {
-                self.requests.remove(&id);
+                self.close(now, id, Arrival::Lost);
                 self.actions.push(Action::Cancel(id));
             }
             return;
@@ -383,10 +436,19 @@ impl<T: Ticket> Submitter<T> {
             self.gateways.on_late(request.node, id, now.elapsed);
             let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
             let hedged = Vec::from_iter(request.keys().filter(leaves));
-            if request.kind == Kind::Submit && self.gateways.is_network_full() {
-                hedged.into_iter().for_each(|key| self.retry_later(now, key, Duration::ZERO, true));
-            } else {
-                self.ready.extend(hedged);
+            let Request { kind, is_heard, .. } = *request;
+            let is_network_full = self.gateways.is_network_full();
+            for key in hedged {
+                match kind {
+                    Kind::Submit if is_network_full => {
+                        // Its earlier refusals must not keep it from the gateways that are trusted.
+                        self.pending[key].failures = 0;
+                        self.retry_later(now, key, Duration::ZERO, true);
+                    }
+                    // It may still be crossing a slow link, so its copy waits for spare room there.
+                    Kind::Submit if !is_heard => self.pause(now, key, now.elapsed),
+                    _ => self.retry_now(now, key),
+                }
             }
         }
     }
@@ -427,11 +489,11 @@ impl<T: Ticket> Submitter<T> {
                 }
             } else if refers || fails_over {
                 transfer.is_referred = refers;
-                self.ready.push(key);
+                self.retry_now(now, key);
             } else if (is_local || !follows_hint) && transfer.failures == 0 {
                 // A second opinion comes before the first pause.
                 transfer.failures = 1;
-                self.timers.insert((now.elapsed, key));
+                self.pause(now, key, now.elapsed);
             } else {
                 let hint = self.timing.hint(if follows_hint { retry_after_ms } else { 0 });
                 self.retry_later(now, key, hint, is_network_full && means_no_room(code));
@@ -451,136 +513,41 @@ impl<T: Ticket> Submitter<T> {
         match transfer.note_denial((node, self.gateways.count()), denial, faults) {
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}
-            None if is_progress => self.ready.push(key),
+            None if is_progress => self.retry_now(now, key),
             None => self.retry_later(now, key, Duration::ZERO, false),
         }
+    }
+
+    /// It leaves at the next tick, so that many share a request.
+    fn retry_now(&mut self, now: Now, key: Key) {
+        let place = Place::new(Line::Urgent, Purpose::Retry);
+        self.enqueue(now, key, Place { paused_until: Some(now.elapsed), ..place });
+    }
+
+    fn pause(&mut self, now: Now, key: Key, until: Duration) {
+        let lacks = self.pending[key].last_refusal().and_then(lack_of);
+        let place = Place::new(Line::Doubtful, Purpose::Retry);
+        self.enqueue(now, key, Place { paused_until: Some(until), lacks, ..place });
     }
 
     fn retry_later(&mut self, now: Now, key: Key, hint: Duration, waits_for_room: bool) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
         let mut backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
-        let (unsigned, deadline) = (&transfer.signed.transfer, transfer.order.deadline);
+        let unsigned = transfer.signed.transfer;
         let life = unsigned.expires_at.since(now.clock);
         // Once it has expired the question is what became of it, and its refusals do not bear on that.
         if now.clock <= unsigned.expires_at && life <= backoff {
             (backoff, transfer.failures) = (life + TICK, 0);
         }
-        if waits_for_room && unsigned.expires_at >= Backlog::expiry_min(now, self.timing) {
-            transfer.suspect = None;
-            self.backlog.add(
-                key,
-                unsigned,
-                now.elapsed + backoff.min(self.timing.interval).max(hint),
-            );
-            if deadline < now.elapsed + life {
-                self.timers.insert((deadline, key));
-            }
+        if waits_for_room && unsigned.expires_at >= self.expiry_min(now) {
+            self.pending[key].suspect = None;
+            self.credit.on_refused(now.elapsed + backoff.min(self.timing.interval).max(hint));
+            let line = Line::Backlog(self.queue.senders_like(unsigned.from));
+            let place = Place::new(line, Purpose::Backlog);
+            self.enqueue(now, key, Place { lacks: Some(Lack::Room), ..place });
         } else {
-            self.timers.insert((deadline.min(now.elapsed + backoff.max(hint)), key));
-        }
-    }
-
-    fn send(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
-        for keys in keys.chunks(REQUEST_ROWS_MAX) {
-            let is_small = keys.len() < UPLOAD_ROWS_MIN;
-            if is_small && (purpose == Purpose::First || !self.is_jammed(now)) {
-                self.dispatch(now, keys, purpose);
-                continue;
-            }
-            let expiry_min = Backlog::expiry_min(now, self.timing);
-            let has_life = |key: &Key| {
-                self.pending.get(*key).is_none_or(|it| it.signed.transfer.expires_at >= expiry_min)
-            };
-            let (live, ending): (Vec<_>, Vec<_>) = keys.iter().copied().partition(has_life);
-            for (life, keys) in [(Life::Long, live), (Life::Ending, ending)] {
-                let deadlines =
-                    keys.iter().filter_map(|&key| Some(self.pending.get(key)?.order.deadline));
-                let Some(deadline) = deadlines.min() else { continue };
-                let waiting = Waiting { keys, purpose, life, deadline };
-                if is_small { self.uploads.gather(waiting) } else { self.uploads.push(waiting) }
-            }
-        }
-    }
-
-    fn is_jammed(&self, now: Now) -> bool {
-        let unanswered =
-            self.requests.values().filter(|it| !it.is_heard && it.purpose != Purpose::First);
-        self.uploads.is_jammed_by(unanswered.map(|it| it.size).sum(), now.elapsed)
-    }
-
-    /// Each request goes to the next node whole, since a node checks signatures in bulk.
-    fn dispatch(&mut self, now: Now, keys: &[Key], purpose: Purpose) {
-        let Turn { order, trusted_first, avoided, mut trial } =
-            self.gateways.next_turn(purpose, now.elapsed);
-        let mut requests = BTreeMap::<_, Vec<_>>::new();
-        for &key in keys {
-            let Some(transfer) = self.pending.get_mut(key) else { continue };
-            if now.elapsed >= transfer.order.deadline || transfer.ticket.is_cancelled() {
-                self.give_up(key);
-                continue;
-            }
-            // Those that it trusts may all be liars, so it does not keep to them for long.
-            let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
-            let order = if is_urgent && transfer.failures <= 1 { &trusted_first } else { &order };
-            let kind = transfer.next_kind(now.clock);
-            let node = match trial.take_if(|_| !is_urgent) {
-                Some(node) => transfer.next_node(&[node]),
-                None => (transfer.revisit(order, &mut self.rng))
-                    .or_else(|| transfer.detour(kind, &avoided))
-                    .unwrap_or(transfer.next_node(order)),
-            };
-            requests.entry((node, kind, purpose)).or_default().push(key);
-            if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
-                let count = self.overtaking.fan_out(transfer.copies) - 1;
-                for &other in order.iter().filter(|&&other| other != node).take(count) {
-                    requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
-                }
-            }
-        }
-        requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
-    }
-
-    fn open(&mut self, now: Now, (node, kind, purpose): (usize, Kind, Purpose), keys: &[Key]) {
-        self.last_request.0 += 1;
-        let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
-        let transfers = pending.clone().map(|pending| pending.signed).collect();
-        self.requests
-            .insert(id, Request::new((node, kind, purpose), keys, pending, now, self.timing));
-        for &key in keys {
-            if purpose != Purpose::Extra {
-                self.pending[key].enter(id, node);
-            }
-            if kind == Kind::Submit {
-                self.pending[key].note_submission();
-            }
-        }
-        if kind == Kind::Submit {
-            self.overtaking.on_submitted(keys[0], now.elapsed);
-        }
-        if keys.len() >= UPLOAD_ROWS_MIN {
-            let life = if kind == Kind::Submit { Life::Long } else { Life::Ending };
-            self.uploads.on_sent(id, life, keys.len(), now.elapsed);
-        }
-        let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
-        let asks_again =
-            kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
-        let connection = if asks_again { Connection::New } else { Connection::Shared };
-        self.actions.push(Action::Send { id, node, kind, transfers, wait, connection });
-    }
-
-    fn send_scout(&mut self, now: Now) {
-        let (requests, patience) = (self.requests.values(), self.gateways.queue_patience());
-        let Some(key) = self.overtaking.scout_due(requests, &self.pending, patience, now) else {
-            return;
-        };
-        let scout = &mut self.pending[key];
-        scout.has_scouted = true;
-        scout.suspect = scout.request.map(|id| (self.requests[&id].node, id));
-        for _ in 0..self.overtaking.fan_out(scout.submissions) {
-            let Turn { order, .. } = self.gateways.next_turn(Purpose::Extra, now.elapsed);
-            let node = self.pending[key].next_node(&order);
-            self.open(now, (node, Kind::Submit, Purpose::Extra), &[key]);
+            self.pause(now, key, now.elapsed + backoff.max(hint));
         }
     }
 
@@ -592,7 +559,7 @@ impl<T: Ticket> Submitter<T> {
 
     fn conclude(&mut self, key: Key, outcome: Outcome) {
         let Some(transfer) = self.pending.remove(key) else { return };
-        self.backlog.remove(key, &transfer.signed.transfer);
+        self.queue.remove(key);
         self.actions.push(transfer.done(outcome));
     }
 }
@@ -600,4 +567,12 @@ impl<T: Ticket> Submitter<T> {
 /// Whether the node would have refused any other transfer in the same place.
 fn means_no_room(code: Code) -> bool {
     matches!(code, Code::Overloaded | Code::NotReady | Code::Unconfirmed)
+}
+
+fn lack_of(code: Code) -> Option<Lack> {
+    match code {
+        Code::InsufficientReserve | Code::SenderThrottled => Some(Lack::Funds),
+        _ if means_no_room(code) => Some(Lack::Room),
+        _ => None,
+    }
 }

@@ -17,6 +17,8 @@ pub(super) struct Pending<T> {
     pub ticket: T,
     pub signed: SignedTransfer,
     pub order: Order,
+    /// How many were handed over before it.
+    pub serial: u64,
     /// The request whose failure causes a retry. Earlier ones can still bring a proof.
     pub request: Option<RequestId>,
     /// The last node said that it has an answer to look up.
@@ -64,11 +66,12 @@ impl Denial {
 }
 
 impl<T> Pending<T> {
-    pub fn new(ticket: T, signed: SignedTransfer, order: Order) -> Self {
+    pub fn new(ticket: T, signed: SignedTransfer, order: Order, serial: u64) -> Self {
         Self {
             ticket,
             signed,
             order,
+            serial,
             request: None,
             is_referred: false,
             is_turned_away: false,
@@ -91,6 +94,22 @@ impl<T> Pending<T> {
     /// has made, so only validators' absences can say that it is unpaid.
     pub fn await_absence(&mut self, code: Code) {
         (self.order.kind, self.last_refusal) = (Kind::LookUp, Some(code));
+    }
+
+    pub fn last_refusal(&self) -> Option<Code> {
+        self.last_refusal
+    }
+
+    /// It has given its turn to an older transfer, whose refusal it would have met too.
+    pub fn wait_behind(&mut self, refusal: Option<Code>) {
+        self.last_refusal = self.last_refusal.or(refusal);
+    }
+
+    /// The node that it tried last may be the only one with room, so it passes over that no longer.
+    pub fn accept_last_node(&mut self) {
+        if !self.is_referred {
+            (self.last_node, self.order.avoided) = (None, None);
+        }
     }
 
     /// The first of `nodes` that may have something new to say.

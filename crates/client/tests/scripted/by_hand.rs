@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    Absence, AccountId, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
+    Absence, AccountId, Amount, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
 use crate::chain::Chain;
 
 const FIRST_RIDER: u32 = 1000;
+const DEBIT_LIFE_MS: u64 = 30_000;
 
 pub struct ByHand {
     pub submitter: Submitter<u64>,
@@ -72,6 +73,15 @@ impl ByHand {
         self.submitter.submit(order, fares.into_iter().map(fare));
     }
 
+    /// A debit of one service. Its number in a [`Sent`] is also how much later than 30 s it expires.
+    pub fn debit(&mut self, number: u32, amount: u64) {
+        let mut signed = self.proof.1.transfers[0];
+        signed.transfer.amount = Amount(amount);
+        signed.transfer.expires_at = Timestamp(DEBIT_LIFE_MS + u64::from(number));
+        let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+        self.submitter.submit(order, [(u64::from(number), signed)]);
+    }
+
     /// Lets 20 ms pass, and returns the requests that leave.
     pub fn step(&mut self) -> Vec<Sent> {
         self.step_by(20)
@@ -80,7 +90,10 @@ impl ByHand {
     pub fn step_by(&mut self, ms: u64) -> Vec<Sent> {
         self.ms += ms;
         self.submitter.poll(self.now());
-        let number = |signed: &SignedTransfer| signed.transfer.from.0 - FIRST_RIDER;
+        let number = |SignedTransfer { transfer, .. }: &SignedTransfer| match transfer.from.0 {
+            rider @ FIRST_RIDER.. => rider - FIRST_RIDER,
+            _ => (transfer.expires_at.0 - DEBIT_LIFE_MS) as u32,
+        };
         let sent = |action| match action {
             Action::Send { id, node, kind, transfers, .. } => {
                 Some(Sent { id, node, kind, fares: transfers.iter().map(number).collect() })

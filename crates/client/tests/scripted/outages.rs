@@ -41,8 +41,7 @@ fn a_slow_link_clears_what_a_long_outage_left_while_new_fares_are_paid() {
 }
 
 #[test]
-#[should_panic(expected = "fares never reached the node that answers")]
-fn known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers() {
+fn a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers() {
     for seed in 0..10 {
         let mut link = Link::new(ByHand::knowing(3, 7, seed), 3, 1e6);
         link.nodes[0].delay_ms = 300;
@@ -61,6 +60,21 @@ fn known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_an
 }
 
 #[test]
+fn nodes_that_stay_silent_after_an_outage_hold_up_no_backlog() {
+    const BACK_MS: u64 = 17_000;
+
+    for seed in 0..10 {
+        let mut link = Link::new(ByHand::knowing(7, 7, seed), 7, 1e6);
+        link.run(2000, 1000);
+        link.nodes.iter_mut().for_each(|node| node.is_paused = true);
+        link.run(BACK_MS - 2000, 1000);
+        link.nodes[2..].iter_mut().for_each(|node| node.is_paused = false);
+        link.run(5000, 300);
+        assert_eq!(link.unpaid(0..BACK_MS), 0, "with seed {seed}");
+    }
+}
+
+#[test]
 fn retries_of_fares_that_cannot_be_paid_do_not_jam_a_slow_link() {
     let mut link = Link::new(ByHand::new(0), 4, 550.0);
     link.unfunded_tenths = 3;
@@ -71,8 +85,7 @@ fn retries_of_fares_that_cannot_be_paid_do_not_jam_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "funded fares are unpaid beside 3 in 10 that are not")]
-fn known_bug_unfunded_fares_do_not_keep_a_backlog_from_crossing_a_slow_link() {
+fn unfunded_fares_do_not_keep_a_backlog_from_crossing_a_slow_link() {
     for tenths in [0, 3] {
         let mut link = Link::new(ByHand::new(0), 4, 1100.0);
         link.unfunded_tenths = tenths;

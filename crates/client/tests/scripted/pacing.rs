@@ -25,10 +25,9 @@ fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
 }
 
 /// Gateways that go by arrival stand for those that lag, and refuse old and new alike. In order, every
-/// fare would wait a little longer than the outage: `journal/bug-hot-sender-starved-under-overload.md`.
+/// fare waits a little longer than the outage.
 #[test]
-#[should_panic(expected = "new fares have passed the backlog")]
-fn known_bug_a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag() {
+fn a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag() {
     let mut model = Model::new(&[Refuse(Overloaded, 500); 4], 1, 2000);
     model.is_service = |_| true;
     model.run(10_000, 2000);

@@ -93,11 +93,8 @@ fn a_backlog_crosses_a_link_of_an_eighth_of_a_megabit_though_its_first_request_l
     done_in_two_pieces_at_ms((1024, 18 * 140), 140.0, None);
 }
 
-/// `journal/bug-rust-client-slow-uplink.md`.
 #[test]
-#[should_panic(expected = "fares expire at 160 a second, with None silent")]
-fn known_bug_a_backlog_crosses_a_link_of_a_seventh_of_a_megabit_though_its_first_request_left_whole()
- {
+fn a_backlog_crosses_a_link_of_a_seventh_of_a_megabit_though_its_first_request_left_whole() {
     done_in_two_pieces_at_ms((1024, 20 * 160), 160.0, None);
 }
 
@@ -147,13 +144,17 @@ fn requests_for_a_stream(client: &mut ByHand, at_a_time: u32) -> Vec<usize> {
     let mut sizes = Vec::new();
     for first in (FARES..).step_by(at_a_time as usize).take(100) {
         client.hand_over(Kind::Submit, first..first + at_a_time, 30_000);
-        sizes.extend(client.step_by(1).iter().map(|sent| sent.fares.len()));
+        for sent in client.step_by(1) {
+            client.accept(sent.id);
+            sizes.push(sent.fares.len());
+        }
     }
     sizes
 }
 
 #[test]
-fn new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer() {
+fn new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_and_wait_while_none_answers()
+{
     let full = || {
         let mut client = ByHand::new(0);
         for fare in 0..3 {
@@ -170,9 +171,7 @@ fn new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to
         client
     };
     assert_eq!(requests_for_a_stream(&mut ByHand::new(0), 1), [1; 100]);
-    for busy in [full, slow] {
-        assert_eq!(requests_for_a_stream(&mut busy(), 1), [21; 4]);
-        // They leave before they are so many that they would wait for the window.
-        assert_eq!(requests_for_a_stream(&mut busy(), 50), [150; 33]);
-    }
+    assert_eq!(requests_for_a_stream(&mut full(), 1), [21; 4]);
+    assert_eq!(requests_for_a_stream(&mut full(), 50), [150; 33]);
+    assert_eq!(requests_for_a_stream(&mut slow(), 50), [0; 0]);
 }

@@ -1,0 +1,174 @@
+//! Every transfer that is in no request. Each has one place, in a line or paused, and a line goes in
+//! order of expiry.
+//!
+//! A turn belongs to the sender, and not to the transfer that got it: see [`Queue::older_than`].
+
+use std::{
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
+    time::Duration,
+};
+
+use slotmap::SecondaryMap;
+use tollway_protocol::{AccountId, Timestamp, Transfer};
+
+use super::{pending::Key, request::Purpose};
+use crate::limits::{HOT_TRANSFERS_MIN, OLDER_TRANSFERS_SEARCHED};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Line {
+    /// One gateway has failed them, and another is likely to take them.
+    Urgent,
+    New(Senders),
+    /// The whole network had no room for them. They leave only on credit.
+    Backlog(Senders),
+    /// They have been refused for their own sake, are about to expire, or may still be on the link.
+    Doubtful,
+    LookUps,
+}
+
+/// The two kinds wait apart, so that a flood of one does not hold up the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Senders {
+    Riders,
+    Hot,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub line: Line,
+    pub purpose: Purpose,
+    /// It joins its line only then.
+    pub paused_until: Option<Duration>,
+    pub lacks: Option<Lack>,
+}
+
+/// What a transfer waits for that its sender's newer ones would take from it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lack {
+    Room,
+    Funds,
+}
+
+/// The expiry, and then the order of handing over.
+type Age = (Timestamp, u64);
+
+struct Waiting {
+    place: Place,
+    age: Age,
+    sender: AccountId,
+    debit: u64,
+    deadline: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    waiting: SecondaryMap<Key, Waiting>,
+    lines: BTreeMap<Line, BTreeMap<Age, Key>>,
+    pauses: BTreeSet<(Duration, Key)>,
+    deadlines: BTreeSet<(Duration, Key)>,
+    /// Those whose place has a [`Lack`].
+    lacking: BTreeMap<(AccountId, Age), Key>,
+    /// How many each sender has waiting. It is never iterated, so its order does not matter.
+    counts: foldhash::HashMap<AccountId, u32>,
+}
+
+impl Place {
+    pub fn new(line: Line, purpose: Purpose) -> Self {
+        Self { line, purpose, paused_until: None, lacks: None }
+    }
+}
+
+impl Queue {
+    pub fn insert(
+        &mut self,
+        key: Key,
+        (transfer, serial): (&Transfer, u64),
+        deadline: Duration,
+        place: Place,
+    ) {
+        let (sender, age) = (transfer.from, (transfer.expires_at, serial));
+        let waiting = Waiting { place, age, sender, debit: debit(transfer), deadline };
+        assert!(self.waiting.insert(key, waiting).is_none(), "a transfer has two places");
+        match place.paused_until {
+            Some(until) => _ = self.pauses.insert((until, key)),
+            None => _ = self.lines.entry(place.line).or_default().insert(age, key),
+        }
+        if place.lacks.is_some() {
+            self.lacking.insert((sender, age), key);
+        }
+        if deadline < Duration::MAX {
+            self.deadlines.insert((deadline, key));
+        }
+        *self.counts.entry(sender).or_default() += 1;
+    }
+
+    pub fn remove(&mut self, key: Key) -> Option<Place> {
+        let Waiting { place, age, sender, deadline, .. } = self.waiting.remove(key)?;
+        match place.paused_until {
+            Some(until) => _ = self.pauses.remove(&(until, key)),
+            None => _ = self.lines.entry(place.line).or_default().remove(&age),
+        }
+        if place.lacks.is_some() {
+            self.lacking.remove(&(sender, age));
+        }
+        self.deadlines.remove(&(deadline, key));
+        match self.counts.entry(sender) {
+            Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
+            Entry::Occupied(count) => _ = count.remove(),
+            Entry::Vacant(_) => unreachable!("it was counted when it was inserted"),
+        }
+        Some(place)
+    }
+
+    /// The kind of line for the sender's next transfer.
+    pub fn senders_like(&self, sender: AccountId) -> Senders {
+        match self.counts.get(&sender) {
+            Some(count) if count + 1 >= HOT_TRANSFERS_MIN => Senders::Hot,
+            _ => Senders::Riders,
+        }
+    }
+
+    pub fn len(&self, line: Line) -> usize {
+        self.lines.get(&line).map_or(0, BTreeMap::len)
+    }
+
+    pub fn len_of(&self, lines: &[Line]) -> usize {
+        lines.iter().map(|&line| self.len(line)).sum()
+    }
+
+    /// How many are in any line.
+    pub fn ready(&self) -> usize {
+        self.waiting.len() - self.pauses.len()
+    }
+
+    /// With its expiry.
+    pub fn first(&self, line: Line) -> Option<(Timestamp, Key)> {
+        let (&(expiry, _), &key) = self.lines.get(&line)?.first_key_value()?;
+        Some((expiry, key))
+    }
+
+    pub fn first_unpaused(&self, now: Duration) -> Option<Key> {
+        self.pauses.first().filter(|&&(until, _)| until <= now).map(|&(_, key)| key)
+    }
+
+    pub fn first_overdue(&self, now: Duration) -> Option<Key> {
+        self.deadlines.first().filter(|&&(deadline, _)| deadline <= now).map(|&(_, key)| key)
+    }
+
+    /// The transfer that should have this one's turn: the oldest of the same sender that lacks room
+    /// or funds, and lives until `expiry_min`. Otherwise newer ones would take whatever comes free.
+    ///
+    /// One that lacks funds takes no turn from a smaller one, which the sender may be able to pay.
+    pub fn older_than(&self, key: Key, expiry_min: Timestamp) -> Option<Key> {
+        let Waiting { sender, age, debit, .. } = self.waiting[key];
+        let older = self.lacking.range((sender, age.min((expiry_min, 0)))..(sender, age));
+        older.take(OLDER_TRANSFERS_SEARCHED).map(|(_, &older)| older).find(|&older| {
+            let older = &self.waiting[older];
+            older.place.lacks == Some(Lack::Room) || older.debit <= debit
+        })
+    }
+}
+
+fn debit(transfer: &Transfer) -> u64 {
+    transfer.amount.0.saturating_add(transfer.fee_limit.0)
+}

@@ -1,0 +1,192 @@
+//! Taking transfers from the queue to the gateways whose windows have room.
+
+use std::collections::BTreeMap;
+
+use super::{
+    Action, Connection, Kind, Now, Submitter, Ticket,
+    gateways::Turn,
+    lack_of,
+    pending::Key,
+    queue::{Line, Place, Senders},
+    request::{Purpose, Request},
+};
+use crate::limits::{
+    DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, REQUEST_ROWS_MAX, STEADY_ROWS_MAX, SUBMISSION_WAIT,
+};
+
+pub(super) const NEW: [Line; 2] = [Line::New(Senders::Riders), Line::New(Senders::Hot)];
+pub(super) const BACKLOG: [Line; 2] = [Line::Backlog(Senders::Riders), Line::Backlog(Senders::Hot)];
+
+impl<T: Ticket> Submitter<T> {
+    /// Serves the lines in order of priority, until they are empty or the windows are full.
+    pub(super) fn send(&mut self, now: Now) {
+        let owed = self.sent_past_doubtful / DOUBTFUL_ONE_IN;
+        if owed >= FIRST_WINDOW_ROWS_MIN {
+            self.sent_past_doubtful -= DOUBTFUL_ONE_IN * self.serve(now, &[Line::Doubtful], owed);
+        }
+        let urgent = self.serve(now, &[Line::Urgent], usize::MAX);
+        let resent = self.serve(now, &BACKLOG, self.resends);
+        let new = if self.is_gathering { 0 } else { self.serve_new(now) };
+        self.serve(now, &[Line::Doubtful], usize::MAX);
+        self.serve(now, &[Line::LookUps], usize::MAX);
+        self.resends -= resent;
+        self.sent_past_doubtful = match self.queue.len(Line::Doubtful) {
+            0 => 0,
+            _ => self.sent_past_doubtful + urgent + resent + new,
+        };
+    }
+
+    fn serve_new(&mut self, now: Now) -> usize {
+        let together = self.serve(now, &NEW, usize::MAX);
+        // A flood in one line may have filled the windows, while the other is a steady flow.
+        together + NEW.iter().map(|&line| self.serve(now, &[line], usize::MAX)).sum::<usize>()
+    }
+
+    /// Sends at most `rows_max` of these lines, and returns how many that was.
+    fn serve(&mut self, now: Now, lines: &[Line], rows_max: usize) -> usize {
+        let kind = if lines == [Line::LookUps] { Kind::LookUp } else { Kind::Submit };
+        let mut sent = 0;
+        while sent < rows_max && self.queue.len_of(lines) > 0 {
+            let may_try = lines == NEW || lines == BACKLOG;
+            let needs = (kind, self.rows_past_windows(lines, rows_max));
+            let Some(turn) = self.gateways.next_turn(needs, may_try, now.elapsed) else { break };
+            let rows = turn.room[turn.order[0]].min(REQUEST_ROWS_MAX).min(rows_max - sent);
+            let rows = self.take(now, kind, lines, rows);
+            match self.dispatch(now, kind, turn, &rows) {
+                0 if !rows.is_empty() => break,
+                count => sent += count,
+            }
+        }
+        sent
+    }
+
+    /// The size of a request of these lines that need not fit a window.
+    fn rows_past_windows(&self, lines: &[Line], rows_max: usize) -> usize {
+        // A node checks signatures in bulk, so a lone request is not split.
+        if self.queue.ready().min(rows_max) <= REQUEST_ROWS_MAX && self.gateways.is_link_unused() {
+            return REQUEST_ROWS_MAX;
+        }
+        // The caller paces a steady flow, which must not wait for the windows to grow.
+        let is_steady = NEW.contains(&lines[0]) && self.queue.len_of(lines) < STEADY_ROWS_MAX;
+        if is_steady { STEADY_ROWS_MAX } else { 0 }
+    }
+
+    /// Each line may have an equal part of `rows`. The shortest goes first, as a full node refuses the last.
+    fn take(&mut self, now: Now, kind: Kind, lines: &[Line], rows: usize) -> Vec<(Key, Place)> {
+        let (mut lines, mut taken) = (lines.to_vec(), Vec::new());
+        lines.sort_by_key(|&line| self.queue.len(line));
+        for (number, &line) in (1..).zip(&lines) {
+            while taken.len() < (rows * number).div_ceil(lines.len())
+                && let Some((_, key)) = self.queue.first(line)
+            {
+                taken.extend(self.take_turn(now, kind, key));
+            }
+        }
+        taken
+    }
+
+    /// Takes `key` from its line, and returns the transfer that has its turn.
+    fn take_turn(&mut self, now: Now, kind: Kind, key: Key) -> Option<(Key, Place)> {
+        let older = self.queue.older_than(key, self.expiry_min(now));
+        let place = self.queue.remove(key).expect("it is in a line");
+        let transfer = &self.pending[key];
+        if now.elapsed >= transfer.order.deadline || transfer.ticket.is_cancelled() {
+            self.give_up(key);
+            return None;
+        }
+        if transfer.next_kind(now.clock) != kind {
+            self.enqueue(now, key, Place { line: Line::Doubtful, ..place });
+            return None;
+        }
+        let is_wanted = |&older: &Key| !self.pending[older].ticket.is_cancelled();
+        let Some(older) = older.filter(|older| kind == Kind::Submit && is_wanted(older)) else {
+            return Some((key, place));
+        };
+        let older_place = self.queue.remove(older).expect("it was found in the queue");
+        let refusal = self.pending[older].last_refusal().filter(|&code| lack_of(code).is_some());
+        self.pending[key].wait_behind(refusal);
+        self.enqueue(now, key, older_place);
+        Some((older, Place { lacks: older_place.lacks, ..place }))
+    }
+
+    /// Returns how many left. The rest go back, since the nodes that they need have no room.
+    fn dispatch(&mut self, now: Now, kind: Kind, mut turn: Turn, rows: &[(Key, Place)]) -> usize {
+        let (mut requests, mut unsent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for &(key, place @ Place { purpose, .. }) in rows {
+            let transfer = &mut self.pending[key];
+            // Those that it trusts may all be liars, so it does not keep to them for long.
+            let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
+            let is_trusting = is_urgent && transfer.failures <= 1;
+            let order = if is_trusting { &turn.trusted_first } else { &turn.order };
+            let node = match turn.trial.take_if(|_| !is_urgent) {
+                Some(node) => transfer.next_node(&[node]),
+                None => (transfer.revisit(order, &mut self.rng))
+                    .or_else(|| transfer.detour(kind, &turn.avoided))
+                    .unwrap_or(transfer.next_node(order)),
+            };
+            if turn.room[node] == 0 {
+                unsent.push((key, place));
+                continue;
+            }
+            turn.room[node] -= 1;
+            requests.entry((node, kind, purpose)).or_default().push(key);
+            if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
+                let count = self.overtaking.fan_out(transfer.copies) - 1;
+                for &other in order.iter().filter(|&&other| other != node).take(count) {
+                    if turn.room[other] > 0 {
+                        turn.room[other] -= 1;
+                        requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
+                    }
+                }
+            }
+        }
+        // If none could go they step aside for a tick, or they would hold up their line.
+        let paused_until = requests.is_empty().then_some(now.elapsed);
+        for &(key, place) in &unsent {
+            self.pending[key].accept_last_node();
+            self.enqueue(now, key, Place { paused_until, ..place });
+        }
+        requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
+        rows.len() - unsent.len()
+    }
+
+    pub(super) fn open(&mut self, now: Now, errand: (usize, Kind, Purpose), keys: &[Key]) {
+        let (node, kind, purpose) = errand;
+        self.last_request.0 += 1;
+        let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
+        let transfers = pending.clone().map(|pending| pending.signed).collect();
+        self.requests.insert(id, Request::new(errand, keys, pending, now, self.timing));
+        for &key in keys {
+            if purpose != Purpose::Extra {
+                self.pending[key].enter(id, node);
+            }
+            if kind == Kind::Submit {
+                self.pending[key].note_submission();
+            }
+        }
+        if kind == Kind::Submit {
+            self.overtaking.on_submitted(keys[0], now.elapsed);
+        }
+        self.gateways.window(node, kind).on_sent(keys.len());
+        let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
+        let asks_again =
+            kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
+        let connection = if asks_again { Connection::New } else { Connection::Shared };
+        self.actions.push(Action::Send { id, node, kind, transfers, wait, connection });
+    }
+
+    /// A scout is one row, and waits for no window.
+    pub(super) fn send_scout(&mut self, now: Now) {
+        let (requests, patience) = (self.requests.values(), self.gateways.queue_patience());
+        let Some(key) = self.overtaking.scout_due(requests, &self.pending, patience, now) else {
+            return;
+        };
+        let scout = &mut self.pending[key];
+        scout.has_scouted = true;
+        scout.suspect = scout.request.map(|id| (self.requests[&id].node, id));
+        for _ in 0..self.overtaking.fan_out(scout.submissions) {
+            let node = self.pending[key].next_node(&self.gateways.next_for_scout(now.elapsed));
+            self.open(now, (node, Kind::Submit, Purpose::Extra), &[key]);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! How many rows may be on their way to one gateway before it acknowledges them.
+//!
+//! A gateway's first answer to a request acknowledges it. The window is what that gateway has lately
+//! acknowledged. So it doubles with each round trip on a fast link, and holds a few seconds' worth on
+//! a slow one. A silent gateway fills only its own window.
+
+use std::time::Duration;
+
+use crate::limits::{FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, WINDOW_MEMORY, WINDOW_PARTS_MAX};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Window {
+    rows_min: usize,
+    unacknowledged: usize,
+    /// The rows that it had acknowledged at `acknowledged_at`. Older ones count less and less.
+    acknowledged: f32,
+    acknowledged_at: Duration,
+    /// It has acknowledged nothing since a request was lost, and gets one row at a time.
+    is_silent: bool,
+}
+
+/// Why a request's rows are no longer on their way.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Acknowledged,
+    NeverRead,
+    Lost,
+}
+
+impl Window {
+    /// For one of so many gateways, which share the client's link.
+    pub fn new(gateways: usize) -> Self {
+        let rows_min = (FIRST_WINDOWS_ROWS / gateways).max(FIRST_WINDOW_ROWS_MIN);
+        Self { rows_min, ..Self::default() }
+    }
+
+    pub fn room(&self, now: Duration) -> usize {
+        let rows = if self.is_silent { 1 } else { self.rows_min.max(self.recent(now) as usize) };
+        let room = rows.saturating_sub(self.unacknowledged);
+        // Otherwise each small request that is acknowledged would make room for one as small.
+        if room * WINDOW_PARTS_MAX < rows { 0 } else { room }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.is_silent
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.unacknowledged == 0 && !self.is_silent
+    }
+
+    pub fn on_sent(&mut self, rows: usize) {
+        self.unacknowledged += rows;
+    }
+
+    pub fn on_arrival(&mut self, rows: usize, arrival: Arrival, now: Duration) {
+        self.unacknowledged -= rows;
+        self.is_silent = arrival == Arrival::Lost;
+        if arrival == Arrival::Acknowledged {
+            (self.acknowledged, self.acknowledged_at) = (self.recent(now) + rows as f32, now);
+        }
+    }
+
+    fn recent(&self, now: Duration) -> f32 {
+        let age = now.saturating_sub(self.acknowledged_at);
+        self.acknowledged * (1.0 - age.div_duration_f32(WINDOW_MEMORY)).max(0.0)
+    }
+}

@@ -1,0 +1,51 @@
+# The Rust client: one queue, and a window for each gateway
+
+**The problem.** Five known issues had two causes. One window for all gateways could be filled by silent nodes or by retries of unfunded fares. And a waiting transfer could be in any of five
+collections, with a backoff of its own, so nothing kept a sender's debits in order. With a float of one block, the oldest waited until they expired while newer ones were paid.
+
+## What carries the transfers
+
+| Option | Verdict |
+|---|---|
+| A WebSocket to each gateway, with credits that the gateway grants | nginx passes no upgrade by default, so requests would have to stay as a second transport. Not built |
+| One long request each way | nginx holds a request's body until it ends. Rejected on paper |
+| **Today's requests. The first event of the answer is the acknowledgement** | Chosen. It passes both proxies, and needs nothing new of a node |
+
+So a gateway still grants no credit, and a client finds a full network by being refused. Its certificates pay for resends, [as before](client-retries.md#how-a-backlog-drains).
+A liar can acknowledge what it has not read, and so widen its own window. It still gets only its turn while others have room, and [loses that once it is late](lying-gateways.md).
+
+## Order within a sender
+
+| Option | Verdict |
+|---|---|
+| Hold a sender's transfers once one is refused | One false refusal would stop a service. Rejected on paper |
+| New transfers queue behind the backlog | A light flow would wait behind a flood, which the gateways' fair queues prevent. Rejected on paper |
+| **A transfer's turn goes to its sender's oldest that waits, and it takes that one's place** | Chosen. As many rows are sent as before, and a false refusal delays one row |
+
+A debit that lacks funds takes no turn from a smaller one, since P6 is owed to whatever fits the reserve. So small debits can still starve a large one.
+[An earlier try of this idea](bug-hot-sender-starved-under-overload.md) lowered a hot sender's share on full cores. That run has not been repeated.
+
+One sender paid 8,000 debits a second for 60 s with a float of one block, and was refilled at that pace. Four validators, one run each on a crowded machine, the first with release programs and the second without:
+
+| | p50, s | p99, s | Worst, s | The same commits in order, s | Expired |
+|---|---|---|---|---|---|
+| Before | 0.62 | 11.2 | 36.5 | 2.4 | 169 |
+| After | 1.14 | 4.0 | 4.9 | 2.8 | 0 |
+
+## What failed on the way
+
+All of these are from the models in `crates/client/tests/scripted`.
+
+| Version | Result |
+|---|---|
+| A window for each gateway, and hedged rows first | 20,000 fares took 26.5 s over a link that needs 18. Small requests overtook large ones, whose copies then took the link |
+| Copies of unacknowledged rows go last | 23.5 s |
+| **And a request may be overtaken by the median round trip** | Within the test's 23 s |
+| A hedged row avoids every node that was late with it | Did not help behind two censors, where the worst wait stayed at 14.75 s, and cost an honest node with a long queue its share |
+| **A hedged row forgets its refusals, and so goes to a trusted node** | Within the test's 12 s |
+| Every request waits for a window | Passed the models. But among 100 validators an acknowledgement takes up to 250 ms, so on paper a new client at 90,000/s would wait a second for its windows to grow. A steady flow now passes them |
+
+**Cost.** The engine is no shorter: `gateways.rs` stays, since the tests of lying gateways need its penalties. A new fare no longer passes a backlog of the same client that waits for the link,
+unless one is a hot sender's and the other riders'. Near gateways are not preferred.
+
+**Tests.** `senders.rs`, `outages.rs` and `uplink.rs` there, and `a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag`.
