@@ -10,6 +10,9 @@ A name stands in for the address wherever work is charged: in quotas, in places 
 - **A round is as long as with equal weights.** Were a turn simply multiplied by its weight, one caller of weight 255 would take ten blocks of a small lane in a turn.
 - **A bad token on a payment is not an error.** A revoked or expired credential would otherwise stop a till that could pay with none.
 
+**On real processes,** four private validators with blocks of 12,000 were offered 30,000/s by each of two Rust clients at one address. Anonymous, they got 250,781 and 250,146 while both had a backlog.
+With weights of 1 and 3 they got 74,471 and 223,407. In both runs those blocks were 99% full, and nothing expired.
+
 Quotas are still a mechanism apart. They take back what is held, by closing connections, where the queue orders what waits.
 
 **Oldest first.** When a block showed that a sender could not pay all that it had queued, each transfer was judged as if all the others went first. So the oldest were parked, and the newest sent. Now only what has left the queue counts against

@@ -137,6 +137,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let spec = Arc::new(folder.spec()?);
     let nodes = chosen_nodes(folder, &options.nodes)?;
     let client = Client::new(spec.clone(), nodes.iter().map(|&node| folder.api(node)))?;
+    let client = client.with_signer(folder.signer()?);
     let signer = Signer::new(spec.clone(), folder.seed()?);
 
     let (script, lines, fates, signing_time) = {
