@@ -76,4 +76,4 @@ pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
 
 /// Raised with every change to what nodes say to one another, or to how they vote. Genesis has the
 /// version of what clients sign and check.
-pub const PEER_PROTOCOL_VERSION: u16 = 4;
+pub const PEER_PROTOCOL_VERSION: u16 = 5;
