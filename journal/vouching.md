@@ -35,6 +35,9 @@ A batch that is only opened is claimed as held, served in repair, written ahead 
 
 **The price is paid beyond f liars.** Before, a forgery needed a quorum of liars, though f + 1 could fork the chain. Now f + 1 can commit one. The drawn quorum has the same price. An audit of the ledger still shows it.
 
+**Tested.** The rig's forgers vouch for their own and their allies' batches as soon as they see them, and twice over. Twelve simulated seeds of that, among 4 and 7 validators, committed no forgery.
+With the planted bug `gateway-vouches-twice`, the first seed committed one in block 9. The drawn quorum was not run against forgers.
+
 ## The race
 
 One program with switches, run alternately on 12 cores with IFMA, with no burn, for 8 to 12 s. Every run was audited. Figures are one validator's µs a transfer. Checking includes what it does as a gateway.
