@@ -104,6 +104,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [figures-up-to-0.1.0.md](figures-up-to-0.1.0.md) | Every measurement before the first release |
 | [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
+| [cost-of-a-transfer.md](cost-of-a-transfer.md) | Tiles in the state tree, pausing execution for a vote, and what did not make the runtime cheaper |
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |

@@ -1,5 +1,7 @@
 # The state tree
 
+Its lowest levels have since become [tiles](cost-of-a-transfer.md#the-tree).
+
 **Problem.** Blocks execute before they are final, so several states are alive at once, on more than
 one fork. Admission reads the state of exactly k blocks back, proofs read the settled one, and a
 snapshot reads an older one for seconds, all while execution goes on.
