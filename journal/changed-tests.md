@@ -383,3 +383,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers`, `known_bug_unfunded_fares_do_not_keep_a_backlog_from_crossing_a_slow_link`, `known_bug_a_backlog_crosses_a_link_of_a_seventh_of_a_megabit_though_its_first_request_left_whole`, `known_bug_a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag` | Expected to fail | Must pass, without their prefix | [Fixed](client-windows.md) | Pending |
 | `known_bug_uploads_to_silent_nodes_hold_up_no_backlog_on_a_link_that_is_seen_to_be_fast` | Expected the shared window to fail | `nodes_that_stay_silent_after_an_outage_hold_up_no_backlog`, of the whole client | That window is gone | Pending |
 | `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer` | No node answered, and small requests passed the backlog | `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_and_wait_while_none_answers`. Nodes acknowledge, and the sizes are the same. Behind full windows nothing leaves | New fares no longer pass a backlog that waits for the link | Pending |
+| `a_cut_that_no_block_can_be_derived_from_is_invalid` | The sender of its 1,025 fares could not pay them all | It can | [Only admitted transfers count](capacity-for-voters.md) towards the largest block | Pending |

@@ -305,7 +305,7 @@ fn a_node_that_commits_a_rival_while_it_derives_abstains() {
 #[test]
 fn a_cut_that_no_block_can_be_derived_from_is_invalid() {
     let rules = Rules { block_transfers_max: 1024, ..Rules::default() };
-    let mut node = Node::among(1, rules, &[Amount(BALANCE); 3]);
+    let mut node = Node::among(1, rules, &[Amount(1_000_000); 3]);
     let fares = Vec::from_iter((0..1025).map(|id| node.payment(id, 2)));
     let offer = Offer::new(&node, node.top(), &fares);
     assert_eq!(vote(&mut node, &offer, ON_TIME), "batches derive: invalid Field(\"size\")");
