@@ -25,3 +25,11 @@ which is past its deadline. The leader was evicted just after a commit, and that
 
 **Also changed.** A silent leader's last block gets no grace, since it has had a bound already. A block that seems overfull, and a damaged balance, no longer make a voter end the term. [We had thought](abstaining.md) that the first would come up
 in every view, but it rests on budgets that change with each frame. A block dated over a view's length ahead of the voter's clock still does.
+
+## On real processes
+
+At a8575f6, before capacity went only to validators that vote, one run each.
+
+- **The small model's crash** of the leader and the next two, with round trips of 50 ms: the longest commit gap was 1,420 ms, and no other term ended. An earlier version, without the rule for a first block's date, had 1,310 ms and lost two more.
+- **5 liars of 16 that lead first,** at half of capacity: no commit gap was over 2.8 s in nine attacks. The machine had four times as many busy threads as cores, and five attacks missed a p99 of 1 s.
+  Two of those missed it by about 50 ms, and gave 608 and 622 ms on quiet cores, with only the liars evicted. The three in which liars cast no votes gave 2.9, 16 and 85 s, and were not repeated on quiet cores.
