@@ -45,7 +45,10 @@ All of these are from the models in `crates/client/tests/scripted`.
 | **A hedged row forgets its refusals, and so goes to a trusted node** | Within the test's 12 s |
 | Every request waits for a window | Passed the models. But among 100 validators an acknowledgement takes up to 250 ms, so on paper a new client at 90,000/s would wait a second for its windows to grow. A steady flow now passes them |
 
-**Cost.** The engine is no shorter: `gateways.rs` stays, since the tests of lying gateways need its penalties. A new fare no longer passes a backlog of the same client that waits for the link,
+**Beside faulty gateways.** With two of seven dropping all, refusing all or paused, at 10,000/s and 20 ms apart, the p99 from the tenth second was 597, 602 and 607 ms. That is one run each, and the old client was not run.
+On overloaded cores, where the load tool itself was late, it was 1,400, 1,276 and 1,740 ms. Three of seeds 1 to 4 catch the rewritten planted bug `newest-first`.
+
+**Cost.** The engine is about 250 lines longer: `gateways.rs` stays, since the tests of lying gateways need its penalties. A new fare no longer passes a backlog of the same client that waits for the link,
 unless one is a hot sender's and the other riders'. Near gateways are not preferred.
 
 **Tests.** `senders.rs`, `outages.rs` and `uplink.rs` there, and `a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag`.
