@@ -11,7 +11,10 @@
 | 0.1.0 | 1.9 | 2.0, 2.0, 2.1, 2.2, 2.6, 2.7 |
 | 581492a | 2.0 | 2.4, 2.6, 2.9, 2.9, 3.0, 3.0 |
 
-**Cause.** Not traced. The links take 40 ms, so [the held vote to finalize](vote-guard.md) explains the median's tenth of a block. The long tail was there before, and that delay may be all that takes it past the bound.
+**Cause.** Three seeds with waits of 3.3 to 4.2 blocks were traced later, when 4 of 48 were above 3.0. In each the fare was accepted two or three blocks after the chain went on, and then waited 0.9 to 1.2 s in its gateway's queue.
+In one, that lane had just held two equal parts, so it probably had no room until blocks had drained it. In the longest, full shares had also refused the fare several times.
+
+The links take 40 ms, so [the held vote to finalize](vote-guard.md) explains the median's tenth of a block. The long tail was there before, and that delay may be all that takes it past the bound.
 
 **With no outage.** Of the 5,000 seeds from 7400000, at 14abd7d, only 7403999 failed, by the same verdict: 3.2 blocks, with k = 6, links of 40 ms, a flood and no fault. Its plan and seed give 2.0 on 0.1.0, whose schedule differs.
 It was not traced, and may be [the wait as a flood begins](bug-light-clients-wait-with-k-0.md).

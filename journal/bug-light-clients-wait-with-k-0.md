@@ -17,6 +17,11 @@ Seed 11 had failed in what looks like the same way, and its schedule has changed
 
 With 150 riders a block and a flood from 3.35 s, 3 seeds of 40 fail, and 3 of 12 did with a shorter flood. The guess that only a follower's fares suffer was wrong: without one, 1 seed of 40 failed too, with 3.4 blocks.
 
+**Traced.** With that heavier plan, 2 seeds of 24 later waited 3.0 and 3.4 blocks. In both, the fare was forwarded within 0.4 s of the flood's start, on an offer that was already stale. The receiver's own clients had filled its lane,
+which wrote nothing for about 250 ms. The fare was never written there, and was taken back 0.6 to 0.8 s later. In one, the forwarder was a validator, which is meant to keep a light client's fare for its own lane.
+A follower's fare was lost the same way in the middle of a flood, in seed 42000476 of the plan `light-client-42000471`, though that lane was writing. Why was not found.
+A receiver answers nothing, so any refusal or delay there costs a whole review. The cure is room that is granted to one forwarder, and a word back for what is not taken. Neither is built.
+
 **Cost.** With k = 0, a node whose disk stalls at that point takes an interval longer to refuse, until it is two blocks behind. Speed was not measured.
 
 **Tests.** `with_k_0_a_node_that_is_publishing_a_block_turns_away_no_fare_and_drops_no_forwarded_one` fails without either half of the fix. `with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing`
