@@ -409,3 +409,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lies that flood | Sent 4,096 transfers over and over | Sign each one anew. Forgers also vouch for their allies' batches | Found in review. A copy no longer costs a check | Accepted as stricter |
 | `lone-follower` in `blackbox/` | Each wipe waited for `voting` and no gaps | It also waits for `spare` | Found in review. It follows the manual | Accepted. It would miss a `spare` that comes too soon, so `sealed` waits for `spare` and `voting` alone |
 | A lost or old disk in `blackbox/` | Took `data/` and `progress/` | Takes `shares/` too | Shares are outside `data/`, and would have outlived every wipe | Stricter. Made by the reviewer, and checked by nobody else |
+| `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches`, restored in `core/history` | 33 liars of 16 runs. The newer gap's true run came second, of 6 fetches | 33 liars of 512 runs. It comes fourth, of at most 9, which all run at once. A true claim in the old gap must be tried too | The bound is back. Parts no longer overlap, so three claims make up to seven | Pending |

@@ -20,8 +20,8 @@ The model now calls the node's rule. Six weakenings each lose a segment, and so 
 ## Decisions within it
 
 - **Voting does not wait for history.** The withheld vote was only a signal to the operator, and needed its own escape
-  for when the chain stood still. `spare` is the signal now. Gaps lost their plan, their verdict on each round and their
-  pace of 40 MB/s: one poll cuts them into stretches, and the fetcher's window paces them. The gain in the time to vote
+  for when the chain stood still. `spare` is the signal now. Gaps lost their survey, their verdict on each round and their
+  pace of 40 MB/s: the poll says where to cut them, and the fetcher's window paces them. The gain in the time to vote
   was not measured under load.
 - **A start reads only names.** The simulated disk has no rename, so an empty file marks shares as unfinished. A mended
   share gets a new generation. Overwriting it would have lost its sound rows, and the other share, at a crash.
@@ -69,6 +69,8 @@ profiled. The suspects are decoding and hashing each block again as it is read, 
 
 ## Wrong guesses
 
+- Gaps were first cut at every claim, since a false one can only cut them finer. But 33 liars could then make a round
+  of 33,000 fetches. A round now cuts each gap by three random nodes' claims.
 - The first test on real processes asked for each old certificate by itself, and had not finished after four minutes on
   a crowded machine. Each request bisected the headers twice, one read at a time. The two searches now run together and
   end with one read of 128 headers, and the test asks as a client does, many at a time.

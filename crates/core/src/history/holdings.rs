@@ -9,6 +9,9 @@ use super::Thresholds;
 
 type Run = RangeInclusive<Height>;
 
+/// The claims by which one gap is cut in one round of fetching.
+const CLAIMS_TRIED: usize = 3;
+
 /// One node's claim. Each list has the first and last height of each unbroken run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
@@ -46,6 +49,31 @@ impl Census {
             .retain(|it| it.heights.end() >= heights.start() || it.holders > thresholds.faults());
         let fewest = stretches.iter().map(|stretch| stretch.holders).min();
         thresholds.spare(fewest.unwrap_or(self.validators.len()))
+    }
+
+    /// The gaps in parts, since a fetch stops at the first block that nobody supplies. Each is cut by one
+    /// claim from each of a few random nodes. So false claims cost a round a bounded number of fetches, and
+    /// some round goes by a true one. The gaps take turns, so one that nobody can fill holds up no other.
+    pub fn runs_to_fetch(&self, gaps: &[Run], mut random: impl FnMut() -> u64) -> Vec<Run> {
+        let mut turns = Vec::new();
+        for gap in gaps {
+            let overlaps = |&&(first, last): &&(Height, Height)| {
+                first.max(*gap.start()) <= last.min(*gap.end())
+            };
+            let mut claims = Vec::new();
+            for Holdings { blocks, shares } in self.validators.iter().chain(&self.followers) {
+                let runs = Vec::from_iter(blocks.iter().chain(shares).filter(overlaps));
+                if let Some(number) = (random() as usize).checked_rem(runs.len()) {
+                    claims.push(Holdings { blocks: vec![*runs[number]], shares: Vec::new() });
+                }
+            }
+            claims.sort_by_cached_key(|_| random());
+            claims.truncate(CLAIMS_TRIED);
+            let parts = Self { validators: claims, followers: Vec::new() }.stretches(gap);
+            turns.extend(parts.into_iter().map(|part| part.heights).enumerate());
+        }
+        turns.sort_by_key(|(turn, _)| *turn);
+        turns.into_iter().map(|(_, run)| run).collect()
     }
 
     pub fn at(&self, height: Height) -> Stretch {
@@ -147,6 +175,29 @@ mod tests {
             let census = Census { validators: (0..4).map(claim).collect(), followers: Vec::new() };
             assert_eq!(census.spare(Thresholds::among(4), &(Height(50)..=Height(100))), spare);
         }
+    }
+
+    #[test]
+    fn false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches() {
+        use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+
+        let crumbs = Vec::from_iter((1..=33 * 512).map(|it| (2 * it, 2 * it)));
+        let census = Census {
+            validators: crumbs.chunks(512).map(|it| holdings(&it[..256], &it[256..])).collect(),
+            followers: vec![holdings(&[(50_001, 60_000), (200_050, 300_000)], &[])],
+        };
+        let gaps = [Height(1)..=Height(100_000), Height(200_000)..=Height(200_100)];
+        let (mut rng, mut has_tried_true_claim) = (ChaCha8Rng::seed_from_u64(0), false);
+        for _ in 0..100 {
+            let runs = census.runs_to_fetch(&gaps, || rng.random());
+            let newer = runs.iter().position(|run| *run == (Height(200_050)..=Height(200_100)));
+            assert_eq!(newer, Some(3));
+            assert!(runs.len() <= 2 * CLAIMS_TRIED + 3, "{runs:?}");
+            let heights: u64 = runs.iter().map(|run| run.end().next().above(*run.start())).sum();
+            assert_eq!(heights, 100_101, "each height is tried once");
+            has_tried_true_claim |= runs.contains(&(Height(50_001)..=Height(60_000)));
+        }
+        assert!(has_tried_true_claim);
     }
 
     #[test]

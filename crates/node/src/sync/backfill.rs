@@ -3,7 +3,7 @@
 //! A header is stored once its child or a finalization proves it, and a block once it matches a stored
 //! header. The log is the only record of progress, so a restart loses none. The fetcher sets the pace.
 
-use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
@@ -51,23 +51,18 @@ impl Backfill {
         self.retention.wanted(&self.history.poll.census.get(), self.history.thresholds())
     }
 
-    /// Tries once to fill the gaps. A fetch stops at the first block that nobody supplies, so each stretch
-    /// with other holders has its own. Those that most nodes claim go first, since liars are few.
+    /// Tries once to fill the gaps.
     async fn fill(&self, gaps: &[Run]) {
-        let census = self.history.poll.census.get();
-        let mut stretches = Vec::from_iter(gaps.iter().flat_map(|gap| census.stretches(gap)));
-        stretches.sort_by_key(|stretch| Reverse(stretch.with_blocks.max(stretch.holders)));
+        let census = &self.history.poll.census.get();
+        let runs = census.runs_to_fetch(gaps, || self.source.host.random());
         let memory = &Semaphore::new(limits::READ_AHEAD_TRANSFERS);
-        let fills = stream::iter(stretches).for_each_concurrent(
-            limits::FILLS_AT_ONCE,
-            |stretch| async move {
-                self.fill_from_logs(&stretch.heights, memory).await;
-                if stretch.with_shares > 0 {
-                    self.fill_from_shares(&stretch.heights).await;
-                }
-            },
-        );
-        fills.await;
+        let fill = |run: Run| async move {
+            self.fill_from_logs(&run, memory).await;
+            if census.at(*run.end()).with_shares + census.at(*run.start()).with_shares > 0 {
+                self.fill_from_shares(&run).await;
+            }
+        };
+        stream::iter(runs).for_each_concurrent(limits::FILLS_AT_ONCE, fill).await;
     }
 
     async fn fill_from_logs(&self, run: &Run, memory: &Semaphore) {
