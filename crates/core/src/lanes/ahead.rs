@@ -157,7 +157,8 @@ impl Lanes {
     }
 
     /// Appends what the leader has supplied wherever the ready batches before it are here. It takes the
-    /// place of any other version.
+    /// place of any other version. What does not follow is dropped, since only a gateway may fill its lane's
+    /// room for early batches.
     pub(super) fn append_supplied(&mut self, now: SystemTime) {
         let follows = |id: &ValidatorIndex, slots: &mut Vec<Slot>| {
             self.lanes[id.index()].log.passes_through(slots[0].batch.signed.header.previous)
@@ -167,7 +168,7 @@ impl Lanes {
             self.take_headers(id, &Vec::from_iter(slots.iter().map(|slot| slot.batch.signed)), now);
             for slot in slots {
                 if !self.lanes[id.index()].log.passes_through(slot.tip) {
-                    self.receive(id, slot, now);
+                    self.append(id, slot, now);
                 }
             }
         }

@@ -76,6 +76,27 @@ fn batches_that_nobody_asked_the_leader_for_are_not_taken() {
     }
 }
 
+/// Nothing checks a batch that waits for its turn, and these would neither expire nor be passed.
+#[test]
+fn what_a_leader_supplies_takes_no_room_from_a_gateways_early_batches() {
+    let mut network = Network::new(4, 1);
+    let batches = network.batches(3, 3, 1);
+    let mut answer = vec![(3, batches[0].clone())];
+    for number in 0..BATCHES_KEPT {
+        let mut junk = batches[0].clone();
+        junk.signed.header.previous.number = (1 << 40) + number;
+        junk.signed.header.birth = Timestamp(1 << 50);
+        answer.push((3, junk));
+    }
+    network.seek(0, 1, &network.cut_to(&[(3, tip(&batches[0]))]));
+    network.run(25);
+    network.apply(0, Event::Repair(peer(1), Repair::Ahead(answer)));
+    network.pass_blocks(1);
+    network.send(3, 0, &[batches[2].clone(), batches[1].clone()]);
+    network.run(50);
+    assert_eq!(network.held(0, 3), 3);
+}
+
 /// Only the leader has the last batch of its version, and it answers for one lane at a time.
 #[test]
 fn f_lanes_that_fork_under_what_is_cut_ahead_are_repaired_together() {
