@@ -67,19 +67,26 @@ impl Intake {
         let reject = |code| self.reject(code, Limit::ExecutionLag, transfers);
         let offer = self.offer(holder, privacy, transfers, wait, arrived_at);
         check_lasting_lag(node).map_err(reject)?;
-        if !is_fresh_by_promise(node) {
+        let Some(first_tip) = fresh_by_promise(node) else {
             check_freshness(node, node.certified_bound().await).await.map_err(reject)?;
-            return offer.await;
+            return offer.await.map(|(events, refused)| self.announce(events, refused));
+        };
+        let (bound, (events, mut refused)) =
+            try_join(node.unhurried_bound().map(Ok), offer).await?;
+        if check_bound(node, &first_tip, bound).is_err() {
+            // The node may yet catch up, but the rows were judged before that.
+            let doubtful =
+                refused.iter_mut().filter(|it| !it.1.is_certain() && it.1 != Code::Overloaded);
+            doubtful.for_each(|refusal| refusal.1 = Code::NotReady);
         }
-        let (bound, events) = try_join(node.unhurried_bound().map(Ok), offer).await?;
         match check_freshness(node, bound).await {
-            Ok(()) => Ok(events),
+            Ok(()) => Ok(self.announce(events, refused)),
             Err(code) if events.new_transfers == 0 => Err(reject(code)),
             Err(_) => Err(reject(Code::Unconfirmed)),
         }
     }
 
-    /// Hands the rows to the mempool, which sends on those that it accepts.
+    /// Hands the rows to the mempool, which sends on those that it accepts. Also returns the others.
     async fn offer(
         &self,
         holder: &Holder,
@@ -87,7 +94,7 @@ impl Intake {
         transfers: &[SignedTransfer],
         wait: Duration,
         arrived_at: SystemTime,
-    ) -> Result<Events, Rejection> {
+    ) -> Result<(Events, Vec<(Row, Code)>), Rejection> {
         let parts = transfers.chunks(SIGNATURE_BATCH_MAX);
         let (verdicts, mut decided) = mpsc::unbounded();
         let (notices, inbox) = mpsc::unbounded();
@@ -129,8 +136,7 @@ impl Intake {
             }
         }
         limit.inspect(|&limit| self.rejections.count(limit));
-        events.announce(self.refusals(refused));
-        Ok(events)
+        Ok((events, refused))
     }
 
     /// Reports any damage that a refusal may rest on, and withdraws such refusals. Only the first
@@ -161,7 +167,7 @@ impl Intake {
         }
     }
 
-    fn refusals(&self, mut refused: Vec<(Row, Code)>) -> Event {
+    fn announce(&self, mut events: Events, mut refused: Vec<(Row, Code)>) -> Events {
         refused.sort_unstable();
         for same in refused.chunk_by(|left, right| left.1 == right.1) {
             self.refused[same[0].1 as usize].inc_by(same.len() as u64);
@@ -172,13 +178,13 @@ impl Intake {
             code,
             retry_after_ms: if code.is_retryable() { hint_ms } else { 0 },
         };
-        Event::Refused(refused.into_iter().map(refusal).collect())
+        events.announce(Event::Refused(refused.into_iter().map(refusal).collect()));
+        events
     }
 }
 
-fn is_fresh_by_promise(node: &Node) -> bool {
-    let is_near = |tip: Arc<Tip>| check_bound(node, &tip, node.promised_bound()).is_ok();
-    node.tip.get().is_some_and(is_near)
+fn fresh_by_promise(node: &Node) -> Option<Arc<Tip>> {
+    node.tip.get().filter(|tip| check_bound(node, tip, node.promised_bound()).is_ok())
 }
 
 fn check_bound(node: &Node, tip: &Tip, bound: Option<Height>) -> Result<(), Code> {

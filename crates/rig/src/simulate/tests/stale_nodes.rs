@@ -97,6 +97,32 @@ fn a_node_whose_clock_has_stopped_neither_accepts_nor_refuses_what_it_sent_on_wh
     }
 }
 
+/// As when a suspended machine wakes. It judges the payment at once, and catches up during the round.
+#[test]
+fn a_node_that_catches_up_during_the_round_gives_no_refusal_from_before() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [healthy, .., stale] = scene.by_turn();
+        assert!(scene.pays_within(PATIENCE, stale).await);
+        let node = scene.gateway(stale).node;
+        world.machines[stale].ailments.lock().clock_stopped_at = Some(node.host.clock());
+        world.sleep(world.interval()).await;
+        scene.deafen(stale);
+        let (key, fee) = (SecretKey::from_seed([7; 32]), world.plan.rules.opening_fee.0);
+        let opening = world.new_transfer(AccountId(3), Payee::New(key.public()), 20, fee);
+        assert_eq!(scene.submit(healthy, world.sign(opening)).await, Said::Certified);
+        let usable_by = scene.height(healthy) + 2 * world.plan.rules.k;
+        assert!(scene.within(PATIENCE, || scene.height(healthy) > usable_by).await);
+        world.sleep(world.interval() * 3 / 4).await;
+
+        world.wires.clear(stale);
+        let opened = AccountId(world.plan.accounts());
+        let payment = world.new_transfer(opened, Payee::Account(AccountId(3)), 1, 1);
+        let said = scene.submit(stale, payment.sign(&world.spec, &key)).await;
+        assert!(scene.height(stale) > usable_by, "it has not caught up, and said {said:?}");
+        assert_eq!(said, Said::Refused(Code::NotReady));
+    });
+}
+
 #[test]
 fn a_fare_is_sent_on_before_the_quorum_answers_and_is_accepted_only_after() {
     Scene::play(calm_network(0, Rules::default()), async |scene| {
