@@ -39,6 +39,9 @@ would have added a path to each receipt. Instead the state's `openings` hash cov
 **Polling would cost every network something.** Nodes announce epochs in two headers, and only once there is one. The first version signed the higher of the last two fees for good.
 After a mistaken rise to a huge fee, its repeal would then have helped nobody. A client now drops the old fee once a verified block shows that the new epoch has begun.
 
+A fee near 2^64 still got past that. Its sum with any amount overflowed, so the client refused the transfer by itself. It called paid orders refused, and never heard of the repeal.
+The fee limit now stops where the sum would overflow.
+
 ## Checked
 
 With an epoch every few blocks, no simulated block is late. On 16 processes at 2,000 transfers a second, a rise in the fee delayed no block either (one run).

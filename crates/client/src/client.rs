@@ -86,7 +86,7 @@ impl Client {
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
         let rules = self.spec.newest_epoch().rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
-        let (id, fee_limit) = (TransferId::random(), self.spec.fee_limit(&to));
+        let (id, fee_limit) = (TransferId::random(), self.spec.fee_limit(&to, amount));
         Transfer { from, to, amount, fee_limit, id, expires_at }
     }
 

@@ -95,10 +95,10 @@ impl Client {
     ) -> (SignedTransfer, Outcome) {
         let (spec, began_at) = (self.spec(), Instant::now());
         loop {
-            transfer.fee_limit = spec.fee_limit(&transfer.to);
+            transfer.fee_limit = spec.fee_limit(&transfer.to, transfer.amount);
             let signed = [transfer.sign(spec, key)];
             let outdated = async {
-                while spec.fee_limit(&transfer.to) == transfer.fee_limit {
+                while spec.fee_limit(&transfer.to, transfer.amount) == transfer.fee_limit {
                     tokio::time::sleep(spec.newest_epoch().rules().block_interval()).await;
                 }
             };

@@ -131,9 +131,13 @@ impl ChainSpec {
 
     /// The least fee limit that is admitted in every epoch that could order a transfer signed now. Only
     /// the fee that is then in force is charged.
-    pub fn fee_limit(&self, payee: &Payee) -> Amount {
+    ///
+    /// No rise makes its sum with `amount` overflow. A client would refuse that without asking any node, and
+    /// so learn neither that its order is paid nor that the rise is repealed.
+    pub fn fee_limit(&self, payee: &Payee, amount: Amount) -> Amount {
         let open = self.epochs().skip(self.begun_epoch().number() as usize);
-        let fees = open.map(|epoch| epoch.rules().fees().of(payee));
+        let fees =
+            open.map(|epoch| epoch.rules().fees().of(payee).min(Amount(u64::MAX - amount.0)));
         fees.fold(self.genesis.rules.fees().of(payee), Amount::max)
     }
 

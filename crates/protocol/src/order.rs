@@ -67,7 +67,7 @@ impl Order {
         let Self { transfer_id: id, from, to, amount, .. } = *self;
         (1..=ORDER_ATTEMPTS).map(move |number| {
             let expires_at = self.expiry(spec, number);
-            Transfer { from, to, amount, fee_limit: spec.fee_limit(&to), id, expires_at }
+            Transfer { from, to, amount, fee_limit: spec.fee_limit(&to, amount), id, expires_at }
         })
     }
 

@@ -1,3 +1,4 @@
+import asyncio
 import json
 import random
 import subprocess
@@ -5,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from program import PROGRAM, running_nodes
@@ -56,6 +58,19 @@ async def test_a_fee_that_is_no_longer_in_force_is_not_signed_for(changed: Folde
     assert [epoch.rules.fee for epoch in spec.epochs] == [1, 1, 9, 3]
     assert spec.epochs == changed.spec.epochs
     assert Transfer.new(spec, 1, 2, 10).fee_limit == 3
+
+
+@pytest.mark.anyio
+async def test_an_order_is_still_paid_after_a_rise_to_the_highest_fee(tmp_path: Path) -> None:
+    path, placed_at = tmp_path / "network", int(time.time() * 1000)
+    with running_nodes(path, "--burn-us", "0", "--block-interval-ms", "100"):
+        for fee in "2", str(2**64 - 1):
+            change = [PROGRAM, "change", "--dir", str(path), "--fee", fee, "--notice", "0s"]
+            await asyncio.to_thread(subprocess.run, change, check=True)
+            folder = Folder(path)
+            async with Client(folder.spec, folder.urls) as client:
+                paid = await client.pay("1", placed_at, 1, 2, 10, folder.test_key(1))
+            assert isinstance(paid, Paid)
 
 
 def saved_boundary(folder: Folder, epoch: int) -> bytes:

@@ -1,6 +1,6 @@
 use tollway_protocol::{
     AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, Change, ChangeError,
-    Code, Edit, Height, LaneTip, Payee, ProofError, SecretKey, SignedChange, StateSummary,
+    Code, Edit, Height, LaneTip, Order, Payee, ProofError, SecretKey, SignedChange, StateSummary,
     Timestamp, Transfer, TransferId, encode,
     limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
 };
@@ -153,12 +153,22 @@ fn a_client_signs_the_higher_fee_limit_until_it_has_proof_that_the_notice_is_ove
     let network = with_operators();
     network.make(vec![Edit::Fee(Amount(5))], 20);
     let fees = [29, 30].map(|height| network.spec.epoch_at(Height(height)).rules().fee.0);
-    assert_eq!((fees, network.spec.fee_limit(&PAYEE)), ([1, 5], Amount(5)));
+    assert_eq!((fees, network.spec.fee_limit(&PAYEE, Amount(7))), ([1, 5], Amount(5)));
     network.make(vec![Edit::Fee(Amount(0))], 40);
     network.prove_height(49);
-    assert_eq!(network.spec.fee_limit(&PAYEE), Amount(5));
+    assert_eq!(network.spec.fee_limit(&PAYEE, Amount(7)), Amount(5));
     network.prove_height(50);
-    assert_eq!(network.spec.fee_limit(&PAYEE), Amount(1));
+    assert_eq!(network.spec.fee_limit(&PAYEE, Amount(7)), Amount(1));
+}
+
+/// A client would call the order refused, though it may have been paid before the rise.
+#[test]
+fn no_rise_makes_an_orders_attempts_certain_to_be_refused() {
+    let network = with_operators();
+    network.make(vec![Edit::Fee(Amount(u64::MAX))], 20);
+    let order = Order::new("1", Timestamp(1_800_000_000_000), AccountId(1), PAYEE, Amount(7));
+    let attempt = order.unwrap().attempts(&network.spec).next().unwrap();
+    assert_eq!(attempt.worst_case_debit(network.spec.newest_epoch().rules()), Ok(Amount(u64::MAX)));
 }
 
 #[test]

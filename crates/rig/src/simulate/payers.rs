@@ -249,7 +249,7 @@ impl World {
         // A limit that is below the first fee is meant to be refused.
         let mut fee_limit = Amount(fee_limit);
         if fee_limit >= self.plan.rules.fees().of(&to) {
-            fee_limit = fee_limit.max(self.spec.fee_limit(&to));
+            fee_limit = fee_limit.max(self.spec.fee_limit(&to, Amount(amount)));
         }
         Transfer { from, to, amount: Amount(amount), fee_limit, id, expires_at }
     }

@@ -134,11 +134,11 @@ class Client:
         That is safe, because the two share an id and an expiry.
         """
         while True:
-            limit = fee_limit(self.spec, transfer.payee)
+            limit = fee_limit(self.spec, transfer.payee, transfer.amount)
             signed = replace(transfer, fee_limit=limit).sign(self.spec, key)
             delivery = asyncio.create_task(self.deliver([signed], deadline - time.monotonic()))
             try:
-                while fee_limit(self.spec, transfer.payee) == limit:
+                while fee_limit(self.spec, transfer.payee, transfer.amount) == limit:
                     done, _ = await asyncio.wait([delivery], timeout=self._endpoints.interval)
                     if done:
                         return signed, delivery.result()[0]

@@ -41,7 +41,8 @@ class Order:
         terms = Transfer(self.sender, self.payee, self.amount, 0, self.transfer_id, 0)
         for number in range(1, limits.ORDER_ATTEMPTS + 1):
             expires_at = self._expiry(spec, number)
-            yield replace(terms, fee_limit=fee_limit(spec, self.payee), expires_at=expires_at)
+            limit = fee_limit(spec, self.payee, self.amount)
+            yield replace(terms, fee_limit=limit, expires_at=expires_at)
 
     def expires_at(self, spec: ChainSpec) -> int:
         """The latest block time at which it can be paid."""

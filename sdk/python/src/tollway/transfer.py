@@ -61,7 +61,8 @@ class Transfer(Decodable):
         if lifetime is None:
             lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
-        fee = fee_limit(spec, payee)
+        check_number("amount", amount, 64)
+        fee = fee_limit(spec, payee, amount)
         return cls(sender, payee, amount, fee, os.urandom(ID_BYTES), expires_at)
 
     def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
@@ -134,10 +135,14 @@ def check_number(name: str, value: object, bits: int) -> None:
         raise ValueError(f"`{name}` must be a whole number of {bits} bits, and is {value!r}")
 
 
-def fee_limit(spec: ChainSpec, payee: int | NewAccount) -> int:
-    """The least that is admitted in every epoch that could order a transfer signed now."""
+def fee_limit(spec: ChainSpec, payee: int | NewAccount, amount: int = 0) -> int:
+    """The least that is admitted in every epoch that could order a transfer signed now.
+
+    No rise makes its sum with `amount` overflow, which is refused without asking any node.
+    """
     open_epochs = spec.epochs[spec.epoch_at(spec.proved_height).number :]
-    return max(_fee(spec.rules, payee), *(_fee(epoch.rules, payee) for epoch in open_epochs))
+    highest = max(_fee(epoch.rules, payee) for epoch in open_epochs)
+    return max(_fee(spec.rules, payee), min(highest, 2**64 - 1 - amount))
 
 
 def _fee(rules: Rules, payee: int | NewAccount) -> int:
