@@ -20,6 +20,32 @@ These were settled by argument at n = 100, and the losers were not built.
 | An equal part | The floor over the lanes that share it: 1,119 with 33 out, for a mean demand of 672. | The floor over n, 750: honest lanes would be 90% full, and an onset's backlog would take a dozen blocks. Liars that vote gain at most 2,500 a block by the larger part. |
 | Room beside junk | The leader derives, adds what was refused, and derives again. | Scaling by the refused part: liars put junk first and paid transfers behind it, the longer cut is overfull, and they pay nothing. |
 
+## Measured
+
+All in [the small model](small-model.md). Nothing here was timed among 100 with faults. First, three alternating pairs on 32 quiet cores without IFMA, each with a new seed and a clean audit.
+`scatter-and-vote` ran for 40 s and `crash` for 48. The slow validators executed a calm block in 303 to 324 ms, where the steal was fitted to give 450 before the node became faster.
+
+| ms | Before, `6c94f164` | After, `cc5d0b5a` |
+|---|---|---|
+| `scatter-and-vote`: p99 from second 10 | 17,951; 14,951; 17,327 | 798; 847; **1,808** |
+| Its longest wait | 21,807; 18,287; 20,335 | 1,946; 2,737; **5,303** |
+| `crash`: p99 while they are down | 1,241; 1,347; 1,574 | **1,101; 1,269; 1,243** |
+| Its p99 from 3 s after the failure | 1,228; 1,302; 1,311 | **1,079; 1,057; 1,077** |
+
+Bold misses its target. We did not find why the third attack was worse. Single audited runs with IFMA gave 782 for `scatter`, 788 for `scatter-and-vote` and 1,172 for `crash`.
+
+On the way, before signatures were shared and intake stopped waiting for a quorum, single runs without an audit gave 829 for `scatter`, 1,631 and 1,651 for `scatter-and-vote`, and 1,256 for the crash, against 1,384
+without these rules. So **these rules alone did not stop the adapted attack.** The voting liar still had about 1,100 transfers a second ordered, and the slow validator had no time for them.
+The rules were not timed one at a time.
+
+**The crash still misses.** In one run the slow validators never waited for execution, but 6% of the load was still forwarded, and a commit took 262 ms. The first three seconds had a p99 of 1.8 to 2.5 s, so the backlog
+does not drain at once either. We guess that the rest is their stalls of up to 240 ms, which a transfer can meet at its gateway, as it becomes ready, and at each of three steps of voting. Not built: calling a batch
+ready once a majority holds it, counting only lanes that are not suspended; and a larger first block after a gap.
+
+**Why the rate stopped an eighth below the median budget** is not settled. Blocks go by the 34th lowest budget, not the median, and in that run 31 to 39 validators reported less than the floor, which is
+what committed. A validator slower than the blocks falls ever further behind and reports next to nothing. One that is only just behind counts the block that it is executing in full, which halves its report for
+a while. `tollway_capacity_transfers` leaves the backlog out, so its 34th lowest value under overload would tell the two causes apart.
+
 ## What it costs
 
 - **A lying leader may keep each lane to 1/n of the floor.** Voters can no longer demand a block of the floor's size, since liars can tell the leader alone that they can execute nothing.
