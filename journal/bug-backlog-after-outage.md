@@ -19,9 +19,11 @@ In one pair of dev builds, checks went from 1.7 cores to 1.3 and execution from 
 while it took under 6%. That one ordered about 4,500 a second in the ten seconds after the restart, and 7,000 later. So the host is not the whole cause, and why those seconds are slow was not found.
 The rule could also hold up an honest lane that was using idle room, and liars might have escaped it through repairs. With no gain to show for that, it was taken out.
 
-**Open.** Junk still takes its lanes' equal parts of every full block, and the cores to receive and check it. So f liars take up to f / n of the capacity, and a client that needs more than the rest is starved, though the network
-would carry it without them. A leader could pass over lanes whose transfers were lately refused, but voters would take that for censorship, and anyone can have an honest lane's transfers refused by sending copies. That was not tried.
-`known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` shows it in simulation, with full blocks for full cores. Without the liar, the same rate starved nobody.
+**Since then** blocks count only what they admit, so junk takes no room in them, and `a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` passes. Validators also [verify fewer signatures](vouching.md#junk).
+
+**Open.** Junk still takes cores. With both changes, on 6 quiet cores with IFMA, the command broke P6 in 4 runs of 4, by 17,323, 9,941, 686 and 3 fares. Before them one run starved 21,254, and on 8 such cores none.
+Whether 6 cores carry this load without junk was not tried. Four do not.
+`known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified` shows one way in which junk wastes cores. It does not show the starving, since the simulation charges a check the same whatever its size.
 
 **Tests.** `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.

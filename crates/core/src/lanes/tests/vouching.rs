@@ -205,3 +205,23 @@ fn a_lane_that_has_held_a_forgery_spoils_no_more_joint_checks() {
     let jobs = network.held_checks.unwrap().remove(0).0;
     assert!(jobs.iter().map(|job| job.verify).eq([check::Verify::Apart, check::Verify::Together]));
 }
+
+/// One cause of `journal/bug-backlog-after-outage.md`. The starving itself needs real cores that are full.
+#[test]
+#[should_panic(expected = "verified only to expire")]
+fn known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified() {
+    let (mut network, budget) = (Network::new(4, 3), 4 * 16);
+    (0..3).for_each(|node| network.apply(node, Event::Budget(budget)));
+    network.run(300);
+    // Only the next block may name a batch of this birth.
+    let (birth, mut previous) = (Timestamp(1), LaneTip::default());
+    for _ in 0..20 {
+        let fares = network.fares(32);
+        let batch = network.node.batch(3, previous, birth, &fares);
+        previous = tip(&batch);
+        (0..3).for_each(|node| network.send(3, node, std::slice::from_ref(&batch)));
+    }
+    network.run(500);
+    let verified = network.peers[0].signatures;
+    assert!(verified <= 2 * budget as usize, "{verified} were verified only to expire");
+}
