@@ -363,34 +363,14 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_column_of_numbers_decides_whose_money_each_row_is` | A column `note` of 2, 0 and 1 is passed over | It is refused, in a new test | It could be the accounts' numbers under another name | Accepted as stricter |
 | `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bug-never-in-time-to-vote.md). Half of those seeds showed it | Accepted. The plan is the same. Which change cured it is not known, so the bug may only be rarer |
 | `a_row_is_not_called_refused_because_the_nodes_were_unready_or_full`, which is new | A row that is always refused as `not_ready` or `overloaded` is `unknown` | `…were_not_ready`: only the first is | It contradicted `a_row_whose_repeat_got_no_answer_is_not_called_refused`, which is unchanged, and what 0.1.0 documents | Accepted, by reading. The older test and `refused:overloaded` are as in 0.1.0, and the fault that was seen, with `not_ready`, is still covered. A liar that says `overloaded` and has the row ordered later [still gets a false `refused`](bug-load-calls-an-ordered-row-refused.md) |
-| `known_bug_blocks_go_on_while_only_new_files_are_very_slow` | Expected to fail | Must pass, without its prefix | [The bug is fixed](vote-journal.md) | Pending |
-| `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Pending |
-| `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Pending |
-| `test_each_fare_is_charged_once_across_crashes` | Timed its kills by a fare's saved bytes | Times them by a fare's saved order, and looks up its first attempt | `fares.py` [pays by order](orders.md), and saves no bytes. The kills, the stale transfer and the assertions are the same | Pending |
-| `known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` | Expected to fail | Must pass, without its prefix | [A slow validator no longer syncs its way through failed terms](time-to-commit.md) | Pending |
-| `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back` and `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it` | Voting waits for history, unless the chain stands still | `a_wiped_validator_votes_before_its_history_is_back_and_no_disk_is_spare_until_it_is` | `spare` now says when a disk may go, and voting does not | Pending |
-| `gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole`, `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches` | Pinned the plan of a round of filling | Deleted. `a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one` is new | There is no plan any more | Pending |
-| `a_liar_that_offers_every_gap…`, `a_round_that_brings_nothing…` | Also asserted that the round was `Empty`, and the second timed the survey too | The same time limits. The second polls before its clock starts | Rounds have no verdict, and the poll is another task | Pending |
-| `every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so` | Listed the public paths | `/v1/epochs` is one more | A till has no token, and must learn the fees. It shows headers, as `/v1/freshness` does, and no account | Pending |
-| `no_setting_and_no_series_of_wipes_loses_a_block` | A validator logs that its `retention` has no effect, and each wipe waits for block 1 | No such line. Each wipe waits for `spare`, and block 1 must be there by then | Validators obey a `retention` again, once a quorum has sealed the blocks | Pending |
-| `known_bug_payments_go_on_while_a_liar_never_notarizes_and_an_honest_disk_is_very_slow`, `known_bug_a_leader_that_takes_one_batch_before_each_third_expiry_is_seen_to_pass_a_lane_over` | Expected to fail | Must pass, without their prefix | [The bugs are fixed](one-backoff.md) | Pending |
-| `a_slow_disk_is_believed_once_honest_leaders_fail_and_until_a_finalization_is_quick`, `a_term_with_only_a_few_slow_finalizations_has_failed`, `timeouts_grow_only_while_terms_end_without_a_commit_and_shrink_after_quick_commits`, `a_slow_disk_counts_only_if_every_quorum_of_voters_has_one`, `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk`, `a_liar_that_leaves_an_honest_validator_behind_does_not_set_the_quorums_sync` | Tables for the timing of disks | Deleted. `core/leaders/backoff.rs` has tables, and `strikes_are_shared_only_if_a_majority_has_them` is new | Their code is gone. The simulated scenes of slow disks are unchanged | Pending |
-| `a_quorums_slow_disks_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `batches_that_keep_expiring_count_only_against_their_own_leader_and_on_slow_disks`, `a_dead_leader_is_soon_evicted_though_the_last_syncs_were_very_slow` | Set a sync time. The last allowed 2.5 s to complain and 5 s to evict | `late_terms_raise_the_bound…`, `…and_under_a_long_bound` and `…however_long_the_bound…` use strikes. The last allows 2.7 s for both | Only strikes raise the bound | Pending |
-| `the_grace_does_not_grow_with_the_bound`, `a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after_all`, and `BOUND_MS` in their file | Raised the bound by a sync time. It was 224 ms | Raise it by strikes. It is 210 ms | The same | Pending |
-| `known_bug_a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` | Expected to fail | Must pass, without its prefix | [Budgets count what is admitted](capacity-for-voters.md) | Pending |
-| `refused_transfers_count_towards_a_blocks_size` | A cut may name the largest block's size | Half as much again | The same. `a_block_admits_no_more_than_the_largest_size` keeps the old bound for what is admitted | Pending |
-| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | Two of four validators ran | All four run, with the same figures | Lanes that are not heard [no longer share the budget](capacity-for-voters.md) | Pending |
-| `known_bug_a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers`, `known_bug_unfunded_fares_do_not_keep_a_backlog_from_crossing_a_slow_link`, `known_bug_a_backlog_crosses_a_link_of_a_seventh_of_a_megabit_though_its_first_request_left_whole`, `known_bug_a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag` | Expected to fail | Must pass, without their prefix | [Fixed](client-windows.md) | Pending |
-| `known_bug_uploads_to_silent_nodes_hold_up_no_backlog_on_a_link_that_is_seen_to_be_fast` | Expected the shared window to fail | `nodes_that_stay_silent_after_an_outage_hold_up_no_backlog`, of the whole client | That window is gone | Pending |
-| `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_or_slow_to_answer` | No node answered, and small requests passed the backlog | `new_fares_share_a_request_for_a_tick_only_while_the_nodes_are_full_and_wait_while_none_answers`. Nodes acknowledge, and the sizes are the same. Behind full windows nothing leaves | New fares no longer pass a backlog that waits for the link | Pending |
-| `a_cut_that_no_block_can_be_derived_from_is_invalid` | The sender of its 1,025 fares could not pay them all | It can | [Only admitted transfers count](capacity-for-voters.md) towards the largest block | Pending |
+| `a_cut_that_no_block_can_be_derived_from_is_invalid` | The sender of its 1,025 fares could not pay them all | It can | [Only admitted transfers count](capacity-for-voters.md) towards the largest block | Accepted. The limit is still tested to the transfer |
 | `known_bug_blocks_go_on_while_only_new_files_are_very_slow` | Expected to fail | Must pass, without its prefix | [The bug is fixed](vote-journal.md) | Accepted. Only the name and the mark changed |
 | `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Accepted. A file was a view, and the four limits are the same |
 | `a_validator_whose_journal_has_lost_its_end_finds_that_out_and_votes_again` | Removed the last four views' files | Puts back `data/votes` as it was 15 payments earlier | Removing files would now remove the whole journal | Accepted. It must still be fenced and then vote. More views are lost than the four, so the smallest loss is left to `simulate::tests::old_disk` |
 | `test_each_fare_is_charged_once_across_crashes` | Timed its kills by a fare's saved bytes | Times them by a fare's saved order, and looks up its first attempt | `fares.py` [pays by order](orders.md), and saves no bytes. The kills, the stale transfer and the assertions are the same | Accepted as mechanical |
 | `known_bug_payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` | Expected to fail | Must pass, without its prefix | [A slow validator no longer syncs its way through failed terms](time-to-commit.md) | Accepted. Only the name and the mark changed. It still allows a pause of a minute |
 | `a_wiped_validator_says_that_it_votes_only_once_its_history_is_back` and `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it` | Voting waits for history, unless the chain stands still | `a_wiped_validator_votes_before_its_history_is_back_and_no_disk_is_spare_until_it_is` | `spare` now says when a disk may go, and voting does not | Accepted, as a change of behaviour that the changelog gives. The new test bounds `spare` from both sides. It no longer has the chain depend on a validator that lacks history: `handover` in `blackbox/` kills f others as soon as a wiped one votes |
-| `gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole`, `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches` | Pinned the plan of a round of filling | Deleted. `a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one` is new | There is no plan any more | The first is obsolete. Deleting the second is **rejected,** since its bound went with it. A gap had 3 tries a round, and gaps took turns. Now every stretch is tried, each liar may claim 512 runs, and what liars claim goes before a gap that one follower holds. That is by reading, and costs only time. **Open** until a test bounds the fetches that go before a true gap's |
+| `gaps_take_turns_and_each_is_tried_where_peers_offer_it_and_then_whole`, `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches` | Pinned the plan of a round of filling | Deleted. `a_gap_is_cut_at_every_claim_so_that_a_false_one_spoils_no_true_one` is new | There is no plan any more | The first is obsolete. Deleting the second is **rejected,** since its bound went with it. A gap had 3 tries a round, and gaps took turns. Then every stretch was tried, each liar could claim 512 runs, and what liars claimed went before a gap that one follower held. **Closed:** the bound and the test are back, below |
 | `a_liar_that_offers_every_gap…`, `a_round_that_brings_nothing…` | Also asserted that the round was `Empty`, and the second timed the survey too | The same time limits. The second polls before its clock starts | Rounds have no verdict, and the poll is another task | Accepted. The first still times the poll, and filling no longer waits for one |
 | `every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so` | Listed the public paths | `/v1/epochs` is one more | A till has no token, and must learn the fees. It shows headers, as `/v1/freshness` does, and no account | Accepted. Headers were public already, and access.md lists the epochs |
 | `no_setting_and_no_series_of_wipes_loses_a_block` | A validator logs that its `retention` has no effect, and each wipe waits for block 1 | No such line. Each wipe waits for `spare`, and block 1 must be there by then | Validators obey a `retention` again, once a quorum has sealed the blocks | Accepted as stricter: it now asserts what it used to wait for. Its chain is too short to be sealed, so shares rest on `recovery/shares.rs` and on `sealed` in `blackbox/` |
@@ -409,4 +389,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lies that flood | Sent 4,096 transfers over and over | Sign each one anew. Forgers also vouch for their allies' batches | Found in review. A copy no longer costs a check | Accepted as stricter |
 | `lone-follower` in `blackbox/` | Each wipe waited for `voting` and no gaps | It also waits for `spare` | Found in review. It follows the manual | Accepted. It would miss a `spare` that comes too soon, so `sealed` waits for `spare` and `voting` alone |
 | A lost or old disk in `blackbox/` | Took `data/` and `progress/` | Takes `shares/` too | Shares are outside `data/`, and would have outlived every wipe | Stricter. Made by the reviewer, and checked by nobody else |
-| `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches`, restored in `core/history` | 33 liars of 16 runs. The newer gap's true run came second, of 6 fetches | 33 liars of 512 runs. It comes fourth, of at most 9, which all run at once. A true claim in the old gap must be tried too | The bound is back. Parts no longer overlap, so three claims make up to seven | Pending |
+| `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches`, restored in `core/history` | 33 liars of 16 runs. The newer gap's true run came second, of 6 fetches | 33 liars of 512 runs. It comes fourth, of at most 9, which all run at once. A true claim in the old gap must be tried too | The bound is back. Parts no longer overlap, so three claims make up to seven | Accepted. The liars claim 32 times as much, and the true run still starts in the first wave |
