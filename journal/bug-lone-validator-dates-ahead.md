@@ -11,6 +11,3 @@ Found by an independent tester. It broke A1, and by the same few milliseconds A4
 **Cost.** If its clock is set back, its chain waits for it, as a larger network's does.
 
 **Test.** `a_lone_validator_commits_no_block_ahead_of_its_clock`.
-
-**A fault found in review.** What a leader supplied was at first kept as an early batch if it did not follow. Nothing checks those until their turn. So one lying leader could fill that room in every lane with
-unsigned batches, numbered and dated far ahead, and each true early batch then needed repair until a restart. What does not follow is now dropped.

@@ -33,3 +33,6 @@ One program with a switch, on 12 cores with IFMA and no burn. Every run was audi
 | 4 validators, 50 ms blocks, 30,000/s | 53, 52, 51; 87, 78, 78 | 71, 48, 49; 154, 81, 76 |
 
 The run with 154 ms was not explained. The disk was shared with builds. Voters spend about 1 ms more on a cut, verifying batches whose vouches have not come. It was not run among 100.
+
+**A fault found in review.** What a leader supplied was at first kept as an early batch if it did not follow. Nothing checks those until their turn. So one lying leader could fill that room in every lane with
+unsigned batches, numbered and dated far ahead, and each true early batch then needed repair until a restart. What does not follow is now dropped.
