@@ -18,7 +18,7 @@ A gateway with a quorum's promises, which has executed H + 2 - k, hands rows to 
 
 If rows were sent on and the round then fails, the request ends as `unconfirmed`. We had thought that this needed a stopped clock. It also happens in the first 0.7 s after a node is cut off, when the promises are true and no answer comes.
 A node whose clock had stopped could also catch up during the round, and then gave the refusals that it had made while behind, such as `unknown_account` for an account that was open.
-So if the round shows that the rows may have been judged over k blocks back, such refusals become `not_ready`. Rows that were accepted stay so: the node is fresh when it says that, and blocks judge them again.
+So if the round shows that the rows may have been judged over k blocks back, such refusals become `not_ready`. Rows that were accepted stay so, which is a known bug, though blocks judge them again.
 Failing the whole request was rejected, since the round's bound is later than the request, and liars can raise it by a block.
 A restarted validator forgets its promises. At worst that turns a `not_ready` into an `unconfirmed`.
 

@@ -123,6 +123,34 @@ fn a_node_that_catches_up_during_the_round_gives_no_refusal_from_before() {
     });
 }
 
+/// No block takes the overdraft, but its client is told that it is accepted.
+#[test]
+#[should_panic(expected = "it accepted an overdraft")]
+fn known_bug_a_node_that_catches_up_during_the_round_accepts_no_overdraft() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [healthy, .., stale] = scene.by_turn();
+        assert!(scene.pays_within(PATIENCE, stale).await);
+        let node = scene.gateway(stale).node;
+        world.machines[stale].ailments.lock().clock_stopped_at = Some(node.host.clock());
+        world.sleep(world.interval()).await;
+        scene.deafen(stale);
+        let (from, to) = (AccountId(3), Payee::Account(AccountId(4)));
+        let most = node.tip.get().unwrap().executed.balance(from).unwrap().0 / 3 * 2;
+        let spend_most = || world.sign(world.new_transfer(from, to, most, 1));
+        assert_eq!(scene.submit(healthy, spend_most()).await, Said::Certified);
+        let settled_by = scene.height(healthy) + 2 * world.plan.rules.k;
+        assert!(scene.within(PATIENCE, || scene.height(healthy) > settled_by).await);
+        world.sleep(world.interval() * 3 / 4).await;
+
+        world.wires.clear(stale);
+        assert_ne!(
+            scene.submit(stale, spend_most()).await,
+            Said::Pending,
+            "it accepted an overdraft"
+        );
+    });
+}
+
 #[test]
 fn a_fare_is_sent_on_before_the_quorum_answers_and_is_accepted_only_after() {
     Scene::play(calm_network(0, Rules::default()), async |scene| {
