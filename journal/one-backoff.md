@@ -15,6 +15,8 @@ Each row adds to the one before, and was run against the simulated scenes of slo
 | Skip ahead by how long two terms took to end | Without it, syncs of 1 s took 11 terms and 29 s to settle among four. Even the short terms lasted 2 to 4 s, since ending one takes syncs too. Among 100 it would have been about 17 terms more |
 
 **Wrong guesses.** We expected a doubling for each f + 1 terms to be enough. That is 68 terms from 2 s to 8 s among 100. We also first shared strikes at f + 1, which would have let the liars and one slow validator set everyone's bound.
+And we took it that liars could not put off the end of a term with no commit. Five `slow-quorum` liars in a row among 31 did, skipped steps by it, and made a gap of 6.2 s. Leaving out their grace still gave 4.5 s, with a bound of
+716 ms after three terms. So a term must now outlast its deadline by a bound and an interval.
 
 **What it costs.** Disks that all turn slow together used to be allowed for after three syncs, and now cost a few terms first. A network that stays slow loses a term each time that the bound is tried lower, which settles at once in eight minutes.
 Where liars vote only to end terms, no steps are skipped, and among 100 the pause would be minutes. That was worked out, and not run.
@@ -32,4 +34,4 @@ At a8575f6, before capacity went only to validators that vote, one run each.
 
 - **The small model's crash** of the leader and the next two, with round trips of 50 ms: the longest commit gap was 1,420 ms, and no other term ended. An earlier version, without the rule for a first block's date, had 1,310 ms and lost two more.
 - **5 liars of 16 that lead first,** at half of capacity: no commit gap was over 2.8 s in nine attacks. The machine had four times as many busy threads as cores, and five attacks missed a p99 of 1 s.
-  Two of those missed it by about 50 ms, and gave 608 and 622 ms on quiet cores, with only the liars evicted. The three in which liars cast no votes gave 2.9, 16 and 85 s, and were not repeated on quiet cores.
+  Two of those missed it by about 50 ms, and gave 608 and 622 ms on quiet cores, with only the liars evicted. The three in which liars cast no votes gave 2.9, 16 and 85 s, and at e9c0747 on quiet cores 712, 617 and 645 ms, with only the liars evicted. `just-in-time` then gave 938 ms.

@@ -93,7 +93,7 @@ impl Backoff {
         self.strikes = Strikes { falls_at: now + strikes.lasts, ..strikes };
     }
 
-    /// A term ended so long after its first deadline, with nothing committed. Zero if it did commit.
+    /// A term ended so long after its first deadline and a grace, with nothing committed. Zero if it did commit.
     ///
     /// Every honest validator complains of such a term, so liars cannot put off its end. If two in a row were slow
     /// to end, a view is slower still, and the bounds that are too short for one need not be tried.

@@ -352,6 +352,7 @@ impl Watchdog {
         } else {
             Cause::Abandoned
         };
+        let bound = self.bound(facts, now);
         let missed_by_votes = old.missed_deadline.filter(|&deadline| {
             votes_heard.in_term >= Some(deadline) || votes_heard.after_term >= Some(old.entered_at)
         });
@@ -366,8 +367,11 @@ impl Watchdog {
         if committed_view >= old.term.first_view() {
             self.backoff.note_overrun(Duration::ZERO, facts.round_trip);
         } else if let Some(deadline) = missed_by_votes {
-            self.backoff
-                .note_overrun(now.duration_since(deadline).unwrap_or_default(), facts.round_trip);
+            // Liars decide whether there is a grace, and can have others' deadlines be an interval later.
+            let overrun = now.duration_since(deadline + bound).unwrap_or_default();
+            let is_slow = overrun > self.interval.max(bound);
+            let overrun = if is_slow { overrun } else { Duration::ZERO };
+            self.backoff.note_overrun(overrun, facts.round_trip);
         }
         if self.endings.len() == ENDINGS_KEPT {
             self.endings.pop_front();

@@ -353,6 +353,20 @@ fn one_or_two_slow_samples_do_not_move_a_delay_and_three_do() {
 }
 
 #[test]
+fn liars_in_a_row_that_each_use_up_a_grace_and_an_interval_skip_no_steps() {
+    let mut validator = Validator::new(3);
+    validator.skip_term();
+    for _ in 0..3 {
+        validator.complains_at();
+        validator.wait(validator.ms + BOUND_MS + INTERVAL_MS);
+        let view = validator.facts.view;
+        validator.facts.votes_heard.note(view, view, at(validator.ms));
+        validator.evict();
+    }
+    assert_eq!(validator.bound_ms(), BOUND_MS);
+}
+
+#[test]
 fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
     let quick_ms = (BOUND_MS as f64 * 1.5_f64.powi(6)).ceil() as u64;
     for (terms, has_late_votes, bound_ms, stretch) in
