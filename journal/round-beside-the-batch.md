@@ -32,3 +32,8 @@ A validator that skips three blocks or more holds its next vote to finalize back
 
 **Tests.** `a_fare_is_sent_on_before_the_quorum_answers_and_is_accepted_only_after`, `a_node_whose_clock_has_stopped_neither_accepts_nor_refuses_what_it_sent_on_while_behind`,
 `a_vote_waits_only_if_it_is_over_two_above_a_recent_answer`.
+
+## A node that catches up during the round
+
+At first the round's bound was compared with the node's state when the round ended. A node that woke from suspension judged rows by its old state, caught up, and then called an overdraft accepted.
+The bound is now compared with the state that judged them too. A healthy gateway that is exactly k behind may therefore answer `unconfirmed`, which costs its client a resend.

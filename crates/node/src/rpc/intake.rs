@@ -71,15 +71,10 @@ impl Intake {
             check_freshness(node, node.certified_bound().await).await.map_err(reject)?;
             return offer.await.map(|(events, refused)| self.announce(events, refused));
         };
-        let (bound, (events, mut refused)) =
-            try_join(node.unhurried_bound().map(Ok), offer).await?;
-        if check_bound(node, &first_tip, bound).is_err() {
-            // The node may yet catch up, but the rows were judged before that.
-            let doubtful =
-                refused.iter_mut().filter(|it| !it.1.is_certain() && it.1 != Code::Overloaded);
-            doubtful.for_each(|refusal| refusal.1 = Code::NotReady);
-        }
-        match check_freshness(node, bound).await {
+        let (bound, (events, refused)) = try_join(node.unhurried_bound().map(Ok), offer).await?;
+        // Catching up during the round is too late, since the rows were judged before it.
+        let judged = check_bound(node, &first_tip, bound).map_err(|_| Code::NotReady);
+        match check_freshness(node, bound).await.and(judged) {
             Ok(()) => Ok(self.announce(events, refused)),
             Err(code) if events.new_transfers == 0 => Err(reject(code)),
             Err(_) => Err(reject(Code::Unconfirmed)),

@@ -123,10 +123,8 @@ fn a_node_that_catches_up_during_the_round_gives_no_refusal_from_before() {
     });
 }
 
-/// No block takes the overdraft, but its client is told that it is accepted.
 #[test]
-#[should_panic(expected = "it accepted an overdraft")]
-fn known_bug_a_node_that_catches_up_during_the_round_accepts_no_overdraft() {
+fn a_node_that_catches_up_during_the_round_accepts_no_overdraft() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         let [healthy, .., stale] = scene.by_turn();
         assert!(scene.pays_within(PATIENCE, stale).await);
