@@ -5,3 +5,36 @@
 **The question.** Capacity by attendance, vouches, fewer claims, the round beside the batch and the client's windows were all measured among 4 to 16 validators.
 Their costs grow with the committee, and 32 cores cannot run 100 validators at 90,000/s with the burn. Do T1, T3, T4 and T5 move among 100 as they do in the model, and if not, in which stage?
 No smaller network answers it, since both failures need a bare quorum of 67 with its slowest machine.
+
+**The runs.** One of each, at `e9c0747d`, on 100 machines of 8 cores with IFMA in five sites, with links of 1 Gbit/s and 12,500 rounds of burn. All six audits were clean.
+Other tenants took 0.2 cores of the median machine, 2 of the tenth worst, and up to 4.8 of the worst. Which machines were worst changed from minute to minute. In 0.1.0's earlier runs the worst lost 3.
+
+| Run | Seconds judged | p99 | Committed a second | Longest gap | The slowest needed machine |
+|---|---|---|---|---|---|
+| Calm, 30,000/s | 10 | 659 ms | All | | |
+| Calm, 90,000/s | The last 20 of 30 | 659 ms. Single seconds before those had up to 704 | All | | |
+| Calm, 150,000/s | The last 10 of 20 | 674 ms | All | | |
+| Calm, 185,000/s | The last 10 of 20 | 8.3 s | 150,000 | | |
+| 33 killed, 90,000/s | The 30 that they were down | **11.0 s** | 67,000 | 3.4 s | Lost 4.3 cores, and executed 70,000/s |
+| The same 33, with 0.1.0 | The same | 16.9 s. Its calm seconds had 798 to 838 ms, against 671 to 728 | 67,000 | 2.3 s | Lost 4.1, and executed 69,000/s |
+| 33 killed, the five slowest among them | The same | 908 ms | All | 0.7 s | Lost 2.9, and executed 93% of the time |
+| 33 tell `scatter,no-votes` | 10 to 70 | **59 s,** and 622,000 fares expired | 64,000 | 1.7 s | Lost 4.5, and executed 66,000/s |
+| The same, the five slowest among the liars | 10 to 40 | 1.9 s, and none expired | All | 0.6 s | Lost 2.5, and executed 92% of the time |
+
+The runs with the slowest among the 33 are a diagnosis. They meet no target, since the targets leave slow machines in. 0.1.0 was not run under `scatter` on these machines.
+
+After the first crash, the 28 that kept their disks voted after 7.5 to 27.8 s, with a median of 8 and three over 15. The five that were wiped took 13 to 17 s, with under a minute of history.
+The chain was committing only 74,000/s for the first 8 s of that, which flatters them: where it carried all 90,000, only 2 of 33 were back when the run ended 10 s later.
+There the p99 rose from about 880 to 1,180 ms as they came back.
+
+**What they show.**
+
+- **The model left out a machine that cannot execute the honest load.** With a third out, the chain commits exactly what that one machine executes, while the median one has over four cores idle.
+  No sharing of lanes helps. The cure has to take that machine's execution off its vote, for instance by letting it go on from a state that f + 1 validators vouch for. That is not built.
+- **Where every needed machine can just carry the load, the model was about right.** The rest of the wait is again the slowest voter: a commit takes 232 ms with 33 down, against 98 in calm.
+- **In calm, a commit is 62 ms above its floor,** and it is as slow at 30,000/s as at 90,000/s to judge by the p99. Intake fell from 80 ms to 1.7, deriving from 12 to 6.4, and saving from 18 to 0.1, but the commit only from 113 to 98.
+  The leader is 5 ms late and proposes in 6, the cut arrives after 15, and assembling takes 7. The two rounds of votes and the vote guard's delay have no stage of their own yet.
+- **The ceiling is still the floor.** At 185,000/s, three seconds committed 164,000 to 175,000, and then blocks fell back to the floor of 75,000 and stayed there.
+- **About ten honest validators count as late in calm,** and their gateways forward. Whether they set the p99 is not known.
+- The median validator verified 42% of the signatures, and used 3.4 cores at 90,000/s and 5.2 at 150,000/s, against 3.7 and 5.7.
+- Under `scatter` the leaders' bound rose from 0.2 to 2.4 s within 20 s, and the first two seconds committed nothing.
