@@ -133,7 +133,9 @@ impl Draft {
             }
             Lie::Forged => self.add(&[liar.forgery(liar.unpayable().signature)], birth, &audience),
             Lie::Oversized => {
-                self.add(&payments[..(self.room() + 1).min(payments.len())], birth, &audience)
+                let admitted: u64 = self.body().iter().map(|(_, batch)| batch.weight()).sum();
+                let room = u64::from(rules.block_transfers_max).saturating_sub(admitted) as usize;
+                self.add(&payments[..(room + 1).min(payments.len())], birth, &audience)
             }
             Lie::Bloated => self.add(&vec![liar.unpayable(); self.room()], birth, &audience),
             Lie::FalseRoot => self.false_root = Some(Hash(liar.noise())),
