@@ -22,7 +22,9 @@ These were settled by argument at n = 100, and the losers were not built.
 
 ## Measured
 
-All in [the small model](small-model.md). Nothing here was timed among 100 with faults. First, three alternating pairs on 32 quiet cores without IFMA, each with a new seed and a clean audit.
+All in [the small model](small-model.md). Among 100 the network still collapsed when a needed machine could not execute the honest load.
+
+First, three alternating pairs on 32 quiet cores without IFMA, each with a new seed and a clean audit.
 `scatter-and-vote` ran for 40 s and `crash` for 48. The slow validators executed a calm block in 303 to 324 ms, where the steal was fitted to give 450 before the node became faster.
 
 | ms | Before, `6c94f164` | After, `cc5d0b5a` |
@@ -50,6 +52,8 @@ a while. `tollway_capacity_transfers` leaves the backlog out, so its 34th lowest
 
 - **A lying leader may keep each lane to 1/n of the floor.** Voters can no longer demand a block of the floor's size, since liars can tell the leader alone that they can execute nothing.
   With f allies a leader could already do that by padding. Now it needs none.
+- **A liar keeps its lane by voting to only 17 of the 67 honest validators,** since 50 reports are no majority. Going by f + 1 reports would let the liars and one honest validator suspend anyone.
+  Not built: keeping the majority for the lane, and discounting a validator's budget at f + 1 reports.
 - **Liars that vote and report no capacity** leave only equal parts, if one honest validator is late. The lanes still share the whole floor, by forwarding.
 
 ## What no rule for sharing can cure
