@@ -24,7 +24,10 @@ pub(super) enum Failure {
 
 pub(super) struct Backoff {
     allowance: Duration,
+    faults: usize,
     strikes: Strikes,
+    /// How many terms were late since a block last committed quickly.
+    late_terms: usize,
     /// See [`Self::note_overrun`].
     last_overrun: Duration,
 }
@@ -62,7 +65,13 @@ impl Backoff {
         let doubling = (faults as u32 + 1).div_ceil(2);
         let strikes =
             Strikes { count: 0, doubling, falls_at: now, lasts: STRIKE_LASTS, fell_from: None };
-        Self { allowance: ALLOWANCE + execution, strikes, last_overrun: Duration::ZERO }
+        Self {
+            allowance: ALLOWANCE + execution,
+            faults,
+            strikes,
+            late_terms: 0,
+            last_overrun: Duration::ZERO,
+        }
     }
 
     /// The bound at so many `strikes`, where a quorum answers within `round_trip`.
@@ -80,7 +89,12 @@ impl Backoff {
 
     pub fn strike(&mut self, failure: Failure, now: SystemTime) {
         let mut strikes = self.strikes.at(now);
-        if strikes.count >= STRIKES_QUICK && failure == Failure::Other {
+        if failure == Failure::Late {
+            self.late_terms += 1;
+        }
+        // Up to f late terms may all be liars'.
+        let is_slow = failure == Failure::Late && self.late_terms > self.faults;
+        if strikes.count >= STRIKES_QUICK && !is_slow {
             return;
         }
         match strikes.fell_from.take() {
@@ -93,17 +107,28 @@ impl Backoff {
         self.strikes = Strikes { falls_at: now + strikes.lasts, ..strikes };
     }
 
+    /// A block has committed so long after its date. If a short bound would do for that, the bound stops growing.
+    /// It does not fall, or liars could bring that about by voting once.
+    pub fn note_commit(&mut self, age: Duration, round_trip: Duration) {
+        if age < self.bound(STRIKES_QUICK, round_trip) / 2 {
+            self.late_terms = 0;
+        }
+    }
+
     /// A term ended so long after its first deadline and a grace, with nothing committed. Zero if it did commit.
     ///
     /// Every honest validator complains of such a term, so liars cannot put off its end. If two in a row were slow
     /// to end, a view is slower still, and the bounds that are too short for one need not be tried.
-    pub fn note_overrun(&mut self, overrun: Duration, round_trip: Duration) {
+    pub fn note_overrun(&mut self, overrun: Duration, round_trip: Duration, now: SystemTime) {
         let needed =
             overrun.min(std::mem::replace(&mut self.last_overrun, overrun)) * OVERRUNS_ALLOWED;
+        self.strikes = self.strikes.at(now);
         while self.strikes.count < self.strikes_max()
             && self.bound(self.strikes.count, round_trip) < needed
         {
             self.strikes.count += 1;
+            self.strikes.falls_at = now + self.strikes.lasts;
+            self.late_terms = self.faults + 1;
         }
     }
 
@@ -132,7 +157,7 @@ mod tests {
             (3, Failure::Late, 1, 150),
             (9, Failure::Late, 1, 1708),
             (11, Failure::Late, 1, 6834),
-            (9 + 34, Failure::Late, 33, 6834),
+            (33 + 34, Failure::Late, 33, 6834),
             (1000, Failure::Late, 33, 27_337),
             (1000, Failure::Other, 1, 1708),
         ] {
@@ -146,21 +171,31 @@ mod tests {
     fn steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end() {
         let mut backoff = after(1, Failure::Late, 33);
         let strikes = [60_000, 0, 60_000, 30, 1700, 1700].map(|overrun_ms| {
-            backoff.note_overrun(Duration::from_millis(overrun_ms), Duration::ZERO);
+            backoff.note_overrun(Duration::from_millis(overrun_ms), Duration::ZERO, at(0));
             backoff.strikes(at(0))
         });
         assert_eq!(strikes, [1, 1, 1, 1, 1, 43]);
     }
 
     #[test]
+    fn liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick() {
+        let mut backoff = after(0, Failure::Late, 3);
+        for _ in 0..20 {
+            (0..3).for_each(|_| backoff.strike(Failure::Late, at(0)));
+            backoff.note_commit(Duration::from_millis(100), Duration::ZERO);
+        }
+        assert_eq!(backoff.strikes(at(0)), STRIKES_QUICK);
+    }
+
+    #[test]
     fn a_long_bound_halves_each_minute() {
-        let backoff = after(9 + 34, Failure::Late, 33);
+        let backoff = after(33 + 34, Failure::Late, 33);
         assert_eq!([0, 1, 2, 3, 11].map(|minute| backoff.strikes(at(minute))), [43, 26, 9, 8, 0]);
     }
 
     #[test]
     fn a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long() {
-        let (mut backoff, mut minute) = (after(9 + 34, Failure::Late, 33), 0);
+        let (mut backoff, mut minute) = (after(33 + 34, Failure::Late, 33), 0);
         for kept_minutes in [1, 2, 4, 8, 8] {
             minute += kept_minutes;
             assert_eq!([minute - 1, minute].map(|it| backoff.strikes(at(it))), [43, 26]);

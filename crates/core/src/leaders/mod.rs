@@ -305,6 +305,7 @@ impl Watchdog {
         if facts.committed_height <= height {
             return;
         }
+        self.backoff.note_commit(facts.committed_age, facts.round_trip);
         let mut at = now.min((now + bound).checked_sub(facts.committed_age).unwrap_or(now));
         if Term::of(view) == self.tenure.term {
             // Where the bound is over an interval, so may a view be.
@@ -353,7 +354,8 @@ impl Watchdog {
             Cause::Abandoned
         };
         let bound = self.bound(facts, now);
-        let missed_by_votes = old.missed_deadline.filter(|&deadline| {
+        let was_silent = matches!(old.complaint, Some((Grievance::Silent, _)));
+        let missed_by_votes = old.missed_deadline.filter(|_| !was_silent).filter(|&deadline| {
             votes_heard.in_term >= Some(deadline) || votes_heard.after_term >= Some(old.entered_at)
         });
         match cause {
@@ -365,13 +367,13 @@ impl Watchdog {
             Cause::Abandoned => {}
         }
         if committed_view >= old.term.first_view() {
-            self.backoff.note_overrun(Duration::ZERO, facts.round_trip);
+            self.backoff.note_overrun(Duration::ZERO, facts.round_trip, now);
         } else if let Some(deadline) = missed_by_votes {
             // Liars decide whether there is a grace, and can have others' deadlines be an interval later.
             let overrun = now.duration_since(deadline + bound).unwrap_or_default();
             let is_slow = overrun > self.interval.max(bound);
             let overrun = if is_slow { overrun } else { Duration::ZERO };
-            self.backoff.note_overrun(overrun, facts.round_trip);
+            self.backoff.note_overrun(overrun, facts.round_trip, now);
         }
         if self.endings.len() == ENDINGS_KEPT {
             self.endings.pop_front();

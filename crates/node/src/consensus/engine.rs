@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tollway_core::{
     sync::{Kind, Signed, VoteGuard},
     term::Term,
-    voter::{Objection, Proposal},
+    voter::{Doubt, Objection, Proposal},
 };
 use tollway_protocol::{EngineFinalization, VoteScheme};
 
@@ -255,10 +255,13 @@ impl Automaton for Adapter {
                     voter.start_saving(payload.into());
                     Some(true)
                 }
-                Err(objection) if objection.is_passing() => pending().await,
+                Err(Objection::Abstain(Doubt::Stale)) => pending().await,
                 Err(objection) => {
                     tracing::warn!(view, ?leader, %objection, "not voting for a proposal");
                     voter.metrics.event("proposal_refused");
+                    if objection.is_passing() {
+                        return pending().await;
+                    }
                     matches!(objection, Objection::Invalid(_)).then_some(false)
                 }
             }
