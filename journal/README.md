@@ -130,6 +130,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
+| [bug-orders-start-over.md](bug-orders-start-over.md) | Calls with a short timeout never reach an old order's outcome |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-partly-slow-syncs-stop-the-chain.md](bug-partly-slow-syncs-stop-the-chain.md) | Disks that were slow only at making files stopped the chain |
 | [bug-python-share-under-overload.md](bug-python-share-under-overload.md) | Under lasting overload the Python client fell to a third of its share |

@@ -67,3 +67,20 @@ async fn an_order_has_expired_once_every_attempt_is_proved_absent() {
     let expiries = order.attempts(client.spec()).map(|attempt| attempt.expires_at);
     assert_eq!(submitted_expiries(&stage), Vec::from_iter(expiries));
 }
+
+/// Each call has time for several attempts, and none for all: `journal/bug-orders-start-over.md`.
+#[tokio::test]
+#[should_panic(expected = "every call starts over")]
+async fn known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired() {
+    let slow = Script::Tamper(|_| std::thread::sleep(Duration::from_millis(10)));
+    let stage = Stage::new(&[slow; 4]).await;
+    let (order, client) = (order_of_age(&stage, 86_400), stage.client());
+    for _ in order.attempts(client.spec()) {
+        match client.pay(&order, &SEED.account_key(PAYER), Duration::from_millis(200)).await {
+            OrderOutcome::Unknown { .. } => {}
+            OrderOutcome::Expired { .. } => return,
+            wrong => panic!("{wrong:?}"),
+        }
+    }
+    panic!("every call starts over");
+}
