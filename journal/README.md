@@ -125,6 +125,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
+| [bug-liars-vote-to-a-few.md](bug-liars-vote-to-a-few.md) | Lies against capacity for voters: those that vote to a few keep their lanes, and honest validators lose theirs |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |

@@ -16,7 +16,7 @@ use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::Hash;
 
 use super::{
-    Lie,
+    Liar, Lie,
     collusion::Vote,
     layer::{Layer, Tactic},
 };
@@ -53,7 +53,8 @@ impl Tactic for BadVotes {
         {
             return true;
         }
-        let Ok(Vote::Notarize(Notarize { proposal, .. })) = Vote::decode(bytes.clone()) else {
+        let Ok(Vote::Notarize(Notarize { proposal, attestation })) = Vote::decode(bytes.clone())
+        else {
             return true;
         };
         let view = proposal.view().get();
@@ -66,16 +67,26 @@ impl Tactic for BadVotes {
             return true;
         }
 
-        // A signature of another block is well formed, so only checking it shows that it is wrong.
-        let other = Proposal { payload: Hash(liar.noise()).into(), ..proposal.clone() };
-        let signed = Notarize::sign(&liar.signer, other).expect("a liar is a validator");
-        let attestation = signed.attestation;
         let vote = match round % 2 {
             0 => Vote::Notarize(Notarize { proposal, attestation }),
             _ => Vote::Finalize(Finalize { proposal, attestation }),
         };
+        let vote = forge(liar, vote);
         liar.wire.send(To::Some(liar.honest.clone()), Channel::Votes, vote.encode());
         liar.count(Lie::BadVotes);
         true
     }
+}
+
+/// Puts the liar's signature of another block on a vote. That is well formed, so only checking it shows that
+/// it is wrong.
+pub fn forge(liar: &Liar, mut vote: Vote) -> Vote {
+    if let Vote::Notarize(Notarize { proposal, attestation })
+    | Vote::Finalize(Finalize { proposal, attestation }) = &mut vote
+    {
+        let other = Proposal { payload: Hash(liar.noise()).into(), ..proposal.clone() };
+        let signed = Notarize::sign(&liar.signer, other).expect("a liar is a validator");
+        *attestation = signed.attestation;
+    }
+    vote
 }

@@ -4,7 +4,8 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use tollway_core::{
-    lanes::{Capacity, Claim, Frame, LaneBatch, Room, ShortNumber, Stance, Vouch},
+    attendance::Arrears,
+    lanes::{Capacity, Claim, Frame, LaneBatch, Repair, Room, ShortNumber, Stance, Vouch},
     term::Term,
 };
 use tollway_node::{
@@ -59,11 +60,24 @@ impl Tactic for Frames {
                 }
             }
         }
+        if liar.lies.contains(&Lie::FalseLacking) && liar.honest.contains(&peer) {
+            feign_lack(liar, peer, channel, bytes);
+        }
         if channel == Channel::Forwards && liar.lies.contains(&Lie::Bury) {
             liar.memory.lock().remember_forwarded(decode(bytes).unwrap_or_default());
             return false;
         }
         true
+    }
+}
+
+/// The lie counts when a leader answers it.
+fn feign_lack(liar: &Liar, leader: PeerId, channel: Channel, bytes: &Bytes) {
+    if channel == Channel::Cuts {
+        let request = Repair::Lacking((0..liar.limits.lanes as u16).collect());
+        liar.wire.send(To::One(leader), Channel::Gaps, encode(&request).into());
+    } else if channel == Channel::Gaps && matches!(decode(bytes), Ok(Repair::Ahead(_))) {
+        liar.count(Lie::FalseLacking);
     }
 }
 
@@ -177,6 +191,15 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
         frame.capacity = Capacity { budget: 0, executed: Height::GENESIS, ..frame.capacity };
     } else if liar.tells(Lie::BoastHoldings) {
         boast(liar, &mut frame);
+    }
+    if liar.tells(Lie::NoCapacity) {
+        frame.capacity.budget = 0;
+    }
+    if let Some(report) = &mut frame.arrears
+        && liar.tells(Lie::FalseArrears)
+    {
+        report.fill(Arrears(0));
+        liar.honest.iter().for_each(|peer| report[peer.index()] = Arrears(u8::MAX));
     }
     // Honest nodes then wait for its vouches, and verify more themselves.
     if liar.lies.iter().any(|lie| matches!(lie.part(), Part::Lane | Part::Flood | Part::Joint)) {

@@ -31,6 +31,9 @@ const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 /// These need exact timing, so `simulate/tests` tells them.
 const SIMULATED: [Lie; 7] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize];
+const SIMULATED_SHARING: [Lie; 4] = [PaidFlood, NoCapacity, FalseArrears, FalseLacking];
+const SIMULATED_VOTING: [Lie; 8] =
+    [HalfVote, SkipVotes, Desert, EarlyVotes, LateVotes, ForgedVotes, NarrowVotes, SparseVotes];
 
 #[test]
 fn every_lie_is_in_some_test() {
@@ -53,6 +56,8 @@ fn every_lie_is_in_some_test() {
         &joint::LIES,
         &slow_peers::LIES,
         &SIMULATED,
+        &SIMULATED_SHARING,
+        &SIMULATED_VOTING,
     ];
     let mut tested = tested.concat();
     tested.sort();

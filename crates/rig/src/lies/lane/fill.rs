@@ -126,7 +126,9 @@ impl Filler {
             }
             // One batch that its leader does not cut is enough.
             Lie::StaleFork => Filling { pace: 2, backlog: 1, is_short_lived: false, ..flood },
-            Lie::FillPool | Lie::Overfill => Filling { is_short_lived: false, ..flood },
+            Lie::FillPool | Lie::Overfill | Lie::PaidFlood => {
+                Filling { is_short_lived: false, ..flood }
+            }
             // With one more honest holder, the others would ask for the batches and a cut would name them.
             Lie::Hoard => Filling { audience: liar.some_honest(0, liar.epoch().faults()), ..flood },
             // No faster than it can become ready, or forwarders would take their transfers back early.
@@ -194,7 +196,7 @@ impl Filler {
         load: &Load,
     ) -> Vec<SignedTransfer> {
         let liar = self.liar.clone();
-        if lie == Lie::Overfill {
+        if matches!(lie, Lie::Overfill | Lie::PaidFlood) {
             let pay = move || liar.sign_own((0..count).map(|_| liar.own_payment()));
             return self.liar.host.compute(Priority::Intake, pay).await;
         }

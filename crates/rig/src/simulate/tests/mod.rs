@@ -5,6 +5,7 @@ mod epochs;
 mod far_nodes;
 mod full_disks;
 mod leaders;
+mod lying_voters;
 mod nullifying;
 mod old_disk;
 mod one_fault;

@@ -1,0 +1,70 @@
+# Liars that vote to a few keep their lanes, and honest validators lose theirs
+
+Open. Found by attacking [capacity for voters](capacity-for-voters.md). It costs time and room, and no verdict on safety failed.
+
+**Cause.** Suspension takes 51 reports of 100, and only 67 are honest. So a liar keeps its lane, and its budget counts, if it votes in time to 17 honest validators. There are two ways to use that.
+
+- **`narrow-votes`: all liars pick the same 33.** The word that a view is entered cannot be passed on, so the other 34 hold their votes to finalize until the slowest has spoken, and every commit waits for those.
+  The favoured 33 vote at once, and with the liars they set the median. If the slowest is over 75 ms behind, they report the other 34 as late, and the liars complete the majority. **33 honest lanes are suspended, and no liar's.**
+- **`sparse-votes`: each liar picks another 18.** No honest validator gets more than 9 liars' votes, so a quorum needs 58 of the 67. If the liars also boast, the budget is that of the 34th.
+
+**Simulated,** with one seed and 5 ms latency. The slow validators' messages are delayed. All rows have `false-arrears`.
+
+| n | Lie | Slow validators | Median from a block's time to its commit | Suspended: liars, honest | Honest terms ended |
+|---|---|---|---|---|---|
+| 100 | `no-capacity` alone | 1, by 120 ms | 28 ms | 0, 1 | 0 |
+| 100 | `narrow-votes` | 1, by 120 ms | 148 ms | 0, 33 | 0 |
+| 100 | `sparse-votes` | 10, by 120 ms | 188 ms | 0, 10 | 4 in 10 blocks |
+| 31 | `narrow-votes` | None | 31 ms | 0, 0 | 0 |
+| 31 | `narrow-votes` | 1, by 60 ms | 90 ms | 0, 0 | 0 |
+| 31 | `narrow-votes` | 1, by 90 ms | 121 ms | 0, 10 | 0 |
+
+A disk that is 90 ms slower is enough too. Slow execution alone is not, since entering a view does not wait for it.
+
+## The worst among 100
+
+    --lie paid-flood,no-capacity,false-arrears,narrow-votes
+
+`no-capacity` takes the shared budget down to the floor, and leaves only equal parts. By arithmetic, the 34 honest lanes then get 34/67 of 75,000 a block, or 76,000/s where 90,000/s are offered. The liars fill the rest.
+No machine need be below the floor. **This has not run on real machines,** and the simulation does not charge time for each transfer.
+
+If no honest validator is 75 ms behind, try `paid-flood,boast-holdings,false-arrears,sparse-votes`. If one is below the floor, put `desert` for `sparse-votes`: that is the attack that no rule for sharing can cure.
+
+## The other lies
+
+Among 10, each with `paid-flood`, and with one validator 120 ms away.
+
+| Lie | Median commit | Liars' lanes | |
+|---|---|---|---|
+| No other | 28 ms | Kept | |
+| `no-votes` | 274 ms | Lost | `no-finalize` loses them too, and so does the silent half of `half-vote`. 3 honest terms ended in 24 blocks |
+| `late-votes` | 188 ms | Kept | The grace is had three times. The lie leaves 25 ms of each unused |
+| `forged-votes` | 188 ms | Kept | Nobody notices the forgeries, and they gain nothing over late votes |
+| `skip-votes` | 268 ms at worst | Kept | One view in five is free. 4 honest terms ended in 24 blocks, each a strike |
+
+`early-votes` pulls the median forward, and among 7 cost two validators with slow disks their lanes. `false-arrears` lowers the honest reports that a suspension needs from 51 to 18. `no-capacity` counts once one honest validator is late.
+A leader answers `false-lacking`, but no run had the load that would make it stop cutting ahead. Every joint lie withholds its vouches.
+
+**Wrong guess.** `narrow-votes` was meant to make commits wait for the slowest executor. The favoured validators pass the notarization on, so they do not. That led to `sparse-votes`.
+
+## The older lies
+
+27 lies and pairs ran on the versions before and after the new rules (`simulate --waiting --validators 7 --seeds 0`). Each is still told. These do less:
+
+| Lie | Before | After | Why |
+|---|---|---|---|
+| `scatter` | 22 batches repaired | 5 | Its lanes are suspended, as intended. So these three now test repair for only a few blocks. Add `sparse-votes` to `scatter-and-vote`, or put it for `no-votes` |
+| `ambush,no-votes` | 34 | 7 | The same |
+| `bare-quorum,no-votes` | 21 | 2 | The same |
+| `junk-flood,no-votes` | 1,949 transfers refused | 584 | Its lanes are suspended |
+| `overfill` | 2,992 committed | 2,181 | One liar lost its lane, which the lie does not intend. Probably the leader's node is late to finalize a block that it did not derive. Not traced |
+
+`bad-votes` and `no-finalize` now lose their lanes too. The counts of `bloated`, `hoard` and `replay-flood` fell by 15 to 28%, which one seed cannot tell from chance.
+
+## Ideas, none built
+
+- Suspend on f + 1 reports. A liar must then vote to 34, which `narrow-votes` nearly does, and the liars with one slow validator could suspend anyone.
+- Time a vote to finalize only from when the *quorum* was complete, or drop that step's mark. That spares the 34 honest lanes, and lets liars be late with that vote.
+- Let a validator's word that it has entered a view be passed on. That ends `narrow-votes`, and not `sparse-votes`.
+
+**Tests.** `simulate/tests/lying_voters.rs`, of which three begin with `known_bug_liars_that`.
