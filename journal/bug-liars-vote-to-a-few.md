@@ -26,7 +26,14 @@ A disk that is 90 ms slower is enough too. Slow execution alone is not, since en
     --lie paid-flood,no-capacity,false-arrears,narrow-votes
 
 `no-capacity` takes the shared budget down to the floor, and leaves only equal parts. By arithmetic, the 34 honest lanes then get 34/67 of 75,000 a block, or 76,000/s where 90,000/s are offered. The liars fill the rest.
-No machine need be below the floor. **This has not run on real machines,** and the simulation does not charge time for each transfer.
+No machine need be below the floor. **This has not run on the full network,** and the simulation does not charge time for each transfer.
+
+Thirteen real processes on a crowded machine agree, in two alternating pairs of runs, all audited. Of 1,194/s offered, 976 and 1,012 committed, with a p99 of 13.8 and 13.5 s.
+Without `narrow-votes` it was 1,152 and 1,128, with 3.0 and 7.5 s. So the other three lies miss the target too, though they keep to the rules for voting.
+
+    tollway-rig bench --validators 13 --threads 1 --burn-us 0 --accounts 50000 --rate 1200 --seconds 30 --from-second 10 \
+        --init-arg=--block-transfers-max=1024 --slow 1 --steal 85 --stall-ms 300 --honest-gateways \
+        --liars 4 --lie paid-flood,no-capacity,false-arrears,narrow-votes
 
 If no honest validator is 75 ms behind, try `paid-flood,boast-holdings,false-arrears,sparse-votes`. If one is below the floor, put `desert` for `sparse-votes`: that is the attack that no rule for sharing can cure.
 
