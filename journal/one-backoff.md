@@ -18,6 +18,7 @@ Each row adds to the one before, and was run against the simulated scenes of slo
 And we took it that liars could not put off the end of a term with no commit. Five `slow-quorum` liars in a row among 31 did, skipped steps by it, and made a gap of 6.2 s. Leaving out their grace still gave 4.5 s, with a bound of
 716 ms after three terms. So a term must now outlast its deadline by a bound and an interval.
 Late terms also added up however far apart they were. In tests that pause each honest leader to give a liar its turn, the bound reached 20 s. So it passes the ninth strike only after f late terms with no quick commit.
+The engine's timeout had also been cutting terms short at nine strikes. Always stretching it made a dead leader cost 2.8 s where it had cost about 1.8, so it is not stretched on a quick chain.
 
 **What it costs.** Disks that all turn slow together used to be allowed for after three syncs, and now cost a few terms first. A network that stays slow loses a term each time that the bound is tried lower, which settles at once in eight minutes.
 Where liars vote only to end terms, no steps are skipped, and among 100 the pause would be minutes. That was worked out, and not run.

@@ -26,7 +26,9 @@ pub(super) struct Backoff {
     allowance: Duration,
     faults: usize,
     strikes: Strikes,
-    /// How many terms were late since a block last committed quickly.
+    /// How many terms have ended early since a block last committed quickly, if one ever has.
+    failed_terms: Option<u32>,
+    /// How many of those were late.
     late_terms: usize,
     /// See [`Self::note_overrun`].
     last_overrun: Duration,
@@ -69,6 +71,7 @@ impl Backoff {
             allowance: ALLOWANCE + execution,
             faults,
             strikes,
+            failed_terms: None,
             late_terms: 0,
             last_overrun: Duration::ZERO,
         }
@@ -111,8 +114,17 @@ impl Backoff {
     /// It does not fall, or liars could bring that about by voting once.
     pub fn note_commit(&mut self, age: Duration, round_trip: Duration) {
         if age < self.bound(STRIKES_QUICK, round_trip) / 2 {
-            self.late_terms = 0;
+            (self.failed_terms, self.late_terms) = (Some(0), 0);
         }
+    }
+
+    pub fn note_early_end(&mut self) {
+        self.failed_terms = self.failed_terms.map(|terms| terms.saturating_add(1));
+    }
+
+    /// Whether a block has committed quickly within the last few terms.
+    pub fn is_chain_quick(&self) -> bool {
+        self.failed_terms.is_some_and(|terms| terms < STRIKES_FREE)
     }
 
     /// A term ended so long after its first deadline and a grace, with nothing committed. Zero if it did commit.
@@ -128,7 +140,7 @@ impl Backoff {
         {
             self.strikes.count += 1;
             self.strikes.falls_at = now + self.strikes.lasts;
-            self.late_terms = self.faults + 1;
+            (self.failed_terms, self.late_terms) = (None, self.faults + 1);
         }
     }
 

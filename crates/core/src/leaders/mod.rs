@@ -354,6 +354,7 @@ impl Watchdog {
             Cause::Abandoned
         };
         let bound = self.bound(facts, now);
+        self.backoff.note_early_end();
         let was_silent = matches!(old.complaint, Some((Grievance::Silent, _)));
         let missed_by_votes = old.missed_deadline.filter(|_| !was_silent).filter(|&deadline| {
             votes_heard.in_term >= Some(deadline) || votes_heard.after_term >= Some(old.entered_at)
@@ -396,8 +397,12 @@ impl Watchdog {
         self.backoff.bound(self.strikes(now).max(facts.shared_strikes), facts.round_trip)
     }
 
-    /// The factor by which the engine's `timeout` outlasts a deadline and the grace after it.
+    /// The factor by which the engine's `timeout` outlasts a deadline and the grace after it. On a quick
+    /// chain it is 1, so that a dead or lying leader cannot use all of a bound that other liars have raised.
     pub fn stretch(&self, timeout: Duration, facts: &Facts, now: SystemTime) -> u32 {
+        if self.backoff.is_chain_quick() {
+            return 1;
+        }
         (self.interval + 2 * self.bound(facts, now)).div_duration_f64(timeout).ceil() as u32
     }
 

@@ -387,6 +387,8 @@ fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
         let silent_at = validator.ms + 250 + if terms == 3 { BOUND_MS } else { quick_ms };
         validator.is_leader_up = false;
         validator.commit();
+        let Validator { watchdog, facts, ms, .. } = &validator;
+        assert_eq!(watchdog.stretch(Duration::from_secs(2), facts, at(*ms)), 1);
         assert_eq!(validator.complains_at(), Some((silent_at, Silent)));
     }
 }
