@@ -23,6 +23,7 @@ did not cover the certificate that the vote rested on, which is probably why. No
 it too. The engine is unchanged. A slow validator also no longer syncs its way through terms that failed without it, which ended [a pause of minutes](bug-slow-disks-outlast-every-view.md).
 
 **The block is saved while its votes travel.** So the store may hold a block that was never notarized. It already held notarized ones that never committed, and every reader goes by a proven hash.
+We thought that one wasted block a term was harmless, but a liar that showed 20 large ones to a minority left 229 MB on a disk. After about 30 MB a voter now saves only notarized blocks, until it restarts.
 
 **Validators had stopped writing batches ahead.** A node that never prunes [got no credit for it](block-log.md), on the grounds that it was a follower. Then validators stopped pruning. They have it again.
 

@@ -24,7 +24,7 @@ use tollway_core::{
     term::Term,
     voter::{Doubt, Objection, Proposal},
 };
-use tollway_protocol::{EngineFinalization, VoteScheme};
+use tollway_protocol::{EngineFinalization, Hash, VoteScheme};
 
 use super::{
     ENGINE_START, Oversight, Proposer, Voter,
@@ -304,7 +304,7 @@ impl Reporter for Adapter {
             register,
             ..
         } = self;
-        let Voter { spec, lanes, finalized, metrics, .. } = voter;
+        let Voter { spec, lanes, finalized, metrics, unclaimed, .. } = voter;
         let Some(activity) = unguarded(spec, activity) else { return Feedback::Ok };
         witness.observe(&activity);
         if let Some((voter, accusation)) = Accusation::of_votes(spec, &activity) {
@@ -322,6 +322,9 @@ impl Reporter for Adapter {
             }
             Activity::Finalization(finalization) => {
                 finalized.learn(finalization);
+                // A validator that the quorum outran is never asked to certify.
+                let block: Hash = finalization.proposal.payload.into();
+                unclaimed.update(|blocks| blocks.remove(&block));
                 guard.update(|guard| guard.note_finalized(view));
                 holder.note_finalized(view);
                 register.note_finalized(finalization.proposal.clone());

@@ -1,6 +1,6 @@
 //! Votes for the block that this node has derived, and saves what this node votes to finalize.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use commonware_macros::select;
 use futures::future::join_all;
@@ -38,6 +38,8 @@ pub struct Voter {
     pub metrics: Metrics,
     /// The block that [`Self::start_saving`] is writing.
     pub saving: Watch<Option<Hash>>,
+    /// The blocks with transfers that it has written and that were not seen notarized, and their weights.
+    pub unclaimed: Watch<BTreeMap<Hash, u64>>,
 }
 
 impl Voter {
@@ -71,15 +73,20 @@ impl Voter {
         self.chain.find(decide).await
     }
 
-    /// Writes a block to disk while the votes to notarize it travel. If they fail, the term ends, so
-    /// a leader can waste the room of only one block.
+    /// Writes a block to disk while the votes to notarize it travel. It stops once lying leaders have
+    /// wasted too much room that way.
     pub fn start_saving(&self, hash: Hash) {
         let block = self.chain.snapshot().get(hash).map(|entry| entry.valid.block.clone());
         // A change has to be on disk before the block that records it.
+        let wasted: u64 = self.unclaimed.read(|blocks| blocks.values().sum());
         if let Some(block) = block
+            && wasted < limits::EARLY_SAVE_WASTE_MAX
             && self.spec.agrees_with(block.compact())
             && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
         {
+            if block.weight() > 0 {
+                self.unclaimed.update(|blocks| blocks.insert(hash, block.weight()));
+            }
             let (store, saving) = (self.store.clone(), self.saving.clone());
             self.host.spawn("save_early", async move {
                 store.put(block).await;
@@ -102,6 +109,7 @@ impl Voter {
                 break (block, blocks.take_while(is_uncommitted).collect::<Vec<_>>());
             }
         };
+        self.unclaimed.update(|blocks| blocks.remove(&hash));
         self.saving.until(|&saving| saving != Some(hash)).await;
         for uncommitted in ancestors.iter().chain([&block]) {
             self.epochs.save_change(uncommitted.compact()).await;

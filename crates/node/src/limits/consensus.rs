@@ -43,6 +43,9 @@ pub const ENGINE_INBOX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// Each of the vote journal's two files starts this long, which is about 60 views. In an outage they grow.
 pub const JOURNAL_FILE_BYTES: u64 = 64 << 10;
 
+/// A voter saves blocks before they are notarized until so many transfers, about 30 MB, were saved in vain.
+pub const EARLY_SAVE_WASTE_MAX: u64 = 250_000;
+
 /// A certificate is saved with the next vote, or after this long.
 pub const JOURNAL_SAVED_WITHIN: Duration = Duration::from_secs(5);
 

@@ -194,6 +194,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     };
     let voter = Voter {
         saving: Watch::default(),
+        unclaimed: Watch::default(),
         host: host.clone(),
         spec: spec.clone(),
         chain: chain.clone(),
