@@ -69,3 +69,22 @@ There were 28 runs, 490 faults and 3,807,358 transfers. **All 41 promises that i
 
 No verdict in [the promises](../docs/promises.md) changes. `starved` kept P6 this time, though no change was aimed at that, so its failure on full cores is still open.
 The double payment had shown in one pair of 2,633, so one clean run says little about its fix. The evidence for that is the test which failed before it.
+
+## The run at e9c0747
+
+Seven runs were added, for orders, changes of fees, shares, `unconfirmed`, weights and vouches. The older runs kept their workloads, so that their seeds still mean the same.
+Someone who wrote none of the product ran all 35 once, on release programs with a new seed, 731. It took 22 minutes on 12 cores, which other tests shared for at least the first nine.
+There were 595 faults and 4,299,358 transfers. **Of 46 promises, 44 were kept. C3 and C7 were broken,** and two runs did not go as planned.
+
+| Run | What failed | Cause |
+|---|---|---|
+| `partitions` | C7: one pair of 147, signed by hand with one id, was paid in blocks 78 and 95 | [The known issue](paying-twice.md). The second signer was told `duplicate`, asked a node that was cut off, and submitted again a second after the holder had expired |
+| `orders`, `fees` | C3: 6 replicas of 1,707 never learned an order's outcome | [Each call starts over](bug-orders-start-over.md). This is new |
+| `fees` | The checker missed a doctored duplicate | The doctoring could pick a transfer that a liar had taken, which that verdict skips. It no longer does |
+| `sealed-liar` | No verdicts | It was stopped after nine minutes, still asking eight nodes on two full cores for each block in turn. [Without that search](changed-tests.md), and on four cores, the same seed kept everything in 230 s |
+
+Among the checks were 4,647 of C9, 53,943 of E1 to E4, and 954,139 of D7. `bury` and `starved` kept P6, which closes nothing: [another seed breaks it](bug-backlog-after-outage.md) on the same programs.
+
+A wrong guess on the way: a trial of `fees` showed 1,914 fares starved. The trace gives a third of its rows a fee limit of 2, and the script had raised only those of 1.
+
+**Not covered:** the fixes that came after e9c0747, the lies that ration votes, and f liars, f slow validators and lost shares all at once.
