@@ -73,7 +73,7 @@ The double payment had shown in one pair of 2,633, so one clean run says little 
 ## The run at e9c0747
 
 Seven runs were added, for orders, changes of fees, shares, `unconfirmed`, weights and vouches. The older runs kept their workloads, so that their seeds still mean the same.
-Someone who wrote none of the product ran all 35 once, on release programs with a new seed, 731. It took 22 minutes on 12 cores, which other tests shared for at least the first nine.
+Someone who wrote none of the product ran all 35 once, on release programs with a new seed, 731. It took 22 minutes on 12 cores, which other tests shared for at least the first nine and the last three.
 There were 595 faults and 4,299,358 transfers. **Of 46 promises, 44 were kept. C3 and C7 were broken,** and two runs did not go as planned.
 
 | Run | What failed | Cause |
