@@ -110,6 +110,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
 | [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
 | [small-model.md](small-model.md) | A failing third of the full network on 12 cores, and where that model misleads |
+| [full-network.md](full-network.md) | Runs among 100, beside the small model |
 | [what-0.2-costs.md](what-0.2-costs.md) | What the fixes of 0.2.0 cost at the peak, and with a third failing |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
 | [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
@@ -305,4 +306,3 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |
-| [full-network.md](full-network.md) | Runs among 100, beside the small model |

@@ -46,3 +46,5 @@ The fee limit now stops where the sum would overflow.
 
 With an epoch every few blocks, no simulated block is late. On 16 processes at 2,000 transfers a second, a rise in the fee delayed no block either (one run).
 Without the sync of a change before its block, the simulated chain does not go on after a power cut.
+
+[handovers.patch](handovers.patch) applies on `d1e8b4ee`, and has the unfinished changes of validators. It is not safe to use: its own journal entry lists nine gaps.
