@@ -390,7 +390,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `lone-follower` in `blackbox/` | Each wipe waited for `voting` and no gaps | It also waits for `spare` | Found in review. It follows the manual | Accepted. It would miss a `spare` that comes too soon, so `sealed` waits for `spare` and `voting` alone |
 | A lost or old disk in `blackbox/` | Took `data/` and `progress/` | Takes `shares/` too | Shares are outside `data/`, and would have outlived every wipe | Stricter. Made by the reviewer, and checked by nobody else |
 | `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches`, restored in `core/history` | 33 liars of 16 runs. The newer gap's true run came second, of 6 fetches | 33 liars of 512 runs. It comes fourth, of at most 9, which all run at once. A true claim in the old gap must be tried too | The bound is back. Parts no longer overlap, so three claims make up to seven | Accepted. The liars claim 32 times as much, and the true run still starts in the first wave |
-| `sealed` and `sealed-liar` in `blackbox/`, which are new | Ended by asking each node in turn for each block, and one had to have it | Leave that to the last reads, in which every node must have it | With eight nodes on two cores that search outlasted the run. The second now has four cores | As strict. Made by the reviewer, and checked by nobody else |
+| `sealed` and `sealed-liar` in `blackbox/`, which are new | Ended by asking each node in turn for each block, and one had to have it | Leave that to the last reads, in which every node must have it | With eight nodes on two cores that search outlasted the run. The second now has four cores | As strict. A second reader agrees about the search, and notes that more cores are an easier condition |
 | `known_bug_a_node_that_catches_up_during_the_round_accepts_no_overdraft` | Expected to fail | Must pass, without its prefix | The bug is fixed | Accepted. Only the name and the mark changed |
 | The lie `oversized` | Named one transfer more than a cut may | Has one more admitted than a block may hold | Found in review. The two limits now differ | Accepted. The limit on what is named is left to `refused_transfers_count_towards_a_blocks_size` |
 | Three tables in `core/leaders/backoff.rs` | With f = 33, 43 late terms gave a bound of 6.8 s | 67 do | Found in review. [Up to f late terms may be liars'](one-backoff.md) | Accepted, as a changed rule. Among 100, slow disks cost 24 more failed terms before the bound grows |
