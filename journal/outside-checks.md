@@ -88,3 +88,19 @@ Among the checks were 4,647 of C9, 53,943 of E1 to E4, and 954,139 of D7. `bury`
 A wrong guess on the way: a trial of `fees` showed 1,914 fares starved. The trace gives a third of its rows a fee limit of 2, and the script had raised only those of 1.
 
 **Not covered:** the fixes that came after e9c0747, the lies that ration votes, and f liars, f slow validators and lost shares all at once.
+
+## The run at 043eaac
+
+All 35 ran once on 32 quiet cores, with a new seed, 732: 629 faults and 4,376,453 transfers. **Of 46 promises, 44 were kept. P6 and C3 were broken.**
+
+| Run | What failed | Cause |
+|---|---|---|
+| `starved` | P6: 23 fares of 281,438 | Not traced. It looks like [the known issue](bug-backlog-after-outage.md) |
+| `orders` | C3: 6 replicas of 1,461 | [Each call starts over](bug-orders-start-over.md) |
+| `handover` | P6: 998 fares of 126,259 | See below. This is new, and has no test |
+
+The fares listed for `handover` fell due just before all four validators were wiped for 14 s. By the times, their `load` gave up during that outage, as it should after 10 s with no commit. It then waited 15 s more
+for [proof of its refusals](bug-load-calls-an-ordered-row-refused.md), without sending, and the check took it for a client that was still trying. The next `load` had every fare certified.
+That is a reading of the record, and was not confirmed. If it is right, `load` should go on sending while it waits.
+
+Simulation seeds 7500000 to 7504999 all passed.
