@@ -388,7 +388,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The planted bugs `lease-long`, `newest-first`, `credits-counted`, `follower-sends-frames`, `one-flow` and `shares-by-connection` | Patched the old code | The same faults in the new code. `newest-first` also drops each sender's order | Found in review. The code moved | Accepted, by reading only |
 | The lies that flood | Sent 4,096 transfers over and over | Sign each one anew. Forgers also vouch for their allies' batches | Found in review. A copy no longer costs a check | Accepted as stricter |
 | `lone-follower` in `blackbox/` | Each wipe waited for `voting` and no gaps | It also waits for `spare` | Found in review. It follows the manual | Accepted. It would miss a `spare` that comes too soon, so `sealed` waits for `spare` and `voting` alone |
-| A lost or old disk in `blackbox/` | Took `data/` and `progress/` | Takes `shares/` too | Shares are outside `data/`, and would have outlived every wipe | Stricter. Made by the reviewer, and checked by nobody else |
+| A lost or old disk in `blackbox/` | Took `data/` and `progress/` | Takes `shares/` too | Shares are outside `data/`, and would have outlived every wipe | Accepted as stricter, by a second reader. `shares/` goes whenever `progress/` does, and no draw changed |
 | `false_offers_in_an_old_gap_cost_a_newer_one_a_bounded_number_of_fetches`, restored in `core/history` | 33 liars of 16 runs. The newer gap's true run came second, of 6 fetches | 33 liars of 512 runs. It comes fourth, of at most 9, which all run at once. A true claim in the old gap must be tried too | The bound is back. Parts no longer overlap, so three claims make up to seven | Accepted. The liars claim 32 times as much, and the true run still starts in the first wave |
 | `sealed` and `sealed-liar` in `blackbox/`, which are new | Ended by asking each node in turn for each block, and one had to have it | Leave that to the last reads, in which every node must have it | With eight nodes on two cores that search outlasted the run. The second now has four cores | As strict. A second reader agrees about the search, and notes that more cores are an easier condition |
 | `known_bug_a_node_that_catches_up_during_the_round_accepts_no_overdraft` | Expected to fail | Must pass, without its prefix | The bug is fixed | Accepted. Only the name and the mark changed |
