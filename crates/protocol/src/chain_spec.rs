@@ -10,7 +10,7 @@ use std::{
 
 use crate::{
     Amount, Boundary, BoundaryError, Change, ChangeError, CompactBlock, Epoch, Genesis,
-    GenesisError, Hash, Header, Height, Payee, Timestamp,
+    GenesisError, Hash, Header, Height, Payee, Timestamp, Version,
 };
 
 /// A network's identity, which never changes, and the epochs that are known so far.
@@ -54,6 +54,11 @@ impl ChainSpec {
     /// its last committed block. For any other block, see [`Self::agrees_with`].
     pub fn epoch_at(&self, height: Height) -> &Arc<Epoch> {
         self.last_epoch(|epoch| epoch.first_height() <= height)
+    }
+
+    /// The protocol version of the block at this height, on the terms of [`Self::epoch_at`].
+    pub fn version_at(&self, height: Height) -> Version {
+        self.epoch_at(height).rules().version
     }
 
     /// The last that is known, which may not have begun. It is for clients, which follow no chain and so

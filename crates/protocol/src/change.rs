@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ChainSpec, Epoch, EpochMark, Hash, Height, PublicKey, SecretKey, Signature, Timestamp,
-    Verifier, encode,
+    Verifier, Version, encode,
     limits::{CHANGE_EDITS_MAX, NOTICE_MAX_MS},
 };
 
@@ -24,6 +24,8 @@ pub enum ChangeError {
     Notice(u64),
     #[error("it has more than {CHANGE_EDITS_MAX} edits, or two of one thing")]
     Edits,
+    #[error("the protocol version can only rise, and is {0} already")]
+    Version(Version),
     #[error("the operator's key {0} is not signed by itself and by a validator of this network")]
     Appointment(PublicKey),
     #[error("validator {0} has no operator's key that could approve it")]
@@ -56,6 +58,8 @@ pub enum Edit {
     Operator(Appointment),
     Fee(Amount),
     OpeningFee(Amount),
+    /// Any later one is valid, so that a program that lacks it can still tell why it must stop.
+    Version(Version),
 }
 
 /// Names the offline key with which one validator's operator approves changes.
@@ -177,6 +181,10 @@ impl Change {
             |(index, edit): (usize, &Edit)| self.edits[..index].iter().any(|it| it.overlaps(edit));
         if self.edits.len() > CHANGE_EDITS_MAX || self.edits.iter().enumerate().any(is_repeated) {
             return Err(ChangeError::Edits);
+        }
+        let version = ended.rules().version;
+        if self.edits.iter().any(|edit| matches!(edit, Edit::Version(new) if *new <= version)) {
+            return Err(ChangeError::Version(version));
         }
         Ok(())
     }

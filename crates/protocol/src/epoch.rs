@@ -90,6 +90,7 @@ impl Epoch {
                 }
                 Edit::Fee(fee) => rules.fee = *fee,
                 Edit::OpeningFee(fee) => rules.opening_fee = *fee,
+                Edit::Version(version) => rules.version = *version,
             }
         }
         let genesis_fees = self.rules.least_fee_limits();

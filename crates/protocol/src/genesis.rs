@@ -1,9 +1,11 @@
 //! Genesis: the rules, the validators and the first state. Its hash is the network's id.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Hash, Height, Rules, StateSummary, Validator, limits};
+use crate::{Amount, Hash, Height, Rules, StateSummary, Validator, Version, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
@@ -17,8 +19,8 @@ pub enum GenesisError {
     SharedKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
 pub struct Genesis {
     pub version: u16,
     pub name: String,
@@ -29,6 +31,48 @@ pub struct Genesis {
     /// The sum of all balances, now and always.
     pub supply: Amount,
     pub state: StateSummary,
+}
+
+/// Genesis as it is saved and hashed: the name ends with the rules' version.
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename = "Genesis", expecting = "struct Genesis")]
+struct Encoded {
+    version: u16,
+    name: String,
+    rules: Rules,
+    validators: Vec<Validator>,
+    account_keys: Hash,
+    supply: Amount,
+    state: StateSummary,
+}
+
+impl From<Genesis> for Encoded {
+    fn from(genesis: Genesis) -> Self {
+        let Genesis { version, name, rules, validators, account_keys, supply, state } = genesis;
+        let name = rules.version.append_to(&name);
+        Self { version, name, rules, validators, account_keys, supply, state }
+    }
+}
+
+impl From<Encoded> for Genesis {
+    fn from(encoded: Encoded) -> Self {
+        let Encoded { version, name, rules, validators, account_keys, supply, state } = encoded;
+        let (name, first) = Version::split_from(&name);
+        let rules = Rules { version: first, ..rules };
+        Self { version, name: name.into(), rules, validators, account_keys, supply, state }
+    }
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&Encoded::from(self.clone()), writer)
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Encoded::deserialize_reader(reader).map(Self::from)
+    }
 }
 
 impl Genesis {

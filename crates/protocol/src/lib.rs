@@ -32,6 +32,7 @@ mod transfer;
 mod units;
 mod validator;
 mod verifier;
+mod version;
 
 pub use absence::Absence;
 pub use attestation::{Attestation, Tally};
@@ -56,6 +57,7 @@ pub use transfer::{Payee, SignedTransfer, Transfer, TransferId};
 pub use units::{AccountId, Amount, Height, Position, Timestamp};
 pub use validator::{Validator, ValidatorIndex, ValidatorSecret};
 pub use verifier::Verifier;
+pub use version::Version;
 
 /// Bytes that are not the one encoding of the value they were taken for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,7 +4,7 @@
 
 use std::{ops::Range, time::Duration};
 
-/// The version of everything signed, hashed or sent. Genesis carries it, and so the network's id.
+/// The format of genesis, which never changes in a network's life. [`Version`](crate::Version) does.
 pub const PROTOCOL_VERSION: u16 = 2;
 
 /// The shortest encoding of a signed transfer: a payment to an existing account.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Height, Payee, Timestamp,
+    Amount, Height, Payee, Timestamp, Version,
     limits::{BATCH_LIFETIME_INTERVALS, BATCH_LIFETIME_MIN},
 };
 
@@ -43,6 +43,10 @@ pub struct Rules {
     #[borsh(skip)]
     #[serde(skip)]
     pub genesis_fees: Option<Fees>,
+    /// It is not encoded here: genesis has it at the end of its name, and changes raise it.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub version: Version,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -85,6 +89,7 @@ impl Default for Rules {
             block_transfers_floor: 75_000,
             lanes_transfers_max: 480_000,
             genesis_fees: None,
+            version: Version::NEWEST,
         }
     }
 }

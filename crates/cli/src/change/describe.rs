@@ -72,6 +72,7 @@ impl Difference {
         match edit {
             Edit::Fee(fee) => Self::of("fee", Some(rules.fee), Some(*fee)),
             Edit::OpeningFee(fee) => Self::of("opening fee", Some(rules.opening_fee), Some(*fee)),
+            Edit::Version(new) => Self::of("protocol version", Some(rules.version), Some(*new)),
             Edit::Operator(new) => {
                 let validator = ended.index_of(&new.identity).expect("the change has been checked");
                 let what = format!("operator of validator {validator}");

@@ -10,7 +10,8 @@ use clap::Args;
 use serde::{Deserialize, Serialize};
 use tollway_node::process::read_json;
 use tollway_protocol::{
-    Amount, Appointment, Boundary, ChainSpec, Change, Edit, Hash, SignedChange, Timestamp, api::Hex,
+    Amount, Appointment, Boundary, ChainSpec, Change, Edit, Hash, SignedChange, Timestamp, Version,
+    api::Hex,
 };
 
 #[derive(Args)]
@@ -22,6 +23,9 @@ pub struct Wanted {
     /// The new fee for opening an account.
     #[arg(long)]
     opening_fee: Option<Amount>,
+    /// Raise the protocol version, once every node runs a program that has it.
+    #[arg(long, value_name = "VERSION")]
+    protocol_version: Option<u16>,
     /// Appoint or replace an operator's key, by the card that `change keygen` wrote.
     #[arg(long = "operator", value_name = "CARD")]
     operators: Vec<PathBuf>,
@@ -45,8 +49,10 @@ impl Wanted {
             "this release cannot change the validators of a running network: that takes a new genesis"
         );
         ensure!(
-            self.fee.or(self.opening_fee).is_some() || !self.operators.is_empty(),
-            "give --fee, --opening-fee or --operator. Any other change takes a new genesis"
+            self.fee.or(self.opening_fee).is_some()
+                || self.protocol_version.is_some()
+                || !self.operators.is_empty(),
+            "give --fee, --opening-fee, --protocol-version or --operator. Any other change takes a new genesis"
         );
         let (epoch, mut edits) = (spec.newest_epoch(), Vec::new());
         for card in &self.operators {
@@ -59,6 +65,15 @@ impl Wanted {
         edits.extend(self.fee.filter(|&fee| fee != rules.fee).map(Edit::Fee));
         edits
             .extend(self.opening_fee.filter(|&fee| fee != rules.opening_fee).map(Edit::OpeningFee));
+        if let Some(version) = self.protocol_version.map(Version).filter(|&it| it != rules.version)
+        {
+            let newest = Version::NEWEST;
+            ensure!(
+                version.is_supported(),
+                "this program has only protocol versions up to {newest}"
+            );
+            edits.push(Edit::Version(version));
+        }
         Ok(edits)
     }
 
@@ -74,7 +89,7 @@ impl Wanted {
         let is_rise = edits.iter().any(|edit| match *edit {
             Edit::Fee(fee) => fee > rules.fee,
             Edit::OpeningFee(fee) => fee > rules.opening_fee,
-            Edit::Operator(_) => false,
+            Edit::Operator(_) | Edit::Version(_) => false,
         });
         let notice = match self.notice {
             Some(notice) => *notice,

@@ -16,8 +16,8 @@ use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Batch, BatchHeader, Block, Certificate, ChainSpec,
     EngineFinalization, Finality, Finalization, FreshnessProof, Genesis, Hash, Header, Height,
     LaneTip, Nonce, Payee, Position, ReceiptProof, Rules, SecretKey, SignedHeight, SignedTransfer,
-    Survey, Timestamp, Transfer, TransferId, ValidatorSecret, VoteScheme, limits, merkle::Tree,
-    test_seed::TestSeed,
+    Survey, Timestamp, Transfer, TransferId, ValidatorSecret, Version, VoteScheme, limits,
+    merkle::Tree, test_seed::TestSeed,
 };
 
 pub const SEED: TestSeed = TestSeed([7; 32]);
@@ -47,7 +47,12 @@ impl Chain {
         let genesis = Genesis {
             version: limits::PROTOCOL_VERSION,
             name: "scripted".into(),
-            rules: Rules { k: 1, block_interval_ms: 100, ..Rules::default() },
+            rules: Rules {
+                k: 1,
+                block_interval_ms: 100,
+                version: Version::FIRST,
+                ..Rules::default()
+            },
             validators: secrets.iter().map(ValidatorSecret::public).collect(),
             account_keys,
             supply: Amount(OPENING_BALANCE.0 * u64::from(ACCOUNTS)),

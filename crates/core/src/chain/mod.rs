@@ -330,8 +330,14 @@ impl Chain {
     }
 
     /// Whether [`Self::rules_at`] is right for a child of `parent`. An epoch is known only once its change
-    /// is committed, so no block of that epoch is derived or executed sooner.
+    /// is committed, so no block of that epoch is derived or executed sooner. Nor is one of a later protocol
+    /// version than this program has.
     pub fn knows_rules_after(&self, parent: Hash) -> bool {
+        let version = self.get(parent).map(|it| self.spec.version_at(it.header().height.next()));
+        self.knows_epoch_after(parent) && version.is_none_or(|version| version.is_supported())
+    }
+
+    fn knows_epoch_after(&self, parent: Hash) -> bool {
         let Some(height) = self.get(parent).map(|it| it.header().height.next()) else {
             return true;
         };
@@ -411,7 +417,7 @@ impl Chain {
 
     /// The reserve that judges a child of `parent`, once its base is executed and its rules are known.
     pub fn reserve(&self, parent: Hash) -> Option<Reserve> {
-        if !self.knows_rules_after(parent) {
+        if !self.knows_epoch_after(parent) {
             return None;
         }
         let height = self.get(parent)?.header().height.next();

@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 use tollway_core::{chain::Chain, term::Term, voter::judge_change};
 use tollway_protocol::{
     Boundary, ChainSpec, ChangeError, CompactBlock, Epoch, EpochMark, Finality, Hash, Height,
-    SignedChange, Timestamp, encode,
+    SignedChange, Timestamp, Version, encode,
 };
 
 use self::files::Files;
@@ -151,6 +151,19 @@ impl Epochs {
                 self.add(boundary).await;
             }
         }
+        self.stop_unless_supported(spec.epoch_at(block.header.height)).await;
+    }
+
+    async fn stop_unless_supported(&self, epoch: &Epoch) {
+        let (version, first, newest) =
+            (epoch.rules().version, epoch.first_height(), Version::NEWEST);
+        if !version.is_supported() {
+            self.0.host.fail(format_args!(
+                "the network has protocol version {version} from block {first}, and this program has \
+                 only versions up to {newest}: install a later release, and start the node again"
+            ));
+            pending().await
+        }
     }
 
     /// Once in each block interval, passes the offered change to the leader, and looks for a missed commit.
@@ -160,6 +173,7 @@ impl Epochs {
         // The term and the epoch of the last change that was passed on, and the height from which it is owed.
         let mut owed = None;
         loop {
+            self.stop_unless_supported(&chain.epoch()).await;
             let interval = chain.epoch().rules().block_interval();
             let awaited = self.uncommitted_mark(&chain.snapshot());
             host.sleep(interval).await;

@@ -1,7 +1,7 @@
 use tollway_protocol::{
-    AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, Change, ChangeError,
-    Code, Edit, Height, LaneTip, Order, Payee, ProofError, SecretKey, SignedChange, StateSummary,
-    Timestamp, Transfer, TransferId, encode,
+    AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, ChainSpec, Change,
+    ChangeError, Code, Edit, Genesis, Height, LaneTip, Order, Payee, ProofError, SecretKey,
+    SignedChange, StateSummary, Timestamp, Transfer, TransferId, Version, decode, encode,
     limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
 };
 
@@ -207,4 +207,35 @@ fn the_longest_change_has_the_stated_length() {
     let mut signed = network.approved(edits);
     signed.approvals = vec![signed.approvals[0].clone(); VALIDATORS_MAX];
     assert_eq!(encode(&signed).len(), CHANGE_BYTES_MAX);
+}
+
+#[test]
+fn the_version_rises_at_a_boundary_and_never_falls() {
+    let (network, now) = (with_operators(), Version::NEWEST);
+    for stale in [Version::FIRST, now] {
+        let signed = network.approved(vec![Edit::Version(stale)]);
+        assert_eq!(network.judge(&signed), Err(ChangeError::Version(now)));
+    }
+    let next = Version(now.0 + 1);
+    network.make(vec![Edit::Version(next)], 20);
+    assert_eq!([29, 30].map(|height| network.spec.version_at(Height(height))), [now, next]);
+}
+
+#[test]
+fn the_name_in_genesis_gives_the_first_version_and_is_saved_as_it_was_read() {
+    let mut saved = serde_json::to_value(Committee::new(0, 1).spec.genesis()).unwrap();
+    for (name, version) in [
+        ("metro", 1),
+        ("metro; tollway-version=2", 2),
+        ("metro; tollway-version=2; tollway-version=3", 3),
+        ("metro; tollway-version=02", 1),
+        ("metro; tollway-version=1", 1),
+        ("metro; tollway-version=0", 1),
+    ] {
+        saved["name"] = name.into();
+        let genesis: Genesis = serde_json::from_value(saved.clone()).unwrap();
+        assert_eq!(serde_json::to_value(&genesis).unwrap(), saved);
+        assert_eq!(decode(&encode(&genesis)), Ok(genesis.clone()));
+        assert_eq!(ChainSpec::new(genesis).unwrap().version_at(Height(1)), Version(version));
+    }
 }

@@ -1,6 +1,7 @@
 """A checked genesis: the one thing that a client has to trust."""
 
 import json
+import re
 from collections import OrderedDict
 from collections.abc import Mapping
 from dataclasses import astuple, dataclass
@@ -27,6 +28,8 @@ class Rules:
     block_batches_max: int
     block_transfers_floor: int
     lanes_transfers_max: int
+    #: The protocol version. Genesis has it at the end of its name.
+    version: int = 1
 
     @property
     def batch_lifetime_ms(self) -> int:
@@ -34,7 +37,7 @@ class Rules:
         return max(intervals, limits.BATCH_LIFETIME_MIN_MS)
 
     def encode(self) -> bytes:
-        *wide, transfers_max, batches_max, transfers_floor, lanes_transfers_max = astuple(self)
+        *wide, transfers_max, batches_max, transfers_floor, lanes_transfers_max, _ = astuple(self)
         narrow = transfers_max, batches_max, transfers_floor, lanes_transfers_max
         return b"".join([*map(u64, wide), *map(u32, narrow)])
 
@@ -58,7 +61,10 @@ class ChainSpec:
         if genesis.get("version") != limits.PROTOCOL_VERSION:
             raise MalformedError(f"genesis is not of protocol version {limits.PROTOCOL_VERSION}")
         #: Those of genesis. Later epochs may have other fees.
-        self.rules = Rules(**{name: int(value) for name, value in genesis["rules"].items()})
+        self.rules = Rules(
+            **{name: int(value) for name, value in genesis["rules"].items()},
+            version=_first_version(genesis["name"]),
+        )
         validators = [
             [bytes.fromhex(validator[part]) for part in ("identity", "vote_key", "possession")]
             for validator in genesis["validators"]
@@ -123,3 +129,8 @@ class ChainSpec:
     def known_finalization(self, header_hash: bytes) -> bytes | None:
         """One that was checked lately. In place of another, it makes a proof cheap to check."""
         return self._proved.get(header_hash)
+
+
+def _first_version(name: str) -> int:
+    found = re.search(r"; tollway-version=([1-9][0-9]{0,4})\Z", name)
+    return int(found[1]) if found and int(found[1]) < 1 << 16 else 1

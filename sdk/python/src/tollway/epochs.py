@@ -19,7 +19,7 @@ class Appointment:
     key: bytes
 
 
-#: An operator's new key, or the name of a fee and its new amount.
+#: An operator's new key, or the name of a rule and its new value.
 Edit = Appointment | tuple[str, int]
 
 
@@ -106,7 +106,10 @@ def add_epochs(spec: ChainSpec, epochs: Any, most: int | None = None) -> None:
 
 
 def _read_edit(reader: Reader) -> Edit:
-    if tag := reader.tag(3):
+    tag = reader.tag(4)
+    if tag == 3:
+        return "version", reader.u16()
+    if tag:
         return ("fee", "opening_fee")[tag - 1], reader.u64()
     appointment = Appointment(identity=reader.take(32), key=reader.take(32))
     # The operators who approved it have checked these two signatures.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollway_node::p2p::Channel;
-use tollway_protocol::{Amount, Change, Code, Edit, Rules};
+use tollway_protocol::{Amount, Change, Code, Edit, Rules, Version};
 
 use super::{
     calm_network,
@@ -121,5 +121,22 @@ fn a_leader_that_does_not_record_a_change_is_replaced() {
         assert!(scene.within(Duration::from_secs(15), || scene.epoch(others[0]) == 1).await);
         let evictions = scene.status(others[0]).evictions;
         assert!(evictions.iter().any(|it| it.reason.contains("change")), "{evictions:?}");
+    });
+}
+
+#[test]
+fn a_network_goes_on_at_a_later_version_and_its_nodes_stop_before_one_that_they_lack() {
+    let rules = Rules { version: Version::FIRST, ..Rules::default() };
+    Scene::play(calm_network(0, rules), async |scene @ Scene(world)| {
+        scene.change(0, Vec::new()).await;
+        scene.change(0, vec![Edit::Version(Version::NEWEST)]).await;
+        assert!(scene.pays_within(LIMIT, 0).await);
+        let node = scene.gateway(0).node;
+        let unknown = world.approve(vec![Edit::Version(Version(Version::NEWEST.0 + 1))], 6);
+        world.machines[0].offer(world, unknown).await;
+        assert!(scene.within(LIMIT, || world.machines[0].process().is_none()).await);
+        assert!(node.host.failure().await.contains("install a later release"));
+        let top = node.blocks().entries().map(|entry| entry.header().height).max();
+        assert_eq!(top, Some(node.spec.newest_epoch().first_height().minus(1)));
     });
 }

@@ -1,0 +1,66 @@
+//! The protocol version: which rules of admission and execution an epoch has.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Ends the name in a genesis that begins at a later version than the first. Clients of 0.1.0 refuse
+/// a genesis with any new field, but hash whatever name it has.
+const NAME_SUFFIX: &str = "; tollway-version=";
+
+/// A network's operators raise it by a change, once every node runs a program that has it.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct Version(pub u16);
+
+impl Version {
+    /// That of Tollway 0.1.0.
+    pub const FIRST: Self = Self(1);
+    /// The last that this program has. New networks begin with it.
+    pub const NEWEST: Self = Self(2);
+
+    /// Whether this program can admit and execute blocks of this version.
+    pub fn is_supported(self) -> bool {
+        self <= Self::NEWEST
+    }
+
+    pub(crate) fn append_to(self, name: &str) -> String {
+        if self == Self::FIRST { name.into() } else { format!("{name}{NAME_SUFFIX}{self}") }
+    }
+
+    /// The inverse of [`Self::append_to`] for any text, so reading a genesis never changes its hash.
+    pub(crate) fn split_from(text: &str) -> (&str, Self) {
+        let split = text.rsplit_once(NAME_SUFFIX).and_then(|(name, number)| {
+            let version = Self(number.parse().ok()?);
+            (version > Self::FIRST && version.append_to(name) == text).then_some((name, version))
+        });
+        split.unwrap_or((text, Self::FIRST))
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::NEWEST
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
