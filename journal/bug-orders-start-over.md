@@ -1,6 +1,6 @@
 # Calls with a short timeout never reach an old order's outcome
 
-**Open.** It breaks C3. No answer is wrong, and no money is lost.
+**Fixed.** It broke C3. No answer was wrong, and no money was lost.
 
 The black-box run `orders` repeats `tollway pay --order … --timeout 5s` until it gives a certain answer, 30 times at most, and kills a third of
 the calls. A fifth of its orders are ten minutes old, so that their last attempt is expiring.
@@ -22,11 +22,15 @@ median, and a call seldom finished within 5 s. Before any fault, the quickest to
 The manual says that such an order may need a longer timeout, and the default is a minute. But `Unknown` says only to call again, and its message does not tell this case from an outage.
 An order that its payer cannot afford always comes to its last attempt, and `fares.py` asks after just those.
 
-## What might mend it
+## The fix
 
-Neither was tried.
+| Option | Verdict |
+|---|---|
+| The timeout bounds each past attempt, and not the call | Not built. A call could take 20 timeouts |
+| The client remembers how many attempts are absent | Built, but not enough: each run of `tollway pay` is a new client, and saving absences would bring back the storage that orders did away with |
+| **Attempts that a committed block shows to have expired are signed and looked up together** | Built. Block times never fall, so such bytes are of no use to a liar. Any order now takes at most three rounds and one read of freshness, where it took 20 rounds |
 
-- A client remembers the last attempt that it has proved absent, for each open order. An absence is final, so that is safe. `tollway pay` would save the absences with the payment.
-- The timeout bounds each attempt that is already past, and not the whole call. A call could then take 20 timeouts.
+The first attempt still goes alone, since it pays nearly every order, and so a new order costs no read of freshness. The clock only decides whether that read is worth making.
 
-`known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` shows it with scripted nodes. The black-box run keeps its timeout.
+A round of 19 attempts takes longer than a round of one, so a very short timeout could end every call before the round. Those look-ups therefore run on after the caller
+has had `Unknown`, for up to two minutes, and the client remembers their result. They can pay nothing. An attempt that could still be ordered is never signed after the deadline.

@@ -13,9 +13,10 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Error, Intake, Node, Outcome, Outcomes, Policy, Signer, attested,
+    Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
+    order::Absences,
     per_runtime::PerRuntime,
-    pipeline::{Handle, Timeout},
+    pipeline::{Handle, Report, Timeout},
     reader::Reader,
     submitter::Kind,
 };
@@ -29,6 +30,7 @@ pub struct Client {
     reader: Arc<Reader>,
     driver: Arc<PerRuntime<Handle>>,
     latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
+    pub(crate) absences: Arc<Absences>,
 }
 
 /// A block that is fresh for any read which began before `asked_at`.
@@ -69,6 +71,7 @@ impl Client {
             nodes: nodes.into(),
             driver: PerRuntime::new().into(),
             latest: PerRuntime::new().into(),
+            absences: Absences::new().into(),
         }
     }
 
@@ -103,14 +106,26 @@ impl Client {
     ///
     /// Delivering the same signed bytes again is safe, at any time. Concurrent calls share requests.
     pub async fn deliver(&self, transfers: &[SignedTransfer], timeout: Duration) -> Vec<Outcome> {
-        self.run(Kind::Submit, transfers, timeout).await
+        self.deliver_each(transfers.to_vec(), timeout).outcomes().await
+    }
+
+    /// As [`Self::deliver`], but it reports each decline and outcome as it happens.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn deliver_each(
+        &self,
+        transfers: Vec<SignedTransfer>,
+        timeout: Duration,
+    ) -> Updates<Outcome> {
+        self.run(Kind::Submit, transfers, timeout)
     }
 
     /// Finds out what became of each transfer, and submits none.
     ///
     /// One that is in no block has no certain outcome until it expires, and this waits for that.
     pub async fn resolve(&self, transfers: &[SignedTransfer], timeout: Duration) -> Vec<Outcome> {
-        self.run(Kind::LookUp, transfers, timeout).await
+        self.run(Kind::LookUp, transfers.to_vec(), timeout).outcomes().await
     }
 
     /// Opens a delivery for volume: transfers go in at one end, and outcomes come out at the other.
@@ -223,25 +238,38 @@ impl Client {
         self.reader.any(timeout, Some(Code::Pruned), read).await
     }
 
-    async fn run(
+    fn run(
         &self,
         kind: Kind,
-        transfers: &[SignedTransfer],
+        transfers: Vec<SignedTransfer>,
         timeout: Duration,
-    ) -> Vec<Outcome> {
-        let driver = self.driver.get_or_make(|| Handle::start(self, Policy::default()));
-        let (intake, mut outcomes) = driver.open(kind, Timeout::PerCall(timeout));
-        let send = async move { intake.send((0..).zip(transfers.iter().copied())).await };
-        let unknown = Outcome::Unknown { last_refusal: None, always_refused: false };
-        let mut results = vec![unknown; transfers.len()];
-        let receive = async {
-            while let Some(delivered) = outcomes.next().await {
-                for delivered in delivered {
-                    results[delivered.tag as usize] = delivered.outcome;
+    ) -> Updates<Outcome> {
+        let (intake, mut outcomes) = self.open(kind, timeout);
+        let (sender, updates) = Updates::channel(transfers.len());
+        tokio::spawn(async move {
+            let send = async move { intake.with_declines().send((0..).zip(transfers)).await };
+            let receive = async {
+                while let Some(report) = outcomes.next_report().await {
+                    let tell = |tag: Tag, update| _ = sender.send((tag as usize, update));
+                    match report {
+                        Report::Declined(tag, code) => tell(tag, Update::Declined(code)),
+                        Report::Delivered(all, _capacity) => {
+                            all.into_iter().for_each(|it| tell(it.tag, Update::Done(it.outcome)));
+                        }
+                    }
                 }
+            };
+            tokio::select! {
+                _ = futures::future::join(send, receive) => {}
+                () = sender.closed() => {}
             }
-        };
-        tokio::join!(send, receive);
-        results
+        });
+        updates
+    }
+
+    /// A way into the delivery that all calls share, for one call that begins now.
+    pub(crate) fn open(&self, kind: Kind, timeout: Duration) -> (Intake, Outcomes) {
+        let driver = self.driver.get_or_make(|| Handle::start(self, Policy::default()));
+        driver.open(kind, Timeout::Since(Instant::now(), timeout))
     }
 }

@@ -1,6 +1,7 @@
 //! A Tollway client that trusts only genesis.
 //!
-//! - [`Client::pay`] pays an order at most once, with nothing to save.
+//! - [`Client::pay`] pays an order at most once, with nothing to save. [`Client::pay_each`] pays many, and
+//!   reports each decline and outcome as it happens.
 //! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
 //!   work. [`Client::pipeline`] does the same for an endless flow.
 //! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
@@ -50,6 +51,7 @@ mod resolver;
 mod signer;
 pub mod submitter;
 mod timing;
+mod updates;
 
 pub use attempt::{Answer, AnswerChecker, Attempt};
 pub use client::Client;
@@ -60,3 +62,4 @@ pub use order::{OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use signer::Signer;
+pub use updates::{Update, Updates};

@@ -1,13 +1,17 @@
 //! Paying an order at most once. [`Order`] has the rule.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
+mod attempts;
+mod payer;
+
+use std::{sync::Arc, time::Duration};
+
+use quick_cache::sync::Cache;
+use tollway_protocol::{
+    AccountId, Certificate, ChainSpec, Code, Order, Position, SecretKey, SignedTransfer, Timestamp,
+    TransferId,
 };
 
-use tollway_protocol::{Certificate, Code, Order, Position, SecretKey, SignedTransfer, Transfer};
-
-use crate::{Client, Holder, Outcome};
+use crate::{Client, Policy, Updates};
 
 /// What became of an order, claiming no more than is known.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,57 +60,47 @@ impl Client {
     /// Any number of programs may call this for one order, at once or days apart, whatever their clocks
     /// say. None has to save anything. Concurrent calls share requests.
     pub async fn pay(&self, order: &Order, key: &SecretKey, timeout: Duration) -> OrderOutcome {
-        let (began_at, mut earlier_refusal) = (Instant::now(), None);
-        for attempt in order.attempts(self.spec()) {
-            let left = timeout.saturating_sub(began_at.elapsed());
-            let (signed, outcome) = self.attempt(attempt, key, left).await;
-            let payment = match outcome {
-                // Only this outcome makes it safe to sign the next attempt.
-                Outcome::Expired { last_refusal } => {
-                    earlier_refusal = last_refusal.or(earlier_refusal);
-                    continue;
-                }
-                Outcome::Unknown { last_refusal, .. } => {
-                    return OrderOutcome::Unknown {
-                        last_refusal: last_refusal.or(earlier_refusal),
-                    };
-                }
-                Outcome::Refused(code) => return OrderOutcome::Refused(code),
-                Outcome::Certified { position, certificate } => {
-                    Payment { signed, position, certificate }
-                }
-                Outcome::Duplicate(holder) => {
-                    let Holder { signed, position, certificate } = Arc::unwrap_or_clone(holder);
-                    Payment { signed, position, certificate: certificate.into() }
-                }
-            };
-            return OrderOutcome::of_payment(order, payment);
-        }
-        OrderOutcome::Expired { last_refusal: earlier_refusal }
+        let outcomes = self.pay_each(vec![(*order, key.clone().into())], timeout).outcomes();
+        outcomes.await.pop().unwrap_or(OrderOutcome::Unknown { last_refusal: None })
     }
 
-    /// Delivers one attempt. If the fee limit turns out to be out of date, it signs another version, which
-    /// is safe because the two share an id and an expiry.
-    async fn attempt(
+    /// As [`Self::pay`], for any number of orders, each with its payer's key. It signs on all cores, and
+    /// reports each decline and outcome as it happens.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn pay_each(
         &self,
-        mut transfer: Transfer,
-        key: &SecretKey,
+        orders: Vec<(Order, Arc<SecretKey>)>,
         timeout: Duration,
-    ) -> (SignedTransfer, Outcome) {
-        let (spec, began_at) = (self.spec(), Instant::now());
-        loop {
-            transfer.fee_limit = spec.fee_limit(&transfer.to, transfer.amount);
-            let signed = [transfer.sign(spec, key)];
-            let outdated = async {
-                while spec.fee_limit(&transfer.to, transfer.amount) == transfer.fee_limit {
-                    tokio::time::sleep(spec.newest_epoch().rules().block_interval()).await;
-                }
-            };
-            let left = timeout.saturating_sub(began_at.elapsed());
-            tokio::select! {
-                mut outcomes = self.deliver(&signed, left) => return (signed[0], outcomes.remove(0)),
-                () = outdated => {}
-            }
+    ) -> Updates<OrderOutcome> {
+        let (sender, updates) = Updates::channel(orders.len());
+        tokio::spawn(payer::run(self.clone(), orders, timeout, sender));
+        updates
+    }
+}
+
+/// How many attempts of recent orders are proved absent. An absence is final, so a later call starts
+/// after them. To forget one only costs time.
+pub(crate) struct Absences(Cache<(AccountId, TransferId, Timestamp), u32>);
+
+impl Absences {
+    pub fn new() -> Self {
+        Self(Cache::new(Policy::default().capacity))
+    }
+
+    fn get(&self, spec: &ChainSpec, order: &Order) -> u32 {
+        self.0.get(&Self::key(spec, order)).unwrap_or(0)
+    }
+
+    fn note(&self, spec: &ChainSpec, order: &Order, absent: u32) {
+        if absent > 0 && absent > self.get(spec, order) {
+            self.0.insert(Self::key(spec, order), absent);
         }
+    }
+
+    /// An absence covers a sender, an id and an expiry, whatever the terms.
+    fn key(spec: &ChainSpec, order: &Order) -> (AccountId, TransferId, Timestamp) {
+        (order.payer(), order.transfer_id(), order.expires_at(spec))
     }
 }

@@ -14,7 +14,7 @@ use tokio::{
     task::AbortHandle,
     time::sleep_until,
 };
-use tollway_protocol::{SignedTransfer, Transfer};
+use tollway_protocol::{Code, SignedTransfer, Transfer};
 
 use crate::{
     Client, Error, Node, Outcome,
@@ -22,6 +22,7 @@ use crate::{
     submitter::{
         Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
     },
+    updates::is_decline,
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -69,6 +70,7 @@ pub struct Intake {
     kind: Kind,
     reports: Reports,
     timeout: Timeout,
+    reports_declines: bool,
 }
 
 /// What a timeout is counted from.
@@ -76,8 +78,8 @@ pub struct Intake {
 pub(crate) enum Timeout {
     /// When there is capacity for the transfer. One call to send may go on for ever.
     PerTransfer(Duration),
-    /// When the call to send began.
-    PerCall(Duration),
+    /// That moment.
+    Since(Instant, Duration),
 }
 
 /// Where outcomes come out, in no particular order. Dropping it ends the retries.
@@ -95,7 +97,6 @@ impl Intake {
         avoided: Option<usize>,
         transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>,
     ) {
-        let called_at = self.driver.started_at.elapsed();
         let mut transfers = transfers.into_iter().peekable();
         while transfers.peek().is_some() {
             let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX));
@@ -103,10 +104,18 @@ impl Intake {
             let permits = permits.expect("the semaphore is never closed");
             let deadline = match self.timeout {
                 Timeout::PerTransfer(time) => self.driver.started_at.elapsed().saturating_add(time),
-                Timeout::PerCall(time) => called_at.saturating_add(time),
+                Timeout::Since(start, time) => {
+                    start.duration_since(self.driver.started_at).saturating_add(time)
+                }
             };
             let order = Order { kind: self.kind, deadline, avoided };
-            let command = Command::Submit(order, self.reports.clone(), rows, permits);
+            let ticket = |tag| Caller {
+                tag,
+                reports: self.reports.clone(),
+                awaits_decline: self.reports_declines,
+            };
+            let rows = rows.into_iter().map(|(tag, signed)| (ticket(tag), signed)).collect();
+            let command = Command::Submit(order, rows, permits);
             _ = self.driver.commands.send(command).await;
         }
     }
@@ -117,6 +126,14 @@ impl Intake {
     pub async fn abandon(&self) {
         _ = self.driver.commands.send(Command::Abandon).await;
     }
+
+    pub(crate) fn with_declines(self) -> Self {
+        Self { reports_declines: true, ..self }
+    }
+
+    pub(crate) fn with_timeout(&self, timeout: Timeout) -> Self {
+        Self { timeout, ..self.clone() }
+    }
 }
 
 impl Outcomes {
@@ -124,22 +141,49 @@ impl Outcomes {
     ///
     /// Safe to cancel.
     pub async fn next(&mut self) -> Option<Vec<Delivered>> {
-        self.0.recv().await.map(|(delivered, _permits)| delivered)
+        loop {
+            if let Report::Delivered(delivered, _capacity) = self.next_report().await? {
+                return Some(delivered);
+            }
+        }
+    }
+
+    pub(crate) async fn next_report(&mut self) -> Option<Report> {
+        self.0.recv().await
     }
 }
 
-/// Outcomes, which hold their share of the capacity until they are read. That bounds their channel.
-type Report = (Vec<Delivered>, Option<OwnedSemaphorePermit>);
+pub(crate) enum Report {
+    /// At most one for a transfer.
+    Declined(Tag, Code),
+    /// Outcomes hold their share of the capacity until they are read. That bounds their channel.
+    Delivered(Vec<Delivered>, Option<OwnedSemaphorePermit>),
+}
+
 type Reports = Arc<mpsc::UnboundedSender<Report>>;
 
-impl Ticket for (Tag, Reports) {
+/// Where the news of one transfer goes.
+struct Caller {
+    tag: Tag,
+    reports: Reports,
+    awaits_decline: bool,
+}
+
+impl Ticket for Caller {
     fn is_cancelled(&self) -> bool {
-        self.1.is_closed()
+        self.reports.is_closed()
+    }
+
+    fn on_refusal(&mut self, code: Code) {
+        if self.awaits_decline && is_decline(code) {
+            self.awaits_decline = false;
+            _ = self.reports.send(Report::Declined(self.tag, code));
+        }
     }
 }
 
 enum Command {
-    Submit(Order, Reports, Vec<(Tag, SignedTransfer)>, OwnedSemaphorePermit),
+    Submit(Order, Vec<(Caller, SignedTransfer)>, OwnedSemaphorePermit),
     Abandon,
 }
 
@@ -168,12 +212,14 @@ impl Handle {
 
     pub fn open(self, kind: Kind, timeout: Timeout) -> (Intake, Outcomes) {
         let (reports, outcomes) = mpsc::unbounded_channel();
-        (Intake { driver: self, kind, reports: Arc::new(reports), timeout }, Outcomes(outcomes))
+        let reports = Arc::new(reports);
+        let intake = Intake { driver: self, kind, reports, timeout, reports_declines: false };
+        (intake, Outcomes(outcomes))
     }
 }
 
 struct Driver {
-    submitter: Submitter<(Tag, Reports)>,
+    submitter: Submitter<Caller>,
     nodes: Vec<Node>,
     tasks: HashMap<RequestId, AbortHandle>,
     /// The pending transfers' share of the capacity.
@@ -209,15 +255,14 @@ impl Driver {
     }
 
     fn obey(&mut self, now: Now, command: Command) {
-        let Command::Submit(order, to, transfers, permits) = command else {
+        let Command::Submit(order, transfers, permits) = command else {
             return self.submitter.abandon(now);
         };
         match &mut self.permits {
             Some(held) => held.merge(permits),
             None => self.permits = Some(permits),
         }
-        let ticketed = transfers.into_iter().map(|(tag, signed)| ((tag, to.clone()), signed));
-        self.submitter.submit(order, ticketed);
+        self.submitter.submit(order, transfers);
     }
 
     fn hear(&mut self, now: Now, (id, progress, at): Response) {
@@ -243,7 +288,7 @@ impl Driver {
                     self.tasks.insert(id, task.abort_handle());
                 }
                 Action::Cancel(id) => self.tasks.remove(&id).iter().for_each(AbortHandle::abort),
-                Action::Done { ticket: (tag, to), transfer, outcome } => {
+                Action::Done { ticket: Caller { tag, reports: to, .. }, transfer, outcome } => {
                     let delivered = Delivered { tag, transfer, outcome, at };
                     match runs.last_mut() {
                         Some((last, run)) if Arc::ptr_eq(last, &to) => run.push(delivered),
@@ -254,7 +299,7 @@ impl Driver {
         }
         for (to, run) in runs {
             let permits = self.permits.as_mut().and_then(|permits| permits.split(run.len()));
-            _ = to.send((run, permits));
+            _ = to.send(Report::Delivered(run, permits));
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     ChainSpec, EngineFinalization, Entry, Hash, Header, Position, SignedTransfer, encode,
-    merkle::root_from,
+    merkle::{Paths, root_from},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,8 +90,7 @@ impl Inclusion {
     ) -> Result<Vec<Position>, ProofError> {
         let header = self.finality.verify(spec)?;
         let entry = vec![(self.entry_number as usize, Hash::of(&[&encode(&self.entry)]))];
-        let hashes = Hash::of_each(&transfers.iter().map(encode).collect::<Vec<_>>());
-        let leaves = self.slots.iter().map(|&slot| slot.into()).zip(hashes).collect();
+        let leaves = self.leaves(transfers);
         let is_sound = transfers.len() == self.slots.len()
             && root_from(header.entries as usize, entry, &self.entry_siblings)
                 == Some(header.entries_root)
@@ -106,6 +105,11 @@ impl Inclusion {
         };
         self.slots.iter().map(position).collect()
     }
+
+    fn leaves(&self, transfers: &[SignedTransfer]) -> Vec<(usize, Hash)> {
+        let hashes = Hash::of_each(&transfers.iter().map(encode).collect::<Vec<_>>());
+        self.slots.iter().map(|&slot| slot.into()).zip(hashes).collect()
+    }
 }
 
 /// A commit certificate: transfers, and all it takes to check their positions against genesis.
@@ -118,5 +122,40 @@ pub struct Certificate {
 impl Certificate {
     pub fn verify(&self, spec: &ChainSpec) -> Result<Vec<Position>, ProofError> {
         self.inclusion.verify(spec, &self.transfers)
+    }
+
+    pub fn transfer_at(&self, position: Position) -> Option<&SignedTransfer> {
+        self.transfers.get(self.row_at(position)?)
+    }
+
+    /// Cut down to the transfer at `position`, so that it shows no other. To cut out many, use
+    /// [`Self::split`], which costs about as much as one.
+    pub fn only(&self, position: Position) -> Option<Self> {
+        self.split()?.nth(self.row_at(position)?)
+    }
+
+    /// A certificate for each transfer alone, in order. `None` if the proof has the wrong shape.
+    pub fn split(&self) -> Option<impl Iterator<Item = Self>> {
+        let Inclusion { finality, entry, entry_number, entry_siblings, slots, siblings } =
+            &self.inclusion;
+        let paths =
+            Paths::new(entry.length.into(), self.inclusion.leaves(&self.transfers), siblings)?;
+        Some(self.transfers.iter().zip(slots).map(move |(signed, &slot)| Self {
+            transfers: vec![*signed],
+            inclusion: Inclusion {
+                finality: finality.clone(),
+                entry: entry.clone(),
+                entry_number: *entry_number,
+                entry_siblings: entry_siblings.clone(),
+                slots: vec![slot],
+                siblings: paths.prove(slot.into()),
+            },
+        }))
+    }
+
+    fn row_at(&self, position: Position) -> Option<usize> {
+        let Inclusion { finality, entry, slots, .. } = &self.inclusion;
+        let slot = u16::try_from(position.index.checked_sub(entry.first_index)?).ok()?;
+        slots.binary_search(&slot).ok().filter(|_| position.height == finality.header.height)
     }
 }

@@ -4,6 +4,8 @@
 //! learns the number of leaves from the same place as the root, so the shape is never in doubt and
 //! leaves need no tag to tell them from branches.
 
+use std::collections::BTreeMap;
+
 use crate::Hash;
 
 #[derive(Clone, Debug)]
@@ -52,20 +54,54 @@ impl Tree {
 /// The root of a tree of `width` leaves that holds `known`, given what [`Tree::prove`] returned.
 ///
 /// `None` unless the indexes ascend within the tree and the siblings are exactly as many as needed.
-pub fn root_from(
+pub fn root_from(width: usize, known: Vec<(usize, Hash)>, siblings: &[Hash]) -> Option<Hash> {
+    climb(width, known, siblings, |_, _| {})
+}
+
+/// The part of a tree that a proof of many leaves shows, from which each can be proved alone.
+pub(crate) struct Paths {
+    levels: u32,
+    pairs: BTreeMap<Pair, [Hash; 2]>,
+}
+
+/// Two neighbours' level, and the index of their parent.
+type Pair = (u32, usize);
+
+impl Paths {
+    pub fn new(width: usize, known: Vec<(usize, Hash)>, siblings: &[Hash]) -> Option<Self> {
+        let mut pairs = BTreeMap::new();
+        climb(width, known, siblings, |pair, hashes| _ = pairs.insert(pair, hashes))?;
+        Some(Self { levels: width.next_power_of_two().ilog2(), pairs })
+    }
+
+    pub fn prove(&self, leaf: usize) -> Vec<Hash> {
+        let sibling = |level: u32| {
+            let index = leaf >> level;
+            Some(self.pairs.get(&(level, index / 2))?[1 - index % 2])
+        };
+        (0..self.levels).filter_map(sibling).collect()
+    }
+}
+
+/// Shows `visit` every pair that it hashes on the way to the root.
+fn climb(
     mut width: usize,
     mut known: Vec<(usize, Hash)>,
     siblings: &[Hash],
+    mut visit: impl FnMut(Pair, [Hash; 2]),
 ) -> Option<Hash> {
     if !known.is_sorted_by(|left, right| left.0 < right.0) || known.last()?.0 >= width {
         return None;
     }
-    let join = |left: &Hash, right: &Hash| Hash::of(&[&left.0, &right.0]);
-    let mut siblings = siblings.iter();
+    let (mut siblings, mut level) = (siblings.iter(), 0);
     while width > 1 {
         let pairs = known.chunk_by(|left, right| left.0 / 2 == right.0 / 2);
         let above = pairs.map(|pair| {
             let (index, hash) = &pair[0];
+            let mut join = |left: &Hash, right: &Hash| {
+                visit((level, index / 2), [*left, *right]);
+                Hash::of(&[&left.0, &right.0])
+            };
             let parent = match pair.get(1) {
                 Some((_, right)) => join(hash, right),
                 None if index ^ 1 >= width => *hash,
@@ -75,7 +111,7 @@ pub fn root_from(
             Some((index / 2, parent))
         });
         known = above.collect::<Option<_>>()?;
-        width = width.div_ceil(2);
+        (width, level) = (width.div_ceil(2), level + 1);
     }
     siblings.next().is_none().then_some(known[0].1)
 }

@@ -12,11 +12,12 @@ use crate::{
 /// expire one after another.
 ///
 /// **Sign an attempt, even for a look-up, only after f + 1 validators have signed the absence of each
-/// earlier one.** Any node that is shown signed bytes can have them ordered.
+/// earlier one,** or once a committed block's time is past its expiry. Until then, any node that is shown
+/// the signed bytes can have them ordered.
 ///
 /// An absence covers every transfer with that sender, id and expiry, whatever its terms and signature.
-/// So if an attempt is in the ledger, nobody can get its absence, and nobody signs a later one. If an
-/// attempt is absent, it has expired, and a copy that a liar kept is useless. Two versions of one
+/// So if an attempt is in the ledger, nobody can get its absence, and nobody signs a later one in time. If
+/// an attempt is absent, it has expired, and a copy that a liar kept is useless. Two versions of one
 /// attempt expire together, so the ledger takes only one. None of this depends on a signer's clock or
 /// memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +61,10 @@ impl Order {
     /// The id of every attempt, and so of the payment in the ledger.
     pub fn transfer_id(&self) -> TransferId {
         self.transfer_id
+    }
+
+    pub fn payer(&self) -> AccountId {
+        self.from
     }
 
     /// The transfers that may be signed for it, each only once all before it are proved absent.

@@ -20,6 +20,9 @@ pub trait Ticket {
     fn is_cancelled(&self) -> bool {
         false
     }
+
+    /// A node has refused the transfer, or an older one of its sender that it waits behind.
+    fn on_refusal(&mut self, _code: Code) {}
 }
 
 impl Ticket for u64 {}

@@ -78,7 +78,7 @@ impl Overtaking {
     }
 
     /// The scout, if it is time to send it to more gateways. Call it at every tick.
-    pub fn scout_due<'a, T>(
+    pub fn scout_due<'a, T: super::Ticket>(
         &mut self,
         requests: impl Iterator<Item = &'a Request> + Clone,
         pending: &SlotMap<Key, Pending<T>>,

@@ -6,7 +6,7 @@ use rand::{Rng, RngExt};
 use tollway_protocol::{Code, SignedTransfer, Timestamp};
 
 use super::{
-    Action, Kind, Now, Order, RequestId,
+    Action, Kind, Now, Order, RequestId, Ticket,
     request::{Purpose, Request},
 };
 use crate::{Outcome, limits::REVISIT_ONE_IN};
@@ -65,7 +65,7 @@ impl Denial {
     }
 }
 
-impl<T> Pending<T> {
+impl<T: Ticket> Pending<T> {
     pub fn new(ticket: T, signed: SignedTransfer, order: Order, serial: u64) -> Self {
         Self {
             ticket,
@@ -103,6 +103,7 @@ impl<T> Pending<T> {
     /// It has given its turn to an older transfer, whose refusal it would have met too.
     pub fn wait_behind(&mut self, refusal: Option<Code>) {
         self.last_refusal = self.last_refusal.or(refusal);
+        refusal.into_iter().for_each(|code| self.ticket.on_refusal(code));
     }
 
     /// The node that it tried last may be the only one with room, so it passes over that no longer.
@@ -199,6 +200,7 @@ impl<T> Pending<T> {
 
     /// A node refused a submission of it.
     pub fn note_refusal(&mut self, code: Code) {
+        self.ticket.on_refusal(code);
         self.is_turned_away = true;
         if code.rules_out_this_copy() {
             self.forget_copy();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tollway_client::{Client, OrderOutcome};
+use tollway_client::{Client, OrderOutcome, Update};
 use tollway_protocol::{AccountId, Amount, Code, Order, Payee, Timestamp};
 
 use crate::{
@@ -68,10 +68,9 @@ async fn an_order_has_expired_once_every_attempt_is_proved_absent() {
     assert_eq!(submitted_expiries(&stage), Vec::from_iter(expiries));
 }
 
-/// Each call has time for several attempts, and none for all: `journal/bug-orders-start-over.md`.
+/// Each call has time for several attempts, and none for all.
 #[tokio::test]
-#[should_panic(expected = "every call starts over")]
-async fn known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired() {
+async fn calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired() {
     let slow = Script::Tamper(|_| std::thread::sleep(Duration::from_millis(10)));
     let stage = Stage::new(&[slow; 4]).await;
     let (order, client) = (order_of_age(&stage, 86_400), stage.client());
@@ -83,4 +82,60 @@ async fn known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_ex
         }
     }
     panic!("every call starts over");
+}
+
+/// A new process has no memory to go by, so the number of rounds decides whether its timeout is enough.
+#[tokio::test]
+async fn attempts_that_a_block_shows_to_have_expired_are_sent_together() {
+    let stage = Stage::new(&[Script::Honest; 4]).await;
+    let (order, client) = (order_of_age(&stage, 310), stage.client());
+    let OrderOutcome::Paid(payment) = pay(&client, &order).await else { panic!() };
+    let attempts = Vec::from_iter(order.attempts(client.spec()));
+    let world = stage.world();
+    let first_node =
+        |attempt| world.submitted.iter().find(|it| it.1.transfer == attempt).unwrap().0;
+    assert!(attempts[1..10].iter().all(|&attempt| first_node(attempt) == first_node(attempts[1])));
+    let paid = payment.signed.transfer.expires_at;
+    assert!(world.submitted.iter().all(|(_, signed)| signed.transfer.expires_at <= paid));
+}
+
+#[tokio::test]
+async fn an_order_that_an_expired_attempt_paid_is_found_and_no_live_one_is_signed() {
+    let stage =
+        Stage::new(&[Script::ClaimExpired(0), Script::Honest, Script::Honest, Script::Honest])
+            .await;
+    let (order, client) = (order_of_age(&stage, 310), stage.client());
+    let fifth = order.attempts(client.spec()).nth(4).unwrap();
+    let fifth = fifth.sign(client.spec(), &SEED.account_key(PAYER));
+    let time = stage.world().chain.tip().time;
+    stage.world().chain.commit(time, vec![(vec![fifth], vec![])]);
+
+    let OrderOutcome::Paid(payment) = pay(&client, &order).await else { panic!() };
+    assert_eq!(payment.signed, fifth);
+    let time = stage.world().chain.tip().time;
+    assert!(submitted_expiries(&stage).iter().all(|&expiry| expiry < time));
+}
+
+#[tokio::test]
+async fn an_unfunded_order_is_declined_for_now_and_holds_up_no_other() {
+    let stage = Stage::new(&[Script::Honest; 4]).await;
+    let (pauper, placed_at) = (AccountId(3), stage.world().chain.tip().time);
+    stage.world().unfunded.insert(pauper);
+    let order = |number: u32| {
+        let from = if number == 0 { pauper } else { PAYER };
+        let to = Payee::Account(AccountId(2));
+        let order = Order::new(&number.to_string(), placed_at, from, to, Amount(1)).unwrap();
+        (order, SEED.account_key(from).into())
+    };
+    let mut updates = stage.client().pay_each((0..50).map(order).collect(), PLENTY);
+    let mut heard = Vec::new();
+    while heard.len() < 50 {
+        heard.extend(updates.next().await.unwrap());
+    }
+    heard.sort_by_key(|(index, _)| *index);
+    assert_eq!(heard[0], (0, Update::Declined(Code::InsufficientReserve)));
+    assert!(heard[1..].iter().all(|(_, it)| matches!(it, Update::Done(OrderOutcome::Paid(_)))));
+
+    stage.world().unfunded.clear();
+    assert!(matches!(updates.outcomes().await[..], [OrderOutcome::Paid(_)]));
 }

@@ -5,8 +5,8 @@ use commonware_math::algebra::Additive;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use tollway_protocol::{
-    Absence, AccountId, Certificate, ChainSpec, Entry, Finalization, GenesisError, Header, Height,
-    Position, ProofError, ReceiptProof, StateSummary, decode, encode,
+    Absence, AccountId, Block, Certificate, ChainSpec, Entry, Finalization, GenesisError, Header,
+    Height, Position, ProofError, ReceiptProof, StateSummary, decode, encode,
 };
 
 use crate::{
@@ -43,6 +43,30 @@ fn a_certificate_gives_each_transfers_index_in_its_block() {
     assert_eq!(certificate.transfers, [10, 12, 14].map(transfer));
     let positions = certificate.verify(&committee.spec).unwrap();
     assert_eq!(positions, [3, 4, 6].map(|index| Position { height: Height(5), index }));
+}
+
+#[test]
+fn a_certificate_cut_down_to_one_transfer_is_the_one_that_a_node_would_make() {
+    let committee = Committee::new(0, 4);
+    let parent = committee.spec.genesis_header();
+    for width in [1, 2, 7, 8, 37] {
+        let batches = vec![(0, batch(0..width).into())];
+        let block = Block::seal(&parent, 1, parent.time, parent.carried, batches, Vec::new());
+        let (finality, held) = (committee.finality(block.header().clone()), &block.batches()[0]);
+        let prove = |slots: Vec<u16>| Certificate {
+            transfers: slots.iter().map(|&slot| held.transfers()[usize::from(slot)]).collect(),
+            inclusion: block.prove(finality.clone(), 0, slots),
+        };
+        for step in 1..4 {
+            let many = prove((0..u16::from(width)).step_by(step).collect());
+            for slot in 0..=u16::from(width) {
+                let position = Position { height: Height(1), index: slot.into() };
+                let alone = many.inclusion.slots.contains(&slot).then(|| prove(vec![slot]));
+                assert_eq!(many.only(position), alone);
+                assert_eq!(many.only(Position { height: Height(2), ..position }), None);
+            }
+        }
+    }
 }
 
 #[test]

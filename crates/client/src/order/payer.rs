@@ -1,0 +1,305 @@
+//! The task that takes one call's orders through their attempts.
+
+use std::{
+    num::NonZero,
+    sync::{Arc, LazyLock},
+    time::{Duration, SystemTime},
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Fuse, FusedFuture},
+};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, interval_at, sleep},
+};
+use tollway_protocol::{
+    ChainSpec, Order, SecretKey, SignedTransfer, Timestamp, Transfer, limits::ORDER_ATTEMPTS,
+};
+
+use super::{
+    OrderOutcome,
+    attempts::{Attempts, Step},
+};
+use crate::{
+    Client, Intake, Outcomes, Policy, Tag, Update,
+    limits::REQUEST_ROWS_MAX,
+    pipeline::{Report, Timeout},
+    submitter::Kind,
+    updates,
+};
+
+static CORES: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+
+struct Open {
+    attempts: Attempts,
+    key: Arc<SecretKey>,
+    phase: Phase,
+    is_declined: bool,
+    /// The caller has its outcome.
+    is_reported: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Its attempt may yet be ordered, so it is offered only until the caller's deadline.
+    Live,
+    /// By this machine's clock several attempts have expired. It waits for a block to prove that.
+    Dating,
+    /// Its attempts can no longer be ordered. They are looked for even past the caller's deadline, so
+    /// that the next call starts further on.
+    Past,
+    Done,
+}
+
+struct Unsigned {
+    tag: Tag,
+    transfer: Transfer,
+    key: Arc<SecretKey>,
+    phase: Phase,
+}
+
+struct Payer {
+    client: Client,
+    orders: Vec<Open>,
+    updates: Option<updates::Sender<OrderOutcome>>,
+    unreported: usize,
+    unfinished: usize,
+    to_sign: mpsc::UnboundedSender<Unsigned>,
+    /// That of the latest block which this call has verified.
+    block_time: Timestamp,
+    dating: Vec<usize>,
+    reading_time: Fuse<BoxFuture<'static, Timestamp>>,
+    is_late: bool,
+}
+
+pub async fn run(
+    client: Client,
+    orders: Vec<(Order, Arc<SecretKey>)>,
+    timeout: Duration,
+    updates: updates::Sender<OrderOutcome>,
+) {
+    let (intake, outcomes) = client.open(Kind::Submit, timeout);
+    let (to_sign, unsigned) = mpsc::unbounded_channel();
+    let open = |(order, key)| Open {
+        attempts: Attempts::new(order, client.absences.get(client.spec(), &order)),
+        key,
+        phase: Phase::Live,
+        is_declined: false,
+        is_reported: false,
+    };
+    let payer = Payer {
+        unreported: orders.len(),
+        unfinished: orders.len(),
+        orders: orders.into_iter().map(open).collect(),
+        updates: Some(updates),
+        to_sign,
+        block_time: Timestamp(0),
+        dating: Vec::new(),
+        reading_time: Fuse::terminated(),
+        is_late: false,
+        client: client.clone(),
+    };
+    // Sending may wait for outcomes to be read, so the two run side by side.
+    tokio::select! {
+        () = payer.run(outcomes, timeout) => {}
+        () = sign_and_send(client.spec(), unsigned, intake.with_declines()) => {}
+    }
+}
+
+impl Payer {
+    async fn run(mut self, mut outcomes: Outcomes, timeout: Duration) {
+        let spec = self.client.spec().clone();
+        let epochs = || (spec.begun_epoch().number(), spec.newest_epoch().number());
+        let (mut signed_for, period) = (epochs(), spec.newest_epoch().rules().block_interval());
+        let mut ticks = interval_at(Instant::now() + period, period);
+        let mut deadline = std::pin::pin!(sleep(timeout));
+        for index in 0..self.orders.len() {
+            self.take(index, self.orders[index].attempts.step());
+        }
+        while self.unfinished > 0 {
+            let updates = self.updates.clone();
+            tokio::select! {
+                Some(()) = async { updates?.closed().await.into() } => return,
+                () = &mut deadline, if !self.is_late => self.on_deadline(),
+                time = &mut self.reading_time => self.on_block_time(time),
+                _ = ticks.tick() => if signed_for != epochs() {
+                    signed_for = epochs();
+                    self.on_new_fees();
+                },
+                Some(report) = outcomes.next_report() => self.on_report(report),
+            }
+        }
+    }
+
+    fn on_report(&mut self, report: Report) {
+        match report {
+            Report::Declined(tag, code) => {
+                let index = untag(tag).0;
+                let open = &mut self.orders[index];
+                if let Some(updates) = &self.updates
+                    && !open.is_reported
+                    && !std::mem::replace(&mut open.is_declined, true)
+                {
+                    _ = updates.send((index, Update::Declined(code)));
+                }
+            }
+            Report::Delivered(delivered, _capacity) => {
+                for delivered in delivered {
+                    let (index, attempt) = untag(delivered.tag);
+                    if self.orders[index].phase != Phase::Done {
+                        let step = self.orders[index].attempts.hear(attempt, delivered.outcome);
+                        self.take(index, step);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Live attempts end by themselves at this time, each with its last refusal.
+    fn on_deadline(&mut self) {
+        self.is_late = true;
+        for index in 0..self.orders.len() {
+            if self.orders[index].phase != Phase::Live {
+                self.report(index, self.orders[index].attempts.unknown());
+            }
+        }
+    }
+
+    fn on_block_time(&mut self, time: Timestamp) {
+        self.block_time = self.block_time.max(time);
+        for index in std::mem::take(&mut self.dating) {
+            self.begin_round(index);
+        }
+    }
+
+    /// Two versions of an attempt share an id and an expiry, so the ledger takes only one.
+    fn on_new_fees(&mut self) {
+        for index in 0..self.orders.len() {
+            if self.orders[index].phase == Phase::Live && !self.is_late {
+                self.sign(index);
+            }
+        }
+    }
+
+    fn take(&mut self, index: usize, step: Step) {
+        let (spec, open) = (self.client.spec(), &mut self.orders[index]);
+        self.client.absences.note(spec, &open.attempts.order, open.attempts.absent());
+        match step {
+            Step::Wait => {}
+            Step::Done(outcome) => self.finish(index, outcome),
+            // Most orders are paid by their first attempt, so that one always goes alone.
+            Step::SignMore
+                if open.attempts.absent() > 0
+                    && open.attempts.expired_by(spec, self.block_time) == 0
+                    && open.attempts.expired_by(spec, SystemTime::now().into()) > 1 =>
+            {
+                open.phase = Phase::Dating;
+                self.dating.push(index);
+                if self.reading_time.is_terminated() {
+                    self.reading_time = block_time(self.client.clone()).boxed().fuse();
+                }
+                self.report_if_late(index);
+            }
+            Step::SignMore => self.begin_round(index),
+        }
+    }
+
+    fn begin_round(&mut self, index: usize) {
+        let (spec, open) = (self.client.spec(), &mut self.orders[index]);
+        if open.attempts.expired_by(spec, self.block_time) > 0 {
+            open.phase = Phase::Past;
+        } else if self.is_late {
+            let unknown = open.attempts.unknown();
+            return self.finish(index, unknown);
+        } else {
+            open.phase = Phase::Live;
+        }
+        open.attempts.advance(spec, self.block_time);
+        self.sign(index);
+        self.report_if_late(index);
+    }
+
+    fn sign(&mut self, index: usize) {
+        let Open { attempts, key, phase, .. } = &mut self.orders[index];
+        for attempt in attempts.sign() {
+            let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
+            _ = self.to_sign.send(Unsigned {
+                tag: index as Tag * ORDER_ATTEMPTS + Tag::from(attempt),
+                transfer: transfer.expect("a round ends with the last attempt"),
+                key: key.clone(),
+                phase: *phase,
+            });
+        }
+    }
+
+    fn finish(&mut self, index: usize, outcome: OrderOutcome) {
+        self.orders[index].phase = Phase::Done;
+        self.unfinished -= 1;
+        self.report(index, outcome);
+    }
+
+    fn report_if_late(&mut self, index: usize) {
+        if self.is_late {
+            self.report(index, self.orders[index].attempts.unknown());
+        }
+    }
+
+    fn report(&mut self, index: usize, outcome: OrderOutcome) {
+        if std::mem::replace(&mut self.orders[index].is_reported, true) {
+            return;
+        }
+        if let Some(updates) = &self.updates {
+            _ = updates.send((index, Update::Done(outcome)));
+        }
+        self.unreported -= 1;
+        if self.unreported == 0 {
+            self.updates = None;
+        }
+    }
+}
+
+/// The order's index, and the attempt's number.
+fn untag(tag: Tag) -> (usize, u32) {
+    ((tag / ORDER_ATTEMPTS) as usize, (tag % ORDER_ATTEMPTS) as u32)
+}
+
+/// If no block is proved, the attempts go one by one.
+async fn block_time(client: Client) -> Timestamp {
+    let block = client.latest_block(crate::limits::READ_TIMEOUT).await;
+    block.map(|block| block.time).unwrap_or_default()
+}
+
+/// Signs on all cores, only as fast as the pipeline takes the transfers, and keeps their order.
+async fn sign_and_send(
+    spec: &Arc<ChainSpec>,
+    mut unsigned: mpsc::UnboundedReceiver<Unsigned>,
+    live: Intake,
+) {
+    let past = live.with_timeout(Timeout::PerTransfer(Policy::default().timeout));
+    let unsigned = futures::stream::poll_fn(|context| {
+        let mut rows = Vec::new();
+        let count = unsigned.poll_recv_many(context, &mut rows, REQUEST_ROWS_MAX);
+        count.map(|count| (count > 0).then_some(rows))
+    });
+    let mut signed = unsigned.map(|rows| sign(spec.clone(), rows)).buffered(*CORES);
+    while let Some(rows) = signed.next().await {
+        let (live_rows, past_rows): (Vec<_>, Vec<_>) =
+            rows.into_iter().partition(|(phase, _)| *phase == Phase::Live);
+        live.send(live_rows.into_iter().map(|(_, row)| row)).await;
+        past.send(past_rows.into_iter().map(|(_, row)| row)).await;
+    }
+}
+
+async fn sign(spec: Arc<ChainSpec>, rows: Vec<Unsigned>) -> Vec<(Phase, (Tag, SignedTransfer))> {
+    let is_single = rows.len() == 1;
+    let sign = move |row: Unsigned| (row.phase, (row.tag, row.transfer.sign(&spec, &row.key)));
+    let sign_all = move || rows.into_iter().map(sign).collect();
+    if is_single {
+        return sign_all();
+    }
+    // It fails only if the runtime is shutting down.
+    tokio::task::spawn_blocking(sign_all).await.unwrap_or_default()
+}
