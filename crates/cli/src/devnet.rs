@@ -101,8 +101,10 @@ async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Resu
     let demo = options.demo.then(|| Demo::new(client.clone(), folder.test_seed()?)).transpose()?;
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };
+    let lacks_followers = cluster.nodes.len() == client.spec().genesis().validators.len();
     for node in cluster.nodes {
-        running.nodes.push(RunningNode { pid: nodes.start(dir.join(&node.dir))?, node });
+        let pid = nodes.start(dir.join(&node.dir), lacks_followers.then_some("--statements"))?;
+        running.nodes.push(RunningNode { pid, node });
     }
     tokio::select! {
         () = all_ready(&client) => {}
@@ -138,9 +140,9 @@ struct Nodes {
 }
 
 impl Nodes {
-    fn start(&mut self, dir: PathBuf) -> Result<u32> {
+    fn start(&mut self, dir: PathBuf, option: Option<&str>) -> Result<u32> {
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["node", "--until-stdin-closes", "--dir"]).arg(&dir);
+        command.args(["node", "--until-stdin-closes", "--dir"]).arg(&dir).args(option);
         if std::env::var_os("TOLLWAY_LOG").is_none() {
             command.env("TOLLWAY_LOG", "error,tollway=warn");
         }

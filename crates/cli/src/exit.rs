@@ -8,7 +8,8 @@ Exit codes:
   3  the network refused, and nothing changed
   4  the outcome is not known: ask again before signing anew
   5  a proof does not hold
-  6  another payment has this one's order or id: do not sign it anew";
+  6  another payment has this one's order or id: do not sign it anew
+  7  some orders of a batch will never be paid, and the others are";
 
 /// Attach one to an error with [`anyhow::Context::context`] to choose the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +24,8 @@ pub enum Exit {
     Unproven = 5,
     #[error("another payment has its id")]
     Duplicate = 6,
+    #[error("not every order was paid")]
+    Partial = 7,
 }
 
 impl Exit {

@@ -7,13 +7,14 @@ use std::{
 
 use tokio::sync::Mutex;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Header, Height, Payee, Position, Receipt, SignedTransfer,
-    Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Header, Height, Payee, Receipt, ReceiptProof,
+    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
+    feed::PageSize,
     order::Absences,
     per_runtime::PerRuntime,
     pipeline::{Handle, Report, Timeout},
@@ -27,7 +28,8 @@ use crate::{
 pub struct Client {
     spec: Arc<ChainSpec>,
     nodes: Arc<[Node]>,
-    reader: Arc<Reader>,
+    pub(crate) reader: Arc<Reader>,
+    pub(crate) page_size: Arc<PageSize>,
     driver: Arc<PerRuntime<Handle>>,
     latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
     pub(crate) absences: Arc<Absences>,
@@ -67,6 +69,7 @@ impl Client {
     fn of_nodes(spec: Arc<ChainSpec>, nodes: Vec<Node>) -> Self {
         Self {
             reader: Reader::new(&spec, &nodes).into(),
+            page_size: PageSize::new().into(),
             spec,
             nodes: nodes.into(),
             driver: PerRuntime::new().into(),
@@ -153,28 +156,50 @@ impl Client {
     ) -> Result<api::Account, Error> {
         let began_at = Instant::now();
         let left = || timeout.saturating_sub(began_at.elapsed());
-        // One node's denial must not pass for the answer, even when no other node gives one.
-        let unproved = |error: Error| match error.code() {
-            Some(Code::UnknownAccount) => Error::TimedOut,
-            _ => error,
+        let state = self.state_deciding(account, min_height, timeout).await?;
+        if account.0 >= state.accounts {
+            return Err(Error::Refused(api::Problem::new(Code::UnknownAccount, 0).into()));
+        }
+        let min_height = min_height.unwrap_or_default().max(state.height);
+        let found = if self.may_see_proofs() {
+            let query = api::AccountQuery { min_height: Some(min_height), proof: true };
+            let read = |node: Node| async move { node.account(account, query).await };
+            self.reader.any(left(), None, read).await
+        } else {
+            self.attested_balance(account, min_height, left()).await
         };
-        let mut state = self.latest_block(left()).await.map_err(unproved)?.carried;
-        while account.0 >= state.accounts {
-            if Some(state.height) >= min_height {
-                return Err(Error::Refused(api::Problem::new(Code::UnknownAccount, 0).into()));
+        found.map_err(Error::unless_unproved)
+    }
+
+    /// A fresh state that has the account, or that lacks it at `min_height` or later.
+    pub(crate) async fn state_deciding(
+        &self,
+        account: AccountId,
+        min_height: Option<Height>,
+        timeout: Duration,
+    ) -> Result<StateSummary, Error> {
+        let began_at = Instant::now();
+        let left = || timeout.saturating_sub(began_at.elapsed());
+        loop {
+            let state = self.latest_block(left()).await.map_err(Error::unless_unproved)?.carried;
+            if account.0 < state.accounts || Some(state.height) >= min_height {
+                return Ok(state);
             }
             tokio::time::sleep(self.spec.newest_epoch().rules().block_interval().min(left())).await;
-            state = self.latest_block(left()).await.map_err(unproved)?.carried;
         }
-        if self.nodes[0].signer().is_some_and(|signer| !signer.may_see_proofs()) {
-            let min_height = min_height.unwrap_or_default().max(state.height);
-            let attested = attested::balance(&self.spec, &self.nodes, account, min_height, left());
-            return attested.await.map_err(unproved);
-        }
-        let query =
-            api::AccountQuery { min_height: min_height.max(Some(state.height)), proof: true };
-        let read = |node: Node| async move { node.account(account, query).await };
-        self.reader.any(left(), None, read).await.map_err(unproved)
+    }
+
+    pub(crate) fn may_see_proofs(&self) -> bool {
+        self.nodes[0].signer().is_none_or(Signer::may_see_proofs)
+    }
+
+    pub(crate) async fn attested_balance(
+        &self,
+        account: AccountId,
+        min_height: Height,
+        timeout: Duration,
+    ) -> Result<api::Account, Error> {
+        attested::balance(&self.spec, &self.nodes, account, min_height, timeout).await
     }
 
     /// How far a transfer has come, verified as [`Node::transfer`] says. It has a receipt only once
@@ -200,12 +225,21 @@ impl Client {
         signed: &SignedTransfer,
         timeout: Duration,
     ) -> Result<Receipt, Error> {
+        self.proved_receipt(signed, timeout).await.map(|(receipt, _)| receipt)
+    }
+
+    pub(crate) async fn proved_receipt(
+        &self,
+        signed: &SignedTransfer,
+        timeout: Duration,
+    ) -> Result<(Receipt, ReceiptProof), Error> {
         let signed = *signed;
         let read = |node: Node| async move {
             let report = node.shown_transfer(&signed).await?;
             let is_settled =
                 report.status == Stage::Settled && report.transfer == Some(signed.into());
-            report.receipt.filter(|_| is_settled).ok_or(Error::TimedOut)
+            let proved = report.receipt.zip(report.receipt_proof.map(|proof| proof.0));
+            proved.filter(|_| is_settled).ok_or(Error::TimedOut)
         };
         self.reader.any(timeout, None, read).await
     }
@@ -226,16 +260,14 @@ impl Client {
         Ok(header)
     }
 
-    /// The feed's page at `cursor`, checked as [`Node::feed`] says. Waits for one that is yet to
-    /// come, and fails with [`Code::Pruned`] if no node keeps it.
-    pub async fn feed(
-        &self,
-        cursor: Position,
-        limit: Option<u32>,
-        timeout: Duration,
-    ) -> Result<api::FeedPage, Error> {
-        let read = |node: Node| async move { node.feed(cursor, limit).await };
-        self.reader.any(timeout, Some(Code::Pruned), read).await
+    /// Why no node can be reached, such as a certificate that is not trusted, if the last request to each
+    /// that was tried failed. An [`Outcome::Unknown`] with no refusal may have this for its cause.
+    pub fn why_unreachable(&self) -> Option<String> {
+        let mut cause = None;
+        for contact in self.nodes.iter().filter_map(Node::last_contact) {
+            cause = Some(contact.err()?);
+        }
+        cause
     }
 
     fn run(

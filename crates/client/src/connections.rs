@@ -6,7 +6,7 @@
 use std::{
     error::Error as _,
     sync::{
-        Arc,
+        Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -49,6 +49,8 @@ pub(crate) struct Route {
     negotiates: AtomicBool,
     has_spoken_http2: AtomicBool,
     is_proxied: AtomicBool,
+    /// Whether the last request got any answer, or why not.
+    last_contact: Mutex<Option<Result<(), String>>>,
     /// For each pool, the places that a proxy is sure to have on its connection.
     places: [Arc<Semaphore>; limits::PROXY_CONNECTIONS_MAX],
 }
@@ -86,13 +88,29 @@ impl Route {
             negotiates: has_tls.into(),
             has_spoken_http2: false.into(),
             is_proxied: false.into(),
+            last_contact: Mutex::default(),
             places,
         })
     }
 
+    pub async fn send(
+        &self,
+        reuse: Reuse,
+        request: impl Fn(&Client) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        let sent = self.send_by_any_protocol(reuse, request).await;
+        let contact = sent.as_ref().map(drop).map_err(Error::with_causes);
+        *self.last_contact.lock().unwrap_or_else(PoisonError::into_inner) = Some(contact);
+        sent
+    }
+
+    pub fn last_contact(&self) -> Option<Result<(), String>> {
+        self.last_contact.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     /// Without TLS it tries HTTP/2 first. If that has never worked and fails, it turns to HTTP/1.1,
     /// and keeps to that for as long as a proxy answers.
-    pub async fn send(
+    async fn send_by_any_protocol(
         &self,
         reuse: Reuse,
         request: impl Fn(&Client) -> RequestBuilder,

@@ -46,6 +46,21 @@ impl Error {
         }
     }
 
+    /// The message, followed by those of its causes.
+    pub fn with_causes(&self) -> String {
+        let this: &dyn std::error::Error = self;
+        let causes = std::iter::successors(Some(this), |&cause| cause.source());
+        Vec::from_iter(causes.map(ToString::to_string)).join(": ")
+    }
+
+    /// One node's denial of an account must not pass for the answer, even when no other node gives one.
+    pub(crate) fn unless_unproved(self) -> Self {
+        match self.code() {
+            Some(Code::UnknownAccount) => Self::TimedOut,
+            _ => self,
+        }
+    }
+
     /// Whether the node said something that no honest node would.
     pub fn is_lie(&self) -> bool {
         matches!(

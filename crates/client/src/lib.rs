@@ -4,6 +4,7 @@
 //!   reports each decline and outcome as it happens.
 //! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
 //!   work. [`Client::pipeline`] does the same for an endless flow.
+//! - [`Client::open_accounts`], [`Client::balances`], [`Client::receipts`] and [`Client::entries`] work in bulk.
 //! - [`Node`] makes one attempt at one node, and shows each verified [`Answer`].
 //! - [`submitter`] and [`AnswerChecker`] are the retries and the checks with no I/O, for another
 //!   transport or a simulation.
@@ -37,9 +38,11 @@
 
 mod attempt;
 mod attested;
+mod bulk;
 mod client;
 mod connections;
 mod error;
+mod feed;
 mod limits;
 mod node;
 mod order;
@@ -54,6 +57,7 @@ mod timing;
 mod updates;
 
 pub use attempt::{Answer, AnswerChecker, Attempt};
+pub use bulk::Opening;
 pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;

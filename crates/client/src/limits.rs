@@ -62,8 +62,14 @@ pub const ANSWER_GRACE: Duration = Duration::from_secs(10);
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A read waits one block interval before it asks another node too, and this many times longer for
-/// each copy of it that is known to be slow.
+/// each honest node that is known to be slow.
 pub const READ_PATIENCE_FACTOR: u32 = 4;
+
+/// The requests that one call for many balances or receipts has under way.
+pub const BULK_READS_MAX: usize = 16;
+
+/// However slow the link, a page of the feed may have so many entries.
+pub const PAGE_ENTRIES_MIN: u32 = 128;
 
 /// How long a node may take over a block's transfers, all balances, or a page of the feed or a statement.
 pub const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);

@@ -1,11 +1,12 @@
 //! One node's HTTP API. What comes with a proof is checked, and the rest is the node's word.
 
+mod bulk;
 mod epochs;
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -40,8 +41,8 @@ pub struct Node {
     route: Arc<Route>,
     signer: Option<Arc<Signer>>,
     verifier: Arc<Verifier>,
-    /// Set when the node begins to answer a read.
-    is_answering: Option<Arc<AtomicBool>>,
+    /// Counts the bytes of the answer to a read.
+    received: Option<Arc<AtomicUsize>>,
     /// Held while epochs are fetched from this node, so that many answers cause one request.
     learning: Arc<Mutex<()>>,
     single_use_permits: Arc<Semaphore>,
@@ -81,7 +82,7 @@ impl Node {
             route,
             signer: None,
             verifier,
-            is_answering: None,
+            received: None,
             learning: Arc::default(),
             single_use_permits,
             single_use: None,
@@ -132,9 +133,13 @@ impl Node {
         self.signer.as_deref()
     }
 
-    /// The same node, which sets the flag when it begins to answer a read.
-    pub(crate) fn watched(&self, is_answering: Arc<AtomicBool>) -> Self {
-        Self { is_answering: Some(is_answering), ..self.clone() }
+    /// The same node, which counts the bytes of its answers to reads.
+    pub(crate) fn watched(&self, received: Arc<AtomicUsize>) -> Self {
+        Self { received: Some(received), ..self.clone() }
+    }
+
+    pub(crate) fn last_contact(&self) -> Option<Result<(), String>> {
+        self.route.last_contact()
     }
 
     /// The same node for one request, over a new connection unless too many are open. Keep it
@@ -421,10 +426,9 @@ impl Node {
     async fn json<T: DeserializeOwned>(&self, read: Read<'_, impl Serialize>) -> Result<T, Error> {
         let response = tokio::time::timeout(limits::READ_TIMEOUT, self.get(read)).await;
         let response = response.map_err(|_| Error::TimedOut)??;
-        if let Some(is_answering) = &self.is_answering {
-            is_answering.store(true, Ordering::Relaxed);
-        }
-        parse(response).await
+        let bytes =
+            counted_body(response, limits::JSON_BYTES_MAX, self.received.as_deref()).await?;
+        Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
     }
 
     async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {
@@ -460,14 +464,25 @@ async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
     Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
 }
 
+async fn body(response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
+    counted_body(response, bytes_max, None).await
+}
+
 /// The node may be hostile, so no answer is read without a bound.
-async fn body(mut response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
+async fn counted_body(
+    mut response: Response,
+    bytes_max: usize,
+    received: Option<&AtomicUsize>,
+) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if bytes.len() + chunk.len() > bytes_max {
             return Err(Malformed("length").into());
         }
         bytes.extend_from_slice(&chunk);
+        if let Some(received) = received {
+            received.fetch_add(chunk.len(), Ordering::Relaxed);
+        }
     }
     Ok(bytes)
 }

@@ -35,6 +35,14 @@ pub enum OrderOutcome {
 }
 
 impl OrderOutcome {
+    /// What the ledger has for the order, on whatever terms.
+    pub fn payment(&self) -> Option<&Payment> {
+        match self {
+            Self::Paid(payment) | Self::Conflict(payment) => Some(payment),
+            _ => None,
+        }
+    }
+
     /// For an order of which `payment` is an attempt.
     pub fn of_payment(order: &Order, payment: Payment) -> Self {
         if order.is_paid_by(&payment.signed.transfer) {

@@ -1,10 +1,12 @@
 //! Reading from nodes of which some are down, slow or lying.
 
+mod race;
+
 use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -13,11 +15,8 @@ use rand::seq::SliceRandom;
 use tokio::{task::JoinSet, time::sleep};
 use tollway_protocol::{ChainSpec, Code};
 
-use crate::{
-    Error, Node,
-    limits::{READ_PATIENCE_FACTOR, READ_TIMEOUT},
-    timing::Timing,
-};
+use self::race::Race;
+use crate::{Error, Node, timing::Timing};
 
 pub(crate) struct Reader {
     /// Shuffled, since the nodes that fail may be neighbours in the caller's list.
@@ -58,25 +57,26 @@ impl Reader {
         let mut deniers = vec![false; count];
         let mut failure = Error::TimedOut;
         let search = async {
-            let mut line = (0..count).cycle().skip(self.first.load(Relaxed));
+            let mut race =
+                Race::new(count, self.first.load(Relaxed), self.faults, self.timing.interval);
             let (mut readings, mut asked) = (JoinSet::new(), BTreeMap::new());
             for turn in 1.. {
-                if let Some(number) = line.by_ref().take(count).find(|it| !asked.contains_key(it)) {
-                    let is_answering = Arc::new(AtomicBool::new(false));
-                    let reading = read(self.nodes[number].watched(is_answering.clone()));
+                if let Some(number) = race.ask() {
+                    let received = Arc::new(AtomicUsize::new(0));
+                    let reading = read(self.nodes[number].watched(received.clone()));
                     let sent_at = Instant::now();
-                    readings.spawn(async move { (number, reading.await, sent_at.elapsed()) });
-                    asked.insert(number, is_answering);
+                    let task =
+                        readings.spawn(async move { (number, reading.await, sent_at.elapsed()) });
+                    asked.insert(number, (received, task));
                 }
-                let (asked_at, mut ended) = (Instant::now(), None);
-                // The patience grows if a node begins to answer meanwhile.
-                while ended.is_none()
-                    && let Some(left) = self.patience(&asked).checked_sub(asked_at.elapsed())
-                {
-                    ended = tokio::time::timeout(left, readings.join_next()).await.ok();
-                }
-                let Some(Some(Ok((number, result, took)))) = ended else { continue };
-                asked.remove(&number);
+                let asked_at = Instant::now();
+                let ended = tokio::time::timeout(race.patience(), next_ended(&mut readings)).await;
+                let Ok((number, result, took)) = ended else {
+                    let losers = race.on_stall(|number| asked[&number].0.load(Relaxed));
+                    losers.iter().for_each(|number| asked[number].1.abort());
+                    continue;
+                };
+                race.on_end(number);
                 let error = match result {
                     // Otherwise a liar could keep every read, and answer each as late as it dares.
                     Ok(answer) if took > self.timing.interval => return Some((number + 1, answer)),
@@ -111,13 +111,15 @@ impl Reader {
     fn enough(&self) -> usize {
         self.nodes.len().min(self.faults + 1)
     }
+}
 
-    /// How long to wait before one more node is asked. Answers share the client's link, so each that
-    /// is under way slows the others. And once more than f nodes are silent, an honest one is slow.
-    fn patience(&self, asked: &BTreeMap<usize, Arc<AtomicBool>>) -> Duration {
-        let answering = asked.values().filter(|is_answering| is_answering.load(Relaxed)).count();
-        let slow = answering.max(asked.len().saturating_sub(self.faults));
-        let factor = READ_PATIENCE_FACTOR.saturating_pow(slow as u32);
-        self.timing.interval.saturating_mul(factor).min(READ_TIMEOUT)
+/// It passes over the readings that were stopped.
+async fn next_ended<T: 'static>(readings: &mut JoinSet<T>) -> T {
+    loop {
+        match readings.join_next().await {
+            Some(Ok(ended)) => return ended,
+            Some(Err(_)) => {}
+            None => std::future::pending().await,
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The commands of someone who has an account.
 
+mod batch;
 pub mod ended;
 mod look;
 mod order;
@@ -36,11 +37,15 @@ pub enum Command {
     #[command(after_help = pay::HELP)]
     Pay {
         /// The account to pay.
-        #[arg(long, value_name = "ACCOUNT")]
-        to: AccountId,
+        #[arg(long, value_name = "ACCOUNT", required_unless_present = "batch")]
+        to: Option<AccountId>,
         /// How much, in minor units. The fee comes on top.
-        #[arg(long)]
-        amount: Amount,
+        #[arg(long, required_unless_present = "batch")]
+        amount: Option<Amount>,
+        /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
+        /// can be run again. A public key in `to` opens an account.
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "order", "placed_at", "in_export", "save"])]
+        batch: Option<PathBuf>,
         #[command(flatten)]
         options: pay::Options,
     },
@@ -82,7 +87,11 @@ pub enum Command {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Pay { to, amount, options } => {
+        Command::Pay { batch: Some(file), options, .. } => {
+            batch::pay(&file, options.key.as_ref(), &options.connection, output).await
+        }
+        Command::Pay { to, amount, options, .. } => {
+            let (to, amount) = to.zip(amount).context("give --to and --amount")?;
             pay::pay(Payee::Account(to), amount, options, output).await
         }
         Command::Open { owner, amount, options } => {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::Args;
+use clap::{Args, builder::ArgPredicate};
 use serde::Serialize;
 use tollway_client::{Client, Holder, Node, Outcome};
 use tollway_node::process::{durable, read_json, secret_file};
@@ -71,11 +71,12 @@ const SEARCH_HEAD_START: Duration = Duration::from_secs(1);
 #[group(skip)]
 pub struct Options {
     /// The account that pays.
-    #[arg(long, value_name = "ACCOUNT")]
+    // A batch names its payers itself, and does not read this.
+    #[arg(long, value_name = "ACCOUNT", default_value_if("batch", ArgPredicate::IsPresent, "0"))]
     from: AccountId,
     /// The file with that account's secret key. A test network's folder has every first account's.
     #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
-    key: Option<PathBuf>,
+    pub(super) key: Option<PathBuf>,
     /// Your own name for this payment. With the payer and --placed-at, it says which order this is.
     #[arg(long, value_name = "ID", requires = "placed_at")]
     order: Option<String>,

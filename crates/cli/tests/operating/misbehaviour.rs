@@ -59,7 +59,12 @@ fn two_faced(link: Link, host: &Host, Setup { spec, secret, .. }: &mut Setup) ->
 #[tokio::test]
 async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_only_genesis() {
     if let Some(dir) = std::env::var_os(LIAR_DIR) {
-        let options = Options { dir: dir.into(), threads: None, until_stdin_closes: false };
+        let options = Options {
+            dir: dir.into(),
+            threads: None,
+            until_stdin_closes: false,
+            statements: false,
+        };
         let node =
             std::thread::spawn(move || process::run(&options, two_faced, |router, _| router));
         return drop(node.join());

@@ -205,7 +205,12 @@ async fn a_node_that_cannot_write_exits_with_a_failure_and_says_why() {
 async fn a_panic_in_any_task_ends_the_process() {
     const NODE_DIR: &str = "TOLLWAY_TEST_PANICKING_NODE";
     if let Some(dir) = std::env::var_os(NODE_DIR) {
-        let options = Options { dir: dir.into(), threads: None, until_stdin_closes: false };
+        let options = Options {
+            dir: dir.into(),
+            threads: None,
+            until_stdin_closes: false,
+            statements: false,
+        };
         let plant = |router, _: &_| {
             tokio::spawn(async { panic!("planted") });
             router

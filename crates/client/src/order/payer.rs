@@ -8,7 +8,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, Fuse, FusedFuture},
+    future::{BoxFuture, Fuse, FusedFuture, OptionFuture},
 };
 use tokio::{
     sync::mpsc,
@@ -122,7 +122,7 @@ impl Payer {
         while self.unfinished > 0 {
             let updates = self.updates.clone();
             tokio::select! {
-                Some(()) = async { updates?.closed().await.into() } => return,
+                Some(()) = OptionFuture::from(updates.as_ref().map(|it| it.closed())) => return,
                 () = &mut deadline, if !self.is_late => self.on_deadline(),
                 time = &mut self.reading_time => self.on_block_time(time),
                 _ = ticks.tick() => if signed_for != epochs() {

@@ -75,6 +75,12 @@ pub struct Options {
     // entry concerns it.
     #[arg(long)]
     pub until_stdin_closes: bool,
+    /// Keep statements even on a validator.
+    //
+    // It lets a network with no follower serve them. It is off because their writes compete with votes. Give
+    // it on a test network, as `devnet` does. See `journal/statements-and-feed.md`.
+    #[arg(long, hide = true)]
+    pub statements: bool,
 }
 
 /// Runs a node until it is told to stop, or cannot go on. After an error the caller has a moment to report
@@ -164,7 +170,8 @@ fn run_until_stopped(
                 host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
             }
             host.collect(metrics::NetworkMetrics(node.clone(), refusals));
-            let statements = config.history.statements.then(|| data.join("statements"));
+            let keeps_statements = config.history.statements || options.statements;
+            let statements = keeps_statements.then(|| data.join("statements"));
             let gateway = Gateway::start_with(node.clone(), config.privacy());
             let server = http::Server::new(gateway.clone(), resources);
             let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Attestation, BalanceProof, Code, Height, PublicKey,
-    api::{Account, AccountQuery, Hex},
+    AccountId, Attestation, BalanceProof, Code, Finality, Height, PublicKey,
+    api::{Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
 };
 
 use super::{ReadLimiter, tips};
@@ -17,14 +17,7 @@ pub async fn read(
     account: AccountId,
     query: AccountQuery,
 ) -> Result<(Account, Arc<Tip>), Code> {
-    let state_of = |tip: &Tip| match query.proof {
-        true => tip.settled.clone().map(|(state, finality)| (state, Some(finality))),
-        false => Some((tip.executed.clone(), None)),
-    };
-    let height_of = |tip: &Tip| state_of(tip).map(|(state, _)| state.height());
-    let tip = tips::fresh(node, query.min_height.unwrap_or_default(), height_of).await?;
-    let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
-
+    let (tip, state, finality) = fresh_state(node, query).await?;
     let path = state.prove(account).map_err(|damage| damaged(node, damage))?;
     let key = state.key(account).map_err(|damage| node.report_damaged_key(damage));
     let key = key.map_err(|()| Code::NotReady)?;
@@ -43,6 +36,45 @@ pub async fn read(
         proof: finality.map(prove).map(Hex),
     };
     Ok((answer, tip))
+}
+
+pub async fn read_many(
+    node: &Node,
+    limiter: &ReadLimiter,
+    BalancesQuery { numbers, min_height, proof }: BalancesQuery,
+) -> Result<Balances, Code> {
+    let (_, state, finality) = fresh_state(node, AccountQuery { min_height, proof }).await?;
+    if numbers.0.iter().any(|account| account.0 >= state.accounts()) {
+        return Err(Code::UnknownAccount);
+    }
+    let read = move || {
+        let mut answer = Balances { balances: Vec::new(), proofs: Vec::new() };
+        for account in numbers.0 {
+            let found = state.prove(account).map_err(|damage| damage.to_string())?;
+            let (path, balance) = found.zip(state.balance(account)).expect("the state has it");
+            answer.balances.push(Balance { account, balance, height: state.height() });
+            let prove =
+                |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
+            answer.proofs.extend(finality.clone().map(prove).map(Hex));
+        }
+        Ok(answer)
+    };
+    limiter.compute(read).await.map_err(|damage: String| damaged(node, damage))
+}
+
+/// For a proof it is a settled state, with the block that carries it.
+async fn fresh_state(
+    node: &Node,
+    query: AccountQuery,
+) -> Result<(Arc<Tip>, State, Option<Finality>), Code> {
+    let state_of = |tip: &Tip| match query.proof {
+        true => tip.settled.clone().map(|(state, finality)| (state, Some(finality))),
+        false => Some((tip.executed.clone(), None)),
+    };
+    let height_of = |tip: &Tip| state_of(tip).map(|(state, _)| state.height());
+    let tip = tips::fresh(node, query.min_height.unwrap_or_default(), height_of).await?;
+    let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
+    Ok((tip, state, finality))
 }
 
 /// Only a fresh state can show that an account does not exist.

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use tollway_protocol::{
-    Block, Code, Height, Position, Receipt, Rules, SignedTransfer,
-    api::{self, FEED_ENTRIES_MAX, FeedEntry, FeedPage, FeedQuery, Hex},
+    AccountId, Block, Code, Finality, Height, Payee, Position, Receipt, Rules, SignedTransfer,
+    api::{self, Entries, EntriesQuery, FEED_ENTRIES_MAX, FeedEntry, FeedPage, FeedQuery, Hex},
 };
 
 use super::{History, Rejection, history::Execution, tips};
@@ -79,10 +79,7 @@ pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejec
     let FeedQuery { height, index, limit } = query;
     let executed = executed(history, height).await?;
     let block = summary(history, height).await?;
-    if index > 0 && index >= block.transfers {
-        let detail = format!("block {height} has {} transfers", block.transfers);
-        return Err(Rejection::because(Code::NotFound, detail));
-    }
+    check_cursor(Position { height, index }, block.transfers)?;
     let limit = limit.unwrap_or(FEED_ENTRIES_MAX).clamp(1, FEED_ENTRIES_MAX);
     let receipts = executed.iter().flat_map(ExecutedBlock::receipts);
     let entries: Vec<_> = receipts
@@ -92,4 +89,61 @@ pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejec
         .collect();
     let next = FeedPage::cursor_after(&block, index + entries.len() as u32);
     Ok(FeedPage { block, entries, next })
+}
+
+/// The page ends at the limit, at the last executed block, before one that cannot be read, or once it has
+/// taken a block interval.
+pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, Rejection> {
+    let (node, start) = (&history.node, query.start());
+    let limit = query.limit.unwrap_or(FEED_ENTRIES_MAX).clamp(1, FEED_ENTRIES_MAX) as usize;
+    let due_at = node.host.clock() + node.spec.epoch_at(start.height).rules().block_interval();
+    let read = async |height| {
+        let executed = executed(history, height).await?.expect("it is above genesis");
+        Ok::<_, Rejection>((executed, history.finality(height).await?))
+    };
+    let (mut block, mut finality) = read(start.height).await?;
+    check_cursor(start, finality.header.transfers)?;
+    let (mut headers, mut entries, mut next) = (Vec::new(), Vec::new(), start);
+    loop {
+        headers.push(finality.header.clone());
+        let rest = block.receipts().skip(next.index as usize);
+        let wanted = rest.filter(|(signed, receipt)| {
+            query.account.is_none_or(|account| concerns(account, signed, receipt))
+        });
+        let entry =
+            |(&signed, receipt)| FeedEntry { transfer: api::Transfer::from(signed), receipt };
+        let room = limit - entries.len();
+        entries.extend(wanted.take(room).map(entry));
+        next = match entries.get(limit - 1).map(|last| last.receipt.position.index + 1) {
+            Some(index) if index < finality.header.transfers => Position { index, ..next },
+            _ => Position { height: next.height.next(), index: 0 },
+        };
+        let goes_on = entries.len() < limit
+            && headers.len() < api::PAGE_BLOCKS_MAX
+            && node.host.clock() < due_at
+            && node.tip.get().is_some_and(|tip| tip.executed.height() >= next.height);
+        if !goes_on {
+            break;
+        }
+        let Ok(following) = read(next.height).await else { break };
+        (block, finality) = following;
+    }
+    let blocks = headers.iter().map(Into::into).collect();
+    let header = headers.remove(0);
+    let descendants = headers.into_iter().chain(finality.descendants.iter().cloned()).collect();
+    Ok(Entries { blocks, proof: Hex(Finality { header, descendants, ..finality }), entries, next })
+}
+
+fn concerns(account: AccountId, signed: &SignedTransfer, receipt: &Receipt) -> bool {
+    signed.transfer.from == account
+        || signed.transfer.to == Payee::Account(account)
+        || receipt.opened == Some(account)
+}
+
+fn check_cursor(Position { height, index }: Position, transfers: u32) -> Result<(), Rejection> {
+    if index > 0 && index >= transfers {
+        let detail = format!("block {height} has {transfers} transfers");
+        return Err(Rejection::because(Code::NotFound, detail));
+    }
+    Ok(())
 }

@@ -164,6 +164,10 @@ impl Gateway {
         self.account_at_tip(account, query).await.map(|(answer, _)| answer)
     }
 
+    pub async fn balances(&self, query: api::BalancesQuery) -> Result<api::Balances, Rejection> {
+        self.hinted(accounts::read_many(&self.node, &self.limiter, query).await)
+    }
+
     async fn account_at_tip(
         &self,
         account: AccountId,
@@ -230,6 +234,10 @@ impl Gateway {
 
     pub async fn feed(&self, query: api::FeedQuery) -> Result<api::FeedPage, Rejection> {
         self.hinted(blocks::feed(&self.history, query).await)
+    }
+
+    pub async fn entries(&self, query: api::EntriesQuery) -> Result<api::Entries, Rejection> {
+        self.hinted(blocks::entries(&self.history, query).await)
     }
 
     pub fn status(&self) -> api::Status {

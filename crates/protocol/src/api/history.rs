@@ -146,7 +146,10 @@ pub enum Movement {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Hash, Signature, api::Payee};
+    use crate::{
+        Finality, Finalization, Hash, Header, Signature,
+        api::{Entries, EntriesQuery, Hex, Payee},
+    };
 
     /// A page of block 5, which holds four transfers.
     fn page(indexes: &[u32], (height, index): (u64, u32)) -> FeedPage {
@@ -178,6 +181,49 @@ mod tests {
         };
         let next = Position { height: Height(height), index };
         FeedPage { block, entries: indexes.iter().map(entry).collect(), next }
+    }
+
+    #[test]
+    fn a_page_of_many_blocks_must_give_every_position_or_for_one_account_some_in_order() {
+        let zeros = || borsh::BorshDeserialize::deserialize(&mut &[0; 1000][..]).unwrap();
+        let header = |height, transfers| Header { height: Height(height), transfers, ..zeros() };
+        let headers = [header(5, 3), header(6, 0), header(7, 2)];
+        let position = |&(height, index): &(u64, u32)| Position { height: Height(height), index };
+        let entry = |at| {
+            let mut entry = page(&[0], (5, 1)).entries[0];
+            entry.receipt.position = position(at);
+            entry
+        };
+        let finality = Finality {
+            header: headers[0].clone(),
+            descendants: headers[1..].into(),
+            finalization: Finalization(Default::default()),
+        };
+        let cases: [(&[_], _, _, _); _] = [
+            (&[(5, 1), (5, 2), (7, 0), (7, 1)], 0..3, (8, 0), [true, true]),
+            (&[(5, 1), (5, 2), (7, 0)], 0..3, (7, 1), [true, true]),
+            (&[(5, 1), (5, 2)], 0..2, (7, 0), [true, true]),
+            (&[(5, 1), (7, 0), (7, 1)], 0..3, (8, 0), [false, true]),
+            (&[], 0..3, (8, 0), [false, true]),
+            (&[(5, 1), (5, 2)], 0..2, (8, 0), [false, false]),
+            (&[(5, 0), (5, 1), (5, 2)], 0..1, (6, 0), [false, false]),
+            (&[(5, 1), (5, 1), (5, 2)], 0..1, (6, 0), [false, false]),
+            (&[(5, 1), (5, 2)], 0..1, (5, 2), [false, false]),
+            (&[(7, 0), (7, 1)], 2..3, (8, 0), [false, false]),
+            (&[], 0..1, (5, 1), [false, false]),
+        ];
+        for (given, blocks, next, expected) in cases {
+            let page = Entries {
+                blocks: headers[blocks].iter().map(Into::into).collect(),
+                proof: Hex(finality.clone()),
+                entries: given.iter().map(entry).collect(),
+                next: position(&next),
+            };
+            let query =
+                |account| EntriesQuery { height: Height(5), index: 1, account, limit: None };
+            let verdicts = [None, Some(AccountId(1))].map(|account| page.answers(&query(account)));
+            assert_eq!(verdicts, expected, "{given:?} to {next:?}");
+        }
     }
 
     #[test]

@@ -6,10 +6,12 @@
 //! | `POST /v1/certificates?`[`Wait`] | The same bodies and answers, but submits nothing: what became of these? |
 //! | `GET /v1/transfers/{from}/{id}?`[`TransferQuery`] | [`TransferReport`] |
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
+//! | `GET /v1/accounts?`[`BalancesQuery`] | [`Balances`] |
 //! | `GET /v1/accounts/{number}/attestation?`[`AttestationQuery`] | [`AttestedAccount`], from a validator |
 //! | `GET /v1/freshness?`[`FreshnessQuery`] | [`Freshness`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |
+//! | `GET /v1/entries?`[`EntriesQuery`] | [`Entries`] |
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
 //! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
@@ -36,6 +38,7 @@
 //!   `u64` for each of its accounts.
 
 mod activity;
+mod bulk;
 mod epochs;
 mod history;
 mod problem;
@@ -47,7 +50,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 pub use self::{
-    activity::*, epochs::*, history::*, problem::*, reads::*, status::*, submission::*,
+    activity::*, bulk::*, epochs::*, history::*, problem::*, reads::*, status::*, submission::*,
 };
 
 /// A value that JSON carries as the hexadecimal of its one encoding.

@@ -19,8 +19,8 @@ use tollway_protocol::{
     AccountId, Code, Height,
     access::Scope,
     api::{
-        Block, BlockTransfers, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX, Page, Statement,
-        StatementQuery,
+        Block, BlockTransfers, Entries, EntriesQuery, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX,
+        Page, Statement, StatementQuery,
     },
     encode, stream,
 };
@@ -154,9 +154,32 @@ pub(super) async fn feed(
     page(api, holder, move || async move { gateway.feed(query).await }).await
 }
 
+/// The feed over many blocks, or for one account
+///
+/// Ask again with each page's `next`. At the end of the chain the answer waits briefly for the next block,
+/// so that loop follows the chain. A block that the node no longer keeps is `pruned`: it is never passed
+/// over. On a private network it needs the scope `ledger`.
+#[utoipa::path(
+    get, path = "/v1/entries", params(EntriesQuery),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The page at the cursor", body = Entries), Problems),
+)]
+pub(super) async fn entries(
+    State(api): State<Api>,
+    reader: Reader,
+    Parameters(query): Parameters<EntriesQuery>,
+    holder: Holder,
+) -> Result<Response, Rejection> {
+    reader.require(Scope::Ledger)?;
+    let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
+    Box::pin(api.gateway.await_execution(query.start().height)).await?;
+    let gateway = api.gateway.clone();
+    page(api, holder, move || async move { gateway.entries(query).await }).await
+}
+
 /// An account's statement, a page at a time
 ///
-/// Only followers keep statements. Any other node answers `not_found`. A page that would cross a
+/// Followers and a devnet keep statements. Any other node answers `not_found`. A page that would cross a
 /// gap is `not_ready` while the follower is filling the gap, and `pruned` if it will not.
 /// On a private network it is for the account's owner, or a credential that names the account.
 #[utoipa::path(
@@ -192,7 +215,7 @@ mod tests {
         fn size_of_result<A, B, C, D, F>(_: impl Fn(A, B, C, D) -> F) -> usize {
             size_of::<F>()
         }
-        let size = size_of_result(feed);
+        let size = size_of_result(feed).max(size_of_result(entries));
         assert!(size < OPEN_REQUEST_BYTES, "it takes {size} bytes");
     }
 

@@ -60,6 +60,7 @@ struct Api {
 fn router(api: Api) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(document::Document::openapi())
         .routes(routes!(reads::account))
+        .routes(routes!(reads::accounts))
         .routes(routes!(reads::attestation))
         .routes(routes!(reads::freshness))
         .routes(routes!(reads::transfer))
@@ -72,6 +73,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(epochs::change))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
         .routes(routes!(blocks::feed))
+        .routes(routes!(blocks::entries))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::certificates))
         .routes(routes!(reads::status))

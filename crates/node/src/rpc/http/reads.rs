@@ -14,8 +14,8 @@ use tollway_protocol::{
     AccountId, Genesis, TransferId,
     access::Scope,
     api::{
-        Account, AccountQuery, Activity, AttestationQuery, AttestedAccount, Freshness,
-        FreshnessQuery, Status, TransferQuery, TransferReport,
+        Account, AccountQuery, Activity, AttestationQuery, AttestedAccount, Balances,
+        BalancesQuery, Freshness, FreshnessQuery, Status, TransferQuery, TransferReport,
     },
     encode, stream,
 };
@@ -52,6 +52,29 @@ pub(super) async fn account(
     }
     reader.require_account(&api.gateway, number).await?;
     api.gateway.account(number, query).await.map(Json)
+}
+
+/// Many accounts' balances, after one block
+///
+/// As fresh as one account's, and for the same readers. If any of them does not exist, the answer is
+/// `unknown_account`.
+#[utoipa::path(
+    get, path = "/v1/accounts", params(BalancesQuery),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The balances", body = Balances), Problems),
+)]
+pub(super) async fn accounts(
+    State(api): State<Api>,
+    reader: Reader,
+    Parameters(query): Parameters<BalancesQuery>,
+) -> Result<Json<Balances>, Rejection> {
+    if query.proof {
+        reader.require(Scope::Ledger)?;
+    }
+    for &number in &query.numbers.0 {
+        reader.require_account(&api.gateway, number).await?;
+    }
+    api.gateway.balances(query).await.map(Json)
 }
 
 /// A validator's signed word of an account's latest balances

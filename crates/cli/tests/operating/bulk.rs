@@ -1,0 +1,102 @@
+//! Many orders, receipts, balances or blocks at once.
+
+use std::{fs, time::SystemTime};
+
+use serde_json::json;
+use tollway_protocol::{AccountId, Amount, Height, Payee, Position, SecretKey, Timestamp};
+use tollway_rig::local::TIMEOUT;
+
+use crate::{
+    program::{ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, exit_with, fail, running_network, succeed},
+    traffic::{self, Ledger},
+};
+
+const PARTIAL: i32 = 7;
+
+#[tokio::test]
+async fn a_batch_pays_each_row_once_however_often_it_is_run() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let (now, owner) = (Timestamp::from(SystemTime::now()), SecretKey::generate().public());
+    let write = |more: &str| {
+        let fares =
+            String::from_iter((0..300).map(|n| format!("f{n},{now},{},2,5\n", 10 + n % 30)));
+        let header = "order,placed_at,from,to,amount";
+        let file = format!("{header}\nnew,{now},1,{owner},70\n{fares}{more}");
+        fs::write(root.join("orders.csv"), file).unwrap();
+    };
+    let command = "pay --dir network --batch orders.csv";
+    write(&format!("bad,{now},1,2,2.50\n"));
+    fail(root, command, "line 303: `amount`");
+
+    write("");
+    let (first, again) = (succeed(root, command), succeed(root, command));
+    assert_eq!(first["counts"], json!({ "paid": 301 }));
+    assert_eq!(again["orders"][0]["opened"], ACCOUNTS);
+    assert!((0..301).all(|n| first["orders"][n]["position"] == again["orders"][n]["position"]));
+
+    write(&format!("self,{now},1,1,5\n"));
+    exit_with(root, command, PARTIAL, "not every order was paid");
+    write(&format!("dear,{now},3,2,{}\n", 2 * BALANCE));
+    exit_with(root, &format!("{command} --timeout 2s"), UNKNOWN, "Run the same command again");
+    fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\nf0,{now},10,2,6"))
+        .unwrap();
+    exit_with(root, command, DUPLICATE, "other terms");
+    assert_eq!(succeed(root, "balance --dir network 2")["balance"], (BALANCE + 1500).to_string());
+}
+
+#[tokio::test]
+async fn reads_in_bulk_agree_with_reads_of_one() {
+    let root = tempfile::tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let client = traffic::client(network.folder(), 0..4);
+    let mut ledger = traffic::send(network.folder(), &client, 100).await;
+    ledger.extend(traffic::send(network.folder(), &client, 30).await);
+    let last = ledger.keys().last().unwrap().height;
+
+    let transfers = Vec::from_iter(ledger.values().copied());
+    let receipts = client.receipts(&transfers, TIMEOUT).await.unwrap();
+    for (signed, receipt) in transfers.iter().zip(receipts) {
+        assert_eq!(receipt, Some(client.receipt(signed, TIMEOUT).await.unwrap()));
+    }
+
+    let accounts = [ACCOUNTS + 13, 3, ACCOUNTS + 12, 17, 3, 0, 16].map(AccountId);
+    let balances = client.balances(&accounts, Some(last), TIMEOUT).await.unwrap();
+    assert_eq!(balances.iter().flatten().count(), 6);
+    for (account, found) in accounts.into_iter().zip(balances) {
+        let alone = client.balance(account, Some(last), TIMEOUT).await.ok();
+        assert_eq!(found.map(|it| it.balance), alone.map(|it| it.balance));
+    }
+
+    let nine = AccountId(9);
+    for (account, limit) in [(None, None), (None, Some(7)), (Some(nine), Some(2))] {
+        let (mut fed, mut cursor) = (Ledger::new(), Position { height: Height::GENESIS, index: 0 });
+        while cursor.height <= last.plus(5) {
+            let page = client.entries(cursor, account, limit, TIMEOUT).await.unwrap();
+            for entry in page.entries {
+                assert!(fed.insert(entry.receipt.position, entry.transfer.into()).is_none());
+            }
+            cursor = page.next;
+        }
+        let mut expected = ledger.clone();
+        expected.retain(|_, signed| {
+            account.is_none()
+                || signed.transfer.from == nine
+                || signed.transfer.to == Payee::Account(nine)
+        });
+        assert_eq!(fed, expected);
+    }
+
+    let (sponsor, batch) = (AccountId(1), ("riders", SystemTime::now().into()));
+    let key = network.folder().seed().unwrap().account_key(sponsor);
+    let riders = Vec::from_iter((1..=3).map(|n| (SecretKey::generate().public(), Amount(n))));
+    for _ in 0..2 {
+        let opened = client.open_accounts(batch, (sponsor, &key), &riders, TIMEOUT).await.unwrap();
+        for (opening, rider) in opened.into_iter().zip(&riders) {
+            let height = opening.outcome.payment().map(|payment| payment.position.height);
+            let account = client.balance(opening.account.unwrap(), height, TIMEOUT).await.unwrap();
+            assert_eq!((account.key, account.balance), *rider);
+            assert!(account.account.0 < ACCOUNTS + 16);
+        }
+    }
+}
