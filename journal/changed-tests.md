@@ -396,3 +396,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | Three tables in `core/leaders/backoff.rs` | With f = 33, 43 late terms gave a bound of 6.8 s | 67 do | Found in review. [Up to f late terms may be liars'](one-backoff.md) | Accepted, as a changed rule. Among 100, slow disks cost 24 more failed terms before the bound grows |
 | The lies `scatter`, `ambush,no-votes`, `bare-quorum,no-votes` and `overfill` | In one seed each, the first three had 22, 34 and 21 batches repaired | 5, 7 and 2. `overfill` commits 27% less | Validators that do not vote now lose their lanes. Why `overfill` loses one was not traced | **Open.** Measured by someone who did not write that rule. They test less than they did |
 | `known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` | Expected to fail | Must pass, without its prefix | The bug is fixed | Pending |
+| `an_id_is_free_again_a_millisecond_after_its_expiry`, `an_id_may_be_used_again_only_once_it_has_expired`, the ledger's model and `known_bug_a_copy_that_outlives…` | An id was free once its transfer had expired | Renamed. It is free only for an expiry over one longest lifetime later | [The rule changed](paying-twice.md#a-copy-that-outlives-the-holder) | Pending |

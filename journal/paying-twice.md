@@ -21,8 +21,21 @@ Two checks keep the event from being abused. The node shows a holder only for by
 holder that expires within one longest lifetime before its own transfer, or later. Otherwise a liar could stop a rightful reuse of an id with last year's certificate.
 I first wanted "the holder has not expired". That needs a clock, and a holder that expires between the refusal and the look-up would be paid twice.
 
-**What it does not cure.** The ledger forgets an id when its transfer expires. A copy that arrives after that, or that a liar keeps until then, is a second payment. Only signing the same
+**What it did not cure.** The ledger forgot an id when its transfer expires. A copy that arrives after that, or that a liar keeps until then, is a second payment. Only signing the same
 bytes for one order cures that, as [paying by order](orders.md) does. On real processes a copy was paid when it was signed a second after the holder's expiry, or 0.4 s before it, or was delivered again after `Duplicate`.
+
+### A copy that outlives the holder
+
+That gap is now closed in the admission rule.
+
+| Option | Verdict |
+|---|---|
+| Hold an id until one longest lifetime after its block | It needs no more blocks at a start. But two lifetimes of 54 s, signed 10 s apart, still pay twice, and the client has already said `Duplicate` |
+| Hold it until one longest lifetime after its expiry | A later transfer is a duplicate now and valid in a second, so again no answer is final |
+| **Refuse a transfer whose expiry is within one longest lifetime of the holder's** | Chosen. The time plays no part, and it is the very test by which the client believes a holder |
+
+It costs what I had refused to pay below: ids stay for 90 s where they stayed for 30, about 240 MB more at 90,000/s, and a starting node reads two lifetimes of blocks.
+A network of 0.1.0 may have pruned the older of those, so blocks below `first_height` hold their ids only until they expire.
 
 ### A holder in an earlier block
 

@@ -124,7 +124,7 @@ impl AnswerChecker {
                 let Transfer { from, id, expires_at, .. } = signed.transfer;
                 let holds_id = signed != ours
                     && (from, id) == (ours.transfer.from, ours.transfer.id)
-                    && ours.transfer.overlaps(expires_at, &self.spec);
+                    && ours.transfer.overlaps(expires_at, self.spec.longest_lifetime());
                 if !holds_id {
                     return Err(Error::Contradiction("that transfer does not hold the row's id"));
                 }

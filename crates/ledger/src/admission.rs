@@ -49,7 +49,7 @@ pub(crate) fn decide(
             Effect::Debit { .. } | Effect::Credit { .. } | Effect::Open { .. } => {}
         }
     }
-    if facts.id_taken_until.is_some_and(|expiry| expiry >= time) {
+    if facts.id_taken_until.is_some_and(|expiry| transfer.overlaps(expiry, rules.lifetime_max())) {
         return Err(Code::Duplicate);
     }
     // After `Duplicate`, since the same bytes may have been ordered before the fee rose.

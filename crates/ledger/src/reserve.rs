@@ -231,7 +231,7 @@ impl Reserve {
 
     fn decide(&self, time: Timestamp, transfer: &Transfer, facts: &Facts) -> Result<Amount, Code> {
         // Asked after the lookup, so that a commit in between cannot hide an id unnoticed.
-        if !self.live.remembers(time) {
+        if !self.live.remembers(time.minus(self.rules.lifetime_max())) {
             return Err(Code::NotReady);
         }
         decide(&self.rules, time, transfer, facts)

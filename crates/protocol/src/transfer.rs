@@ -1,5 +1,7 @@
 //! A transfer: what a sender signs.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -8,7 +10,7 @@ use crate::{
 };
 
 hex_bytes! {
-    /// Chosen by the sender. `(from, id)` is ordered at most once while unexpired.
+    /// Chosen by the sender. Two ordered transfers with one `(from, id)` expire over a longest lifetime apart.
     TransferId[16]
 }
 
@@ -43,10 +45,11 @@ impl Transfer {
         SignedTransfer { transfer: self, signature }
     }
 
-    /// Whether a transfer that expires at `expiry` may hold its id in a block that could hold this one.
-    /// An earlier use of the id has nothing to do with this transfer.
-    pub fn overlaps(&self, expiry: Timestamp, spec: &ChainSpec) -> bool {
-        expiry >= self.expires_at.minus(spec.longest_lifetime())
+    /// Whether an ordered transfer with this sender and id, which expires at `expiry`, keeps this one out
+    /// of the ledger. That does not depend on the time, so a duplicate is one for good.
+    #[inline]
+    pub fn overlaps(&self, expiry: Timestamp, longest_lifetime: Duration) -> bool {
+        expiry >= self.expires_at.minus(longest_lifetime)
     }
 
     /// The account whose key signs it, and in whose name its id is taken.

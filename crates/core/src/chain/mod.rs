@@ -297,7 +297,7 @@ impl Chain {
     }
 
     /// Whether a recovering node has committed up to `view` and up to every block that it has published,
-    /// checked every root carried so far, and got past the expiry of every transfer that it skipped.
+    /// checked every root carried so far, and no transfer that it skipped still holds its id.
     pub fn has_reached(&self, view: u64) -> bool {
         let (Some(ordered), Some(settled)) = (self.ordered(), self.settled_height()) else {
             return false;
@@ -305,7 +305,7 @@ impl Chain {
         matches!(self.status, SyncStatus::Recovering(_))
             && self.ordered_view() >= Some(view)
             && ordered.height >= self.published
-            && self.live_ids.remembers(ordered.time)
+            && self.live_ids.remembers(ordered.time.minus(self.spec.longest_lifetime()))
             && settled == self.rules_at(ordered.height).carried_height(ordered.height)
     }
 

@@ -1,7 +1,7 @@
-//! The ids of committed transfers that have not expired.
+//! The ids of committed transfers that can still keep another out: until a longest lifetime after they expire.
 //!
-//! Each block's ids stay in the list that its summary made, and are dropped with it once the last
-//! has expired. An index of eight bytes an id points into those lists. It only suggests where to
+//! Each block's ids stay in the list that its summary made, and are dropped together.
+//! An index of eight bytes an id points into those lists. It only suggests where to
 //! look, so it can be cleaned at leisure, and every answer is checked against the whole id.
 
 mod table;
@@ -60,9 +60,9 @@ struct BlockIds {
 }
 
 impl LiveIds {
-    /// Adds a committed block's ids, and drops some that expired well before its time.
-    pub fn commit(&self, summary: &Summary, block_time: Timestamp) {
-        self.expire(block_time.minus(LIVE_GRACE));
+    /// Adds a committed block's ids, and drops some that expired well before `needed_from`.
+    pub fn commit(&self, summary: &Summary, needed_from: Timestamp) {
+        self.expire(needed_from.minus(LIVE_GRACE));
         let ids = summary.ids();
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
         if let Some(last_expiry) = ids.iter().map(|live_id| live_id.expires_at).max() {
@@ -94,8 +94,8 @@ impl LiveIds {
         self.complete_from.fetch_max(time.0, Ordering::SeqCst);
     }
 
-    /// The latest committed transfer with this sender and id. One that is unexpired at the last
-    /// commit's time is always found, and one that has expired may be for a while.
+    /// The latest committed transfer with this sender and id. It is always found if [`Self::remembers`]
+    /// its expiry.
     pub fn find(&self, from: AccountId, id: TransferId) -> Option<Ordered> {
         self.find_below(from, id, Height(u64::MAX))
     }
@@ -202,7 +202,7 @@ impl fmt::Debug for LiveIds {
 impl Blocks {
     /// Returns the block's number.
     fn push(&mut self, block: BlockIds) -> u64 {
-        // The longest lifetime that genesis allows is 60,000 blocks of the shortest interval.
+        // Two of the longest lifetimes that genesis allows are 120,000 blocks of the shortest interval.
         assert!((self.kept.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
         self.kept.push_back(block);
         self.first + self.kept.len() as u64 - 1

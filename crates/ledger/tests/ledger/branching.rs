@@ -144,7 +144,7 @@ impl Forest {
         let above = line.iter().position(|&at| at == self.committed).unwrap_or(0);
         for &at in line[..above].iter().rev().take(self.random.random_range(1..6)) {
             let block = &mut self.blocks[at];
-            self.live.commit(&block.summary, block.time);
+            self.live.commit(&block.summary, block.time.minus(self.rules.lifetime_max()));
             (block.is_committed, self.committed) = (true, at);
         }
     }

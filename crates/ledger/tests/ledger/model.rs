@@ -44,8 +44,7 @@ impl Model<'_> {
     pub fn refused(&self, time: Timestamp, offered: &[Transfer]) -> Vec<(usize, Code)> {
         let mut available = self.available();
         let earlier = self.blocks.iter().copied().flatten();
-        let unexpired = earlier.filter(|transfer| transfer.expires_at >= time);
-        let mut taken: BTreeMap<_, _> = unexpired.map(|t| ((t.from, t.id), t)).collect();
+        let mut taken: BTreeMap<_, _> = earlier.map(|t| ((t.from, t.id), t)).collect();
         let mut refused = Vec::new();
         for (index, transfer) in offered.iter().enumerate() {
             let (to, fee) = match transfer.to {
@@ -54,6 +53,8 @@ impl Model<'_> {
             };
             let debit = u128::from(transfer.amount.0) + u128::from(transfer.fee_limit.0);
             let funds = available.get(transfer.from.index()).copied();
+            let holder = taken.get(&(transfer.from, transfer.id));
+            let free_after = holder.map(|holder| holder.expires_at.0 + self.rules.lifetime_max_ms);
             let faults = [
                 (to == Some(transfer.from), Code::SelfTransfer),
                 (to.is_some() && transfer.amount.0 == 0, Code::ZeroAmount),
@@ -63,7 +64,7 @@ impl Model<'_> {
                 (transfer.expires_at.0 > time.0 + self.rules.lifetime_max_ms, Code::ExpiryTooFar),
                 (funds.is_none(), Code::UnknownAccount),
                 (to.is_some_and(|to| to.index() >= available.len()), Code::UnknownAccount),
-                (taken.contains_key(&(transfer.from, transfer.id)), Code::Duplicate),
+                (Some(transfer.expires_at.0) <= free_after, Code::Duplicate),
                 (debit > funds.unwrap_or(0).into(), Code::InsufficientReserve),
             ];
             if let Some((_, code)) = faults.into_iter().find(|(applies, _)| *applies) {

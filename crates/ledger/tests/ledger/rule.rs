@@ -96,12 +96,15 @@ fn a_refused_transfer_takes_neither_its_id_nor_any_reserve() {
 }
 
 #[test]
-fn an_id_is_free_again_a_millisecond_after_its_expiry() {
+fn an_id_is_free_only_for_a_transfer_that_expires_over_a_longest_lifetime_later() {
     let mut chain = Chain::new(1, &[0, 100, 0]);
+    let last = 500 + chain.rules.lifetime_max_ms;
     chain.push(&[repeating(expiring(500, pay(1, 2, 1)))]);
-    let again = [repeating(expiring(9000, pay(1, 2, 1)))];
-    assert_eq!(chain.propose_at(Timestamp(NOW.0 + 500), &again), [(0, Duplicate)]);
-    assert_eq!(chain.propose_at(Timestamp(NOW.0 + 501), &again), []);
+    let again = [last, last + 1].map(|ms| repeating(expiring(ms as i64, pay(1, 2, 1))));
+    for ms in [500, 501] {
+        assert_eq!(chain.propose_at(Timestamp(NOW.0 + ms), &again[..1]), [(0, Duplicate)]);
+    }
+    assert_eq!(chain.propose_at(Timestamp(NOW.0 + last), &again), [(0, Duplicate)]);
 }
 
 #[test]

@@ -83,6 +83,11 @@ pub const CHUNK_FAILURES_MAX: usize = 3;
 /// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
 pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 
+/// A starting node needs the ids in two lifetimes of blocks, and time to fetch them.
+pub fn least_retention(lifetime: Duration) -> Duration {
+    (lifetime + RETENTION_SLACK).max(3 * lifetime)
+}
+
 /// The pause between two looks for gaps in history.
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
 

@@ -220,6 +220,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
             epochs.clone(),
             live_ids,
             node.standing.disk_waits.clone(),
+            setup.first_height,
         ),
         catch_up: CatchUp::new(interval, burn / host.parallelism().max(1) as u32),
         genesis_keys: setup.genesis_keys,

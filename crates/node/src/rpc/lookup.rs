@@ -131,7 +131,9 @@ impl Lookup {
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
         let latest = self.node.live_ids.find(transfer.from, transfer.id);
-        latest.filter(|latest| transfer.overlaps(latest.expires_at, &self.node.spec))
+        latest.filter(|latest| {
+            transfer.overlaps(latest.expires_at, self.node.spec.longest_lifetime())
+        })
     }
 
     /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
@@ -332,7 +334,10 @@ impl Findings {
                     // The payment was made, and this is a wrong copy of it. Calling it absent
                     // would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
-                } else if !signed.transfer.overlaps(found.transfer.expires_at, spec) {
+                } else if !signed
+                    .transfer
+                    .overlaps(found.transfer.expires_at, spec.longest_lifetime())
+                {
                     // Only the search of earlier blocks finds such a use, and it finds the last.
                     findings.absent.push(asked);
                 } else {

@@ -132,7 +132,7 @@ impl Syncer {
     }
 
     /// Extends `ancestry` down over every block that is needed: to execute it, to start from it, or
-    /// because a transfer in it may not have expired.
+    /// because a transfer in it may still hold its id.
     async fn trace(&self, ancestry: &mut Ancestry) -> Result<(), Missing> {
         let is_enough = self.committer.reaches_down_to(&ancestry[0].0);
         loop {

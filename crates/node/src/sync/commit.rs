@@ -2,12 +2,12 @@
 //!
 //! Every block goes this way, whether the node derived it a moment ago or fetched it to catch up.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
 use tollway_core::chain::{Event, ValidBlock};
 use tollway_ledger::{LiveIds, State};
-use tollway_protocol::{Finality, Finalization, Header, Height};
+use tollway_protocol::{Finality, Finalization, Header, Height, Timestamp};
 
 use super::BlockSource;
 use crate::{disk_waits::DiskWaits, epochs::Epochs};
@@ -17,6 +17,8 @@ pub struct Committer {
     epochs: Epochs,
     live_ids: Arc<LiveIds>,
     disk_waits: DiskWaits,
+    /// The operator's word that nobody has earlier blocks.
+    first_height: Height,
     /// The highest block whose ids are in the live ids. They outlast any state.
     ids_height: Height,
     /// The settled state that a cleared chain starts from, until its block is reached.
@@ -29,8 +31,17 @@ impl Committer {
         epochs: Epochs,
         live_ids: Arc<LiveIds>,
         disk_waits: DiskWaits,
+        first_height: Height,
     ) -> Self {
-        Self { source, epochs, live_ids, disk_waits, ids_height: Height::GENESIS, start: None }
+        Self {
+            source,
+            epochs,
+            live_ids,
+            disk_waits,
+            first_height,
+            ids_height: Height::GENESIS,
+            start: None,
+        }
     }
 
     /// The height after which blocks have to be executed.
@@ -45,13 +56,15 @@ impl Committer {
     }
 
     /// Tells whether the blocks from some header up to `top` are all that must be committed. A block is needed
-    /// to execute it, to start from it, or because a transfer in it may not have expired.
+    /// to execute it, to start from it, or because a transfer in it may still hold its id.
     pub fn reaches_down_to(&self, top: &Header) -> impl Fn(&Header) -> bool + use<> {
         let lowest = if self.is_starting() { self.height() } else { self.height().next() };
-        let live_from = top.time.minus(self.source.spec.longest_lifetime());
+        let (lifetime, first_height) = (self.source.spec.longest_lifetime(), self.first_height);
+        let needed_from = top.time.minus(lifetime);
         let without_ids = self.ids_height.next();
         move |header| {
-            header.height <= lowest && (header.height <= without_ids || header.time < live_from)
+            let is_old = skipped_expire_before(header, lifetime, first_height) < needed_from;
+            header.height <= lowest && (header.height <= without_ids || is_old)
         }
     }
 
@@ -88,14 +101,16 @@ impl Committer {
     ) {
         let BlockSource { host, store, chain, conflicts, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
+        let lifetime = self.source.spec.longest_lifetime();
         if height > self.ids_height.next() {
-            // The skipped blocks are earlier than this one.
-            self.live_ids.skip_until(time.plus(self.source.spec.longest_lifetime()));
+            let header = valid.block.header();
+            self.live_ids.skip_until(skipped_expire_before(header, lifetime, self.first_height));
         }
         let add_ids = async {
             if height > self.ids_height {
                 let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
-                host.compute_on_all_cores(move || live_ids.commit(&summary, time)).await;
+                host.compute_on_all_cores(move || live_ids.commit(&summary, time.minus(lifetime)))
+                    .await;
                 self.ids_height = height;
             }
         };
@@ -115,4 +130,12 @@ impl Committer {
             chain.apply(Event::Start(valid, Some(finality), state)).await;
         }
     }
+}
+
+/// A time before which every transfer below `header` expires.
+///
+/// Blocks that are gone for good count as a lifetime older, so they hold their ids only until they expire.
+/// Otherwise a network that has kept just one lifetime of blocks could never start.
+fn skipped_expire_before(header: &Header, lifetime: Duration, first_height: Height) -> Timestamp {
+    if header.height <= first_height { header.time } else { header.time.plus(lifetime) }
 }

@@ -38,7 +38,7 @@ impl Retention {
         let lifetime = setup.spec.longest_lifetime();
         Self {
             store,
-            period: setup.retention.map(|period| period.max(lifetime + limits::RETENTION_SLACK)),
+            period: setup.retention.map(|period| period.max(limits::least_retention(lifetime))),
             block_interval: rules.block_interval(),
             lifetime,
             first_height: setup.first_height.max(Height(1)),

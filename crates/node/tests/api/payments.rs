@@ -185,8 +185,7 @@ fn a_holder_is_named_long_afterwards_but_an_earlier_use_of_the_id_is_not() {
 
 /// `journal/paying-twice.md`
 #[test]
-#[should_panic(expected = "one id was paid twice")]
-fn known_bug_a_copy_that_outlives_the_holder_of_its_id_is_not_paid() {
+fn a_copy_that_outlives_the_holder_of_its_id_is_not_paid() {
     serve(async |served| {
         let first = Transfer { expires_at: from_now(5000), ..unsigned(1, 2, 5) };
         let copy = served.sign(Transfer { expires_at: from_now(50_000), ..first });

@@ -89,7 +89,9 @@ fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findi
 
         let earlier = model.ids.insert((transfer.from, transfer.id), transfer.expires_at);
         let first = *model.positions.entry(signed).or_insert(Position { height, index });
-        let is_new = first == Position { height, index } && earlier.is_none_or(|end| end < time);
+        let is_free =
+            earlier.is_none_or(|end| transfer.expires_at.since(end) > model.rules.lifetime_max());
+        let is_new = first == Position { height, index } && is_free;
         findings.require(Saved, is_new, || blame("repeats a live id"));
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tollway_core::lanes::limits::HEARTBEAT;
 use tollway_node::{
     Leaders,
-    limits::RETENTION_SLACK,
+    limits::least_retention,
     p2p::{Channel, PeerId},
 };
 use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
@@ -392,7 +392,7 @@ impl Plan {
 
     /// Pruning begins late in a run, where few other faults would send a node for a snapshot.
     fn late_wipe(&self, draw: &mut Draw) -> Option<Episode> {
-        let pruning = self.retention?.max(self.rules.lifetime_max() + RETENTION_SLACK) + WARM_UP;
+        let pruning = self.retention?.max(least_retention(self.rules.lifetime_max())) + WARM_UP;
         let end = pruning + draw.up_to(self.storm.checked_sub(pruning)?);
         let fault =
             Fault::Crash { victim: draw.aim(), fuse: None, loses_power: true, disk: Fate::Wiped };

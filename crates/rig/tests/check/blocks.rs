@@ -35,12 +35,12 @@ fn a_transfer_that_cannot_pay_is_caught_even_beside_a_credit() {
 }
 
 #[test]
-fn an_id_may_be_used_again_only_once_it_has_expired() {
-    for (blocks_between, broken) in [(18, &[Saved][..]), (19, &[])] {
+fn an_id_may_be_used_again_only_with_an_expiry_over_a_longest_lifetime_later() {
+    for (expiry, broken) in [(30_000, &[Saved][..]), (80_000, &[Saved]), (80_001, &[])] {
         let mut story = Story::new();
         let first = story.pay(1, 2, 1, 1);
-        let second = story.sign(Transfer { expires_at: Timestamp(30_000), ..first.transfer });
-        story.block(&[first]).empty_blocks(blocks_between).block(&[second]).breaks(broken);
+        let second = story.sign(Transfer { expires_at: Timestamp(expiry), ..first.transfer });
+        story.block(&[first]).empty_blocks(19).block(&[second]).breaks(broken);
     }
 }
 

@@ -4,6 +4,7 @@ mod clocks;
 mod epochs;
 mod far_nodes;
 mod full_disks;
+mod ids;
 mod leaders;
 mod lying_voters;
 mod nullifying;
