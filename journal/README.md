@@ -20,6 +20,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-core.md](one-core.md) | The rules as pure machines, and a commit that is published once |
 | [seams.md](seams.md) | Epochs by height, peers apart from validators, effects and weight, and what each still assumes |
 | [epochs.md](epochs.md) | Changing a running network: a mark among the lanes' tips, and no new engine for new rules |
+| [migrating.md](migrating.md) | Data from before 0.1.0 |
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
 | [lanes.md](lanes.md) | Numbered logs and derived blocks, in place of a pool and a leader's discretion |

@@ -10,6 +10,7 @@ mod devnet;
 mod exit;
 mod export;
 mod export_state;
+mod migrate;
 mod output;
 mod payments;
 mod setup;
@@ -78,6 +79,8 @@ enum Command {
     Export(export::Options),
     /// Write a stopped node's accounts, with their keys and proof, for a new genesis.
     ExportState(export_state::Options),
+    /// Bring a stopped node from before 0.1.0 up to date.
+    Migrate(migrate::Options),
     /// Calibrate the burn, and show the time asked for beside the time measured.
     Burn(burn::Options),
     /// Print a script that completes these commands in a shell.
@@ -100,6 +103,7 @@ impl Command {
             Self::Token(options) => output.print(&credentials::token(options)?),
             Self::Export(options) => output.print(&export::run(options)?),
             Self::ExportState(options) => output.print(&export_state::run(options)?),
+            Self::Migrate(options) => output.print(&migrate::run(&options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {
                 let mut command = Arguments::command();

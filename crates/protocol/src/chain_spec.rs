@@ -26,8 +26,13 @@ pub struct ChainSpec {
 
 impl ChainSpec {
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
-        genesis.check()?;
         let id = Hash::tagged("tollway/genesis", &genesis);
+        Self::with_id(genesis, id)
+    }
+
+    /// For reading a chain of an earlier protocol, whose id is the hash of other bytes.
+    pub fn with_id(genesis: Genesis, id: Hash) -> Result<Self, GenesisError> {
+        genesis.check()?;
         let first_epoch =
             Epoch::new(namespace(id, "vote"), genesis.rules, genesis.validators.clone())?.into();
         Ok(Self {

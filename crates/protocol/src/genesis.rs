@@ -9,7 +9,7 @@ use crate::{Amount, Hash, Height, Rules, StateSummary, Validator, Version, limit
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis is of protocol version {0}, and this program speaks {ours}", ours = limits::PROTOCOL_VERSION)]
+    #[error("genesis is of protocol version {0}, and this program speaks {ours}. For an earlier one, run `tollway migrate`", ours = limits::PROTOCOL_VERSION)]
     Version(u16),
     #[error("`{0}` in genesis is out of range")]
     Range(&'static str),

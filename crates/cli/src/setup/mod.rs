@@ -20,7 +20,7 @@ use tollway_protocol::{Amount, ChainSpec, Genesis, Rules, Validator, limits::PRO
 use self::accounts::Accounts;
 
 /// Checks a genesis, and writes it and its accounts into `folder`.
-fn found(
+pub fn found(
     folder: &Folder,
     name: &str,
     rules: Rules,

@@ -7,7 +7,7 @@ use tempfile::tempdir;
 use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 
-use crate::program::{eventually, network, succeed};
+use crate::program::{eventually, fail, network, succeed};
 
 const VALIDATORS: usize = 4;
 const FOLLOWER: usize = 4;
@@ -17,14 +17,73 @@ const ARCHIVED_PORT: u16 = 1200;
 
 #[tokio::test]
 async fn a_network_that_0_1_0_wrote_opens_whole_and_goes_on() {
-    opens_whole_and_goes_on("0.1.0").await;
+    let root = tempdir().unwrap();
+    opens_whole_and_goes_on(root.path(), unpack(root.path(), "0.1.0")).await;
 }
 
-async fn opens_whole_and_goes_on(release: &str) {
+#[tokio::test]
+async fn a_network_of_format_3_is_migrated_with_its_chain() {
     let root = tempdir().unwrap();
-    let root = root.path();
-    let mut network = unpack(root, release);
+    let (root, network) = (root.path(), unpack(root.path(), "format-3"));
+    let label = root.join("network/node-0/data/blocks/6c6162656c");
+    let old_label = fs::read(&label).unwrap();
+    migrate(root, 0);
+    // As if the power had failed once the files were renamed.
+    fs::write(&label, old_label).unwrap();
+    for node in 0..=FOLLOWER {
+        assert_eq!(migrate(root, node), "same_chain");
+        assert_eq!(migrate(root, node), "up_to_date");
+    }
+    opens_whole_and_goes_on(root, network).await;
+}
 
+#[tokio::test]
+async fn a_network_of_format_1_keeps_its_accounts_its_rules_and_its_history() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), unpack(root.path(), "format-1"));
+    let read = |file: &str| fs::read_to_string(root.join(file)).unwrap();
+    let genesis = || serde_json::from_str::<Value>(&read("network/genesis.json")).unwrap();
+    let old = genesis();
+    // The first node to be migrated has lost everything.
+    fs::remove_dir_all(root.join("network/node-0/data")).unwrap();
+    fs::create_dir_all(root.join("network/node-0/data/blocks")).unwrap();
+    for node in 0..=FOLLOWER {
+        assert_eq!(migrate(root, node), "new_chain");
+        assert_eq!(migrate(root, node), "up_to_date");
+    }
+    for (rule, value) in old["rules"].as_object().unwrap() {
+        assert_eq!(&genesis()["rules"][rule], value, "{rule}");
+    }
+    assert_eq!(read("network/format-1/transfers.csv"), read("export/transfers.csv"));
+    assert!(read("network/format-1/blocks.csv").starts_with(&read("export/blocks.csv")));
+
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
+    succeed(root, &format!("export --node {} --out now", network.probe(0).api()));
+    assert_eq!(read("now/balances.csv"), read("export/balances.csv"));
+    succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
+}
+
+#[test]
+fn a_lone_node_of_format_1_is_migrated_only_through_the_height_that_operators_name() {
+    let root = tempdir().unwrap();
+    let (root, _network) = (root.path(), unpack(root.path(), "format-1"));
+    fs::remove_file(root.join("network/cluster.json")).unwrap();
+    fs::remove_dir_all(root.join("network/node-0/data")).unwrap();
+    fs::remove_dir_all(root.join("network/node-1/data/snapshots")).unwrap();
+    let alone = "migrate --dir network/node-0";
+    fail(root, alone, "another node may have a later one");
+    fail(root, &format!("{alone} --through 45"), "is 0, and not 45");
+    succeed(root, &format!("{alone} --through 45 --with network/node-1/data"));
+    let read = |file: &str| fs::read_to_string(root.join(file)).unwrap();
+    assert_eq!(read("network/format-1/balances.csv"), read("export/balances.csv"));
+}
+
+fn migrate(root: &Path, node: usize) -> Value {
+    succeed(root, &format!("migrate --dir network/node-{node}"))["outcome"].take()
+}
+
+async fn opens_whole_and_goes_on(root: &Path, mut network: LocalNetwork) {
     // Each node starts alone first, so that no peer can make up for what it fails to read.
     let blocks = fs::read_to_string(root.join("export/blocks.csv")).unwrap();
     let blocks: Vec<Vec<_>> = blocks.lines().skip(1).map(|row| row.split(',').collect()).collect();

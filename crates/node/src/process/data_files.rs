@@ -26,7 +26,7 @@ const LARGE_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
 const BLANK_PARTITION: &str = "blank";
 
 /// The runtime's header has this length for good, and says nothing of the contents.
-const HEADER_BYTES: u64 = 4096;
+pub const HEADER_BYTES: u64 = 4096;
 
 /// The runtime's files in the folder. Anything else there, such as `lost+found`, is passed over.
 pub async fn names(folder: PathBuf) -> Result<Vec<Vec<u8>>, DiskError> {

@@ -222,7 +222,7 @@ async fn ensure_own_chain(store: &Store, carrier: &Finality) -> Result<()> {
     Ok(())
 }
 
-fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {
+pub(super) fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {
     let bytes = folder.account_balances(spec.genesis())?;
     let balances = bytes.as_chunks().0.iter().map(|bytes| Amount(u64::from_le_bytes(*bytes)));
     let state = State::genesis(&Vec::from_iter(balances), keys);

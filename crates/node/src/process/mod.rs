@@ -16,6 +16,7 @@ pub mod last_state;
 mod log_queue;
 mod logs;
 mod metrics;
+pub mod migrate;
 mod monitoring;
 mod os;
 pub mod progress;

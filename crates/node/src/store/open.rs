@@ -8,7 +8,9 @@ use crate::disk::{self, Cache, Disk, DiskError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("it is in data format {0}, and this program reads only format {FORMAT_VERSION}")]
+    #[error(
+        "it is in data format {0}, and this program reads only format {FORMAT_VERSION}. For an earlier one, run `tollway migrate`"
+    )]
     Version(u16),
     #[error("it belongs to another network, {0}")]
     Network(Hash),
@@ -40,6 +42,9 @@ pub enum OpenError {
 /// Raised with every change to what the store writes. The label itself never changes shape.
 pub const FORMAT_VERSION: u16 = 4;
 
+/// Labels a log that is between two formats, so that no program opens it.
+pub const MIGRATING: u16 = 0;
+
 pub const LABEL_NAME: &[u8] = b"label";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -54,7 +59,7 @@ impl Label {
         encode(&(self, self.checksum()))
     }
 
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (label, checksum): (Self, Hash) = decode(bytes).ok()?;
         (checksum == label.checksum()).then_some(label)
     }
