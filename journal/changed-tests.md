@@ -397,3 +397,8 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lies `scatter`, `ambush,no-votes`, `bare-quorum,no-votes` and `overfill` | In one seed each, the first three had 22, 34 and 21 batches repaired | 5, 7 and 2. `overfill` commits 27% less | Validators that do not vote now lose their lanes. Why `overfill` loses one was not traced | **Open.** Measured by someone who did not write that rule. They test less than they did |
 | `known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` | Expected to fail | Must pass, without its prefix | The bug is fixed | Pending |
 | `an_id_is_free_again_a_millisecond_after_its_expiry`, `an_id_may_be_used_again_only_once_it_has_expired`, the ledger's model and `known_bug_a_copy_that_outlives…` | An id was free once its transfer had expired | Renamed. It is free only for an expiry over one longest lifetime later | [The rule changed](paying-twice.md#a-copy-that-outlives-the-holder) | Pending |
+| The tests in `core/attendance`; `a_majority_takes_away_the_lanes_of_at_most_f_validators_and_the_worst_first`, `a_lane_becomes_ready_for_one_more_block_and_then_not_until_its_validator_votes_again`, `a_validator_that_most_find_unreliable_stops_writing_its_lane`, `a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it`, `the_budget_of_a_validator_that_does_not_vote_relieves_no_slower_one`, `false_arrears_suspend_a_lane_only_if_they_complete_a_majority`; the lie `false-arrears`; the test of the alert `LaneSuspended` | Tested suspension | Deleted. `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median` is new | [No lane is suspended any more](bug-liars-vote-to-a-few.md), and frames have no arrears to lie about | Pending |
+| `known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody`, `known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow`, `known_bug_liars_that_vote_to_only_a_third_cost_prompt_validators_their_lanes` | The first two demanded that liars either speed commits up or have nothing ordered. The third, that prompt validators keep their lanes | `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, with the same delays and `no-capacity` too: every honest lane is open and has its part | The third is fixed. **The demand of the first two is given up,** since liars can meet any test of attendance and then desert. A paying liar is a customer | Pending |
+| `a_paid_flood_is_ordered_only_from_the_liars_that_cast_every_kind_of_vote`, `a_deserter_keeps_its_lane_until_it_falls_silent`, `early_votes_cost_slower_validators_their_lanes`, `reports_of_no_capacity_count_only_while_an_honest_validator_is_late`, `late_votes_keep_a_lane_and_add_less_than_the_grace_to_each_of_three_steps`, `a_validator_whose_votes_are_late_serves_its_clients_through_other_lanes_until_they_are_not` | Counted suspended lanes | Renamed. The same lies and delays must cost no honest lane anything, and `desert` is shown by the delay of commits. The tests of `skip-votes` and `forged-votes` no longer count suspensions | The same | Pending |
+| `no_liar_can_make_an_honest_leaders_block_look_too_large` | With one high report, the largest honest block is the floor | n / (n - f) floors | An honest leader's equal parts can now rest on one honest report and f boasts | Pending |
+| `a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it` | Its four figures were of the size that lanes share equally | The same figures are of the size that bounds a surplus | A slow validator no longer lowers the equal parts, which have a test of their own | Pending |

@@ -340,14 +340,3 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The validator cannot execute blocks of the floor's size in time." }
-
-  - interval: 1m
-    input_series:
-      - { series: 'tollway_lane_suspended{instance="well"}', values: 0+0x17 1+0x2 }
-      - { series: 'tollway_lane_suspended{instance="ill"}', values: 0+0x5 1+0x14 }
-    alert_rule_test:
-      - alertname: LaneSuspended
-        eval_time: 20m
-        exp_alerts:
-          - exp_labels: { instance: ill, severity: ticket }
-            exp_annotations: { summary: "Most validators find this one's votes late or missing." }

@@ -134,12 +134,6 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The validator cannot execute blocks of the floor's size in time." }
 
-      - alert: LaneSuspended
-        expr: avg_over_time(tollway_lane_suspended[10m]) > 0.5
-        for: 5m
-        labels: { severity: ticket }
-        annotations: { summary: "Most validators find this one's votes late or missing." }
-
       - alert: Overloaded
         expr: >-
           rate(tollway_gateway_refused_total{code="overloaded"}[2m])

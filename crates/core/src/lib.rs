@@ -5,7 +5,6 @@
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
 pub mod access;
-pub mod attendance;
 mod caller;
 pub mod chain;
 pub mod clock;

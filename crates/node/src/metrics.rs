@@ -42,8 +42,6 @@ pub struct Metrics {
     pub shared_budget: Gauge,
     pub voters_budget: Gauge,
     pub sharing_lanes: Gauge,
-    pub late_voters: Gauge,
-    pub lane_suspended: Gauge,
     pub backlog: Gauge,
     pub closed_lanes: Gauge,
     pub voting: Gauge,
@@ -92,17 +90,9 @@ impl Metrics {
             ),
             voters_budget: gauge(
                 "voters_budget_transfers",
-                "Transfers a block that a quorum of voters can execute",
+                "Transfers a block that a quorum can execute, or the floor",
             ),
             sharing_lanes: gauge("sharing_lanes", "Lanes that share a block"),
-            late_voters: gauge(
-                "late_voters",
-                "Validators whose votes a majority finds late or missing",
-            ),
-            lane_suspended: gauge(
-                "lane_suspended",
-                "1 if this validator has lost its lane for voting late",
-            ),
             backlog: gauge("backlog_transfers", "Unordered transfers held, from every gateway"),
             closed_lanes: gauge("closed_lanes", "Lanes that are closed for having forked"),
             voting: gauge("voting", "Whether this node's votes count now"),

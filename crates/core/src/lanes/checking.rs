@@ -136,12 +136,8 @@ impl Lanes {
     /// Whether a batch begins less than `ahead` transfers past what is ready. Otherwise a liar could keep this
     /// node checking two windows that nobody else has, and date them to expire at every block. What came
     /// by repair always counts: it was asked for, and a false end would keep the lane from being ready.
-    /// Of a silent validator's lane, only what a leader may owe counts.
     fn is_near(&self, id: ValidatorIndex, number: u64, ahead: u64) -> bool {
         let Lane { log, claims, .. } = &self.lanes[id.index()];
-        if self.lanes[id.index()].is_silent() {
-            return number <= claims.called_ready(self.epoch.faults() + 1);
-        }
         let before = log.between(claims.ready(), number - 1);
         before.map(|slot| slot.batch.weight()).sum::<u64>() < ahead
             || log.slot(log.end().number).is_some_and(|last| last.from != self.roster.peer_of(id))

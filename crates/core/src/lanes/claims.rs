@@ -195,15 +195,9 @@ impl Claims {
             .min(log.checked().number)
     }
 
-    /// The last batch that so many `others` call ready.
-    pub fn called_ready(&self, others: usize) -> u64 {
-        self.reached_by(others, |holding| holding.ready)
-    }
-
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.
-    pub fn worth_repairing(&self, gateway: Option<ValidatorIndex>, others: usize) -> u64 {
-        let written = gateway.map_or(0, |gateway| self.claimed_by(gateway));
-        self.reached_by(others, |holding| holding.claimed).max(written)
+    pub fn worth_repairing(&self, gateway: ValidatorIndex, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.claimed).max(self.claimed_by(gateway))
     }
 
     pub fn claimed_by(&self, validator: ValidatorIndex) -> u64 {

@@ -21,9 +21,8 @@ impl Lanes {
     /// How far a child of `parent` goes along each lane, if it is to keep to `budget`.
     ///
     /// The next batch always comes from the lane that has had least, so each gets an equal part of a
-    /// full block, and whatever the others leave of what the voters can execute.
-    /// The first is taken whatever its length, so that no
-    /// small budget stops the chain.
+    /// full block, and whatever the others leave of what a quorum can execute. The first is taken
+    /// whatever its length, so that no small budget stops the chain.
     ///
     /// A batch that is longer than an equal part, which an honest gateway would not write now, counts in
     /// part before it is taken. That part goes round with the height, so such a batch gets into only as

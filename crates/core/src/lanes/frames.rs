@@ -34,7 +34,7 @@ impl Lane {
 
 impl Lanes {
     pub(super) fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
-        let Frame { batch, capacity, stance, arrears, salt, claims, vouches } = frame;
+        let Frame { batch, capacity, stance, salt, claims, vouches } = frame;
         let count = self.lanes.len();
         let fits = (claims.is_empty() || claims.len() == count)
             && vouches.len() <= count
@@ -42,9 +42,6 @@ impl Lanes {
         let Some(sender) = self.roster.index_of(from).filter(|_| fits) else {
             return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
         };
-        if let Some(report) = arrears.filter(|report| report.len() == self.lanes.len()) {
-            self.reports[sender.index()] = report;
-        }
         let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
         if before.is_none_or(|before| before.stance != stance) {
             self.actions.push(Action::StanceChanged);
@@ -99,9 +96,7 @@ impl Lanes {
             claims = self.lanes.iter().map(|lane| Some(lane.claim(salt))).collect();
         }
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let reporter = self.own_lane.filter(|_| std::mem::take(&mut self.is_report_new));
-        let arrears = reporter.map(|own| self.reports[own.index()].clone());
-        let frame = Frame { batch, capacity, stance: self.stance, arrears, salt, claims, vouches };
+        let frame = Frame { batch, capacity, stance: self.stance, salt, claims, vouches };
         self.actions.push(Action::Broadcast(frame));
         self.last_frame = Some((news, now));
     }
@@ -150,9 +145,7 @@ impl Lanes {
         let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
             let before = lane.claims.ready();
-            if !lane.is_silent() {
-                lane.claims.advance(&lane.log, others, &load, elapsed);
-            }
+            lane.claims.advance(&lane.log, others, &load, elapsed);
             lane.claims.note_owed(&lane.log, others, now);
             if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
                 self.check_at.get_or_insert(now);

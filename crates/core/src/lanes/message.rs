@@ -10,7 +10,7 @@ use tollway_protocol::{
     Timestamp,
 };
 
-use crate::{attendance::Arrears, term::Term};
+use crate::term::Term;
 
 /// A batch as it travels. Nothing in it is believed until it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,8 +37,6 @@ pub struct Frame {
     pub batch: Option<LaneBatch>,
     pub capacity: Capacity,
     pub stance: Stance,
-    /// The sender's record of who votes, by validator. It is sent once for each block.
-    pub arrears: Option<Vec<Arrears>>,
     pub salt: Salt,
     /// By lane, or empty. `None` leaves the sender's last claim as it is.
     pub claims: Vec<Option<Claim>>,

@@ -5,7 +5,7 @@
 //!
 //! | Rule | | In |
 //! |---|---|---|
-//! | Vote | Only validators that vote in time share the blocks, and set their size | `voters` |
+//! | Share | Give each lane an equal part of a block, which no liar's report can lower | `budget` |
 //! | Send | Fill the lanes evenly, to little more than one block | `pace`, `writer` |
 //! | Keep | Hold up to two windows of each lane, and check them in order, lanes taking turns | `log`, `checking`, `check` |
 //! | Vouch | Verify a lane's signatures, unless enough others vouch for them | `vouching` |
@@ -23,6 +23,7 @@
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
 mod ahead;
+mod budget;
 mod check;
 mod checking;
 mod claims;
@@ -37,7 +38,6 @@ mod pace;
 mod repair;
 #[cfg(test)]
 mod tests;
-mod voters;
 mod vouching;
 mod writer;
 
@@ -64,6 +64,7 @@ use self::{
     vouching::Duty,
 };
 pub use self::{
+    budget::Budget,
     check::{Check, Checked},
     copies::BatchCopy,
     cut::{Forgery, Named},
@@ -74,10 +75,9 @@ pub use self::{
     },
     owed::Owed,
     pace::{Load, Queued},
-    voters::{Budget, Turnout},
     writer::{Ended, Writer},
 };
-use crate::{PeerId, Roster, attendance::Arrears, term::Term};
+use crate::{PeerId, Roster, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
@@ -98,8 +98,6 @@ pub enum Event {
     BlockDue(Duration),
     /// A block of this time has been notarized, so long after that time.
     Notarized(Timestamp, Duration),
-    /// This validator's record of who votes, by validator.
-    Arrears(Vec<Arrears>),
     /// The size of block that this node can execute has changed.
     Budget(u32),
     /// Whether this node has yet to execute a block that tells its speed.
@@ -165,9 +163,6 @@ pub struct Lanes {
     exchanges: Vec<Exchange>,
     /// What each other validator last said of itself.
     heard: BTreeMap<ValidatorIndex, Heard>,
-    /// By validator: its last record of who votes. This node's own goes in its next frame if it is new.
-    reports: Vec<Vec<Arrears>>,
-    is_report_new: bool,
     actions: Vec<Action>,
 
     is_current: bool,
@@ -236,7 +231,6 @@ struct Lane {
     has_forged: bool,
     /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
-    turnout: Turnout,
     /// The part that the last block refused of what it named here.
     refused_part: f64,
     sought: Option<Sought>,
@@ -249,10 +243,6 @@ struct Lane {
 }
 
 impl Lane {
-    fn is_silent(&self) -> bool {
-        self.turnout == Turnout::Silent
-    }
-
     /// `time` is that of the last committed block.
     fn is_closed_at(&self, time: Timestamp) -> bool {
         time < self.closed_until
@@ -283,7 +273,6 @@ impl Lanes {
             check_turn: 0,
             has_forged: false,
             closed_until: Timestamp(0),
-            turnout: Turnout::Prompt,
             refused_part: 0.0,
             sought: None,
             overdue: 0,
@@ -301,8 +290,6 @@ impl Lanes {
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
             heard: BTreeMap::new(),
-            reports: vec![Vec::new(); limits.lanes as usize],
-            is_report_new: false,
             actions: Vec::new(),
             is_current: false,
             is_leading: false,
@@ -343,10 +330,6 @@ impl Lanes {
             Event::Notarized(time, delay) => {
                 let began_at = now.checked_sub(delay).unwrap_or(now);
                 self.notarized = Notarized { time, began_at, delay };
-            }
-            Event::Arrears(report) => {
-                let own = self.own_lane.expect("only a validator hears votes");
-                (self.reports[own.index()], self.is_report_new) = (report, true);
             }
             Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
             Event::Budget(budget) => {
@@ -401,7 +384,6 @@ impl Lanes {
             self.settle(&block, now);
             self.review_duties(block.compact());
             self.ahead.note_commit(accounts, self.spec.k() as usize);
-            self.count_voters(now);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);
                 if lane.log.commit(tip, time) {
@@ -451,8 +433,7 @@ impl Lanes {
     }
 
     pub fn load(&self, now: SystemTime) -> Load {
-        let is_open =
-            |lane: &&Lane| !lane.is_closed_at(self.time) && lane.turnout < Turnout::Warned;
+        let is_open = |lane: &&Lane| !lane.is_closed_at(self.time);
         let all: u64 = self.lanes.iter().filter(is_open).map(|lane| lane.log.transfers()).sum();
         let lane = self.own_lane.map(|own| &self.lanes[own.index()]);
         let own = lane.filter(is_open).map_or(0, |lane| lane.log.transfers());
@@ -502,8 +483,7 @@ impl Lanes {
         let offer = |(id, Heard { capacity, .. }): (ValidatorIndex, Heard)| {
             let lane =
                 Some(&self.lanes[id.index()]).filter(|lane| !lane.is_closed_at(self.time))?;
-            let room = if lane.turnout < Turnout::Warned { capacity.room } else { Room::Closed };
-            Some(Offer { lane: id, room, end: lane.log.end().number })
+            Some(Offer { lane: id, room: capacity.room, end: lane.log.end().number })
         };
         self.lately_heard(now).filter_map(offer).collect()
     }

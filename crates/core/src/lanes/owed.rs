@@ -70,7 +70,7 @@ impl Lanes {
     /// The most transfers that an honest leader puts in a block, or `None` if too few have been heard.
     ///
     /// Its budget is one that more than f honest validators have reached, so it is no more than what more
-    /// than f report here, whatever the liars tell either.
+    /// than f report here, whatever the liars tell either. Its equal parts may rest on one honest report.
     pub fn largest_honest_block(&self, now: SystemTime) -> Option<u64> {
         let others = self.lately_heard(now).map(|(_, heard)| heard.capacity.budget);
         let mut budgets = Vec::from_iter(others.chain([self.own_budget]));
@@ -78,8 +78,10 @@ impl Lanes {
         if budgets.len() < self.epoch.quorum() {
             return None;
         }
-        let high = f64::from(budgets[budgets.len() - 1 - self.epoch.faults()]);
-        Some(self.never_overfull().max((OVERFULL_BUDGETS * high) as u64))
+        let with_margin = |budget: u32| (OVERFULL_BUDGETS * f64::from(budget)) as u64;
+        let executable = with_margin(budgets[budgets.len() - 1 - self.epoch.faults()]);
+        let equal_parts = with_margin(budgets[budgets.len() - 1]).min(self.equal_parts_max());
+        Some(self.never_overfull().max(executable).max(equal_parts))
     }
 
     /// What any block may hold. An honest leader takes its first batch however small the budget.
@@ -90,8 +92,7 @@ impl Lanes {
     /// Takes a block that has just been committed, while the logs still have its batches.
     ///
     /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
-    /// the clock of each lane that got no less than any other, give or take a batch. So does a fair block
-    /// that gives the lane 1/n of the floor, since only the leader knows what the voters told it of a surplus.
+    /// the clock of each lane that got no less than any other, give or take a batch.
     pub(super) fn settle(&mut self, block: &Block, now: SystemTime) {
         let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let slots = lane.log.between(0, block.compact().lane(number).number);
@@ -111,7 +112,7 @@ impl Lanes {
         let is_full = taken.iter().sum::<u64>() + batch >= full;
         let most = taken.iter().max().copied().unwrap_or(0);
         for (lane, taken) in self.lanes.iter_mut().zip(taken) {
-            if (is_full || taken * self.limits.lanes >= full) && taken + batch >= most {
+            if is_full && taken + batch >= most {
                 lane.claims.restart_clock(now);
             }
         }

@@ -38,7 +38,7 @@ pub struct Load {
     pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
-    /// Whether this node's lane has been proved to fork, or is lost for want of votes.
+    /// Whether this node's lane has been proved to fork.
     pub is_closed: bool,
 }
 

@@ -117,8 +117,6 @@ impl Lanes {
         let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
         let (is_behind, mut is_lacking) = (awaiting > self.epoch.faults(), false);
         for (gateway, lane) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
-            // A silent lane is not checked on its gateway's word, so it is not fetched on that either.
-            let gateway = (!lane.is_silent()).then_some(gateway);
             let worth = lane.claims.worth_repairing(gateway, self.epoch.faults() + 1);
             lane.overdue = if lane.is_closed_at(self.time) || (is_behind && lane.log.awaits_block())
             {

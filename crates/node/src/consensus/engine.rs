@@ -28,7 +28,6 @@ use tollway_protocol::{EngineFinalization, Hash, VoteScheme};
 
 use super::{
     ENGINE_START, Oversight, Proposer, Voter,
-    attendance::Register,
     holder::Holder,
     signer::{GuardedSigner, guarded, unguarded},
     transport::{channel, channel_through},
@@ -73,7 +72,6 @@ struct Adapter {
     guard: Watch<VoteGuard>,
     journal: VoteStore,
     holder: Holder,
-    register: Register,
 }
 
 impl Consensus {
@@ -105,14 +103,12 @@ impl Consensus {
             journal.clone(),
             spec.epoch_at(ENGINE_START).quorum(),
         );
-        let register = Register::new(host.clone(), self.peers.clone(), lanes.clone());
-        holder.start(host, register.clone());
+        holder.start(host);
         let adapter = Adapter {
             consensus: self.clone(),
             guard: guard.clone(),
             journal: journal.clone(),
             holder,
-            register,
         };
         let config = Config {
             scheme: GuardedSigner {
@@ -149,7 +145,7 @@ impl Consensus {
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
         let votes = self.peers.take_inbox(Channel::Votes);
-        let votes = adapter.register.watch(filter.screen(host, spec, lanes.view(), votes));
+        let votes = filter.screen(host, spec, lanes.view(), votes);
         let (oversight, clock) = (self.oversight.clone(), host.clone());
         let votes = votes.inspect(move |(_, vote)| {
             sum.note_arrival(vote.clone());
@@ -301,7 +297,6 @@ impl Reporter for Adapter {
             consensus: Consensus { voter, witness, recorder, oversight, .. },
             guard,
             holder,
-            register,
             ..
         } = self;
         let Voter { spec, lanes, finalized, metrics, unclaimed, .. } = voter;
@@ -327,7 +322,6 @@ impl Reporter for Adapter {
                 unclaimed.update(|blocks| blocks.remove(&block));
                 guard.update(|guard| guard.note_finalized(view));
                 holder.note_finalized(view);
-                register.note_finalized(finalization.proposal.clone());
                 view + 1
             }
             _ => return Feedback::Ok,

@@ -3,13 +3,9 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tollway_core::{
-    attendance::Vote,
-    sync::{HeldVotes, limits::ENTERED_VIEW_REPEAT},
-};
+use tollway_core::sync::{HeldVotes, limits::ENTERED_VIEW_REPEAT};
 use tollway_protocol::{decode, encode};
 
-use super::attendance::Register;
 use crate::{
     Host, Watch,
     disk::stop,
@@ -40,8 +36,8 @@ impl Holder {
     }
 
     /// Call it once, as the engine starts.
-    pub fn start(&self, host: &Host, register: Register) {
-        host.spawn("hear_entered", self.clone().listen(register));
+    pub fn start(&self, host: &Host) {
+        host.spawn("hear_entered", self.clone().listen());
         host.spawn("say_entered", self.clone().announce_once_saved(host.clone()));
         host.spawn("save_votes", self.clone().save_when_idle(host.clone()));
         host.spawn("repeat_entered", self.clone().repeat(host.clone()));
@@ -98,14 +94,13 @@ impl Holder {
         }
     }
 
-    async fn listen(self, register: Register) {
+    async fn listen(self) {
         let mut words = self.peers.take_inbox(Channel::Entered);
         while let Some((peer, word)) = words.next().await {
             if let Ok(view) = decode(&word)
                 && let Some(validator) = self.peers.index_of(peer)
                 && peer != self.peers.me()
             {
-                register.note(peer, Vote::Entered(view));
                 self.update(|held| held.note_entered(validator, view));
             }
         }

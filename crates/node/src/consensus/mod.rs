@@ -13,7 +13,6 @@
 
 use tollway_protocol::Height;
 
-mod attendance;
 mod deriver;
 mod engine;
 mod holder;

@@ -73,7 +73,6 @@ fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
     claims[LIAR.index()] = claim(held);
     let capacity = Capacity { budget: 1000, room: Room::Spare(100), ..Capacity::default() };
     Frame {
-        arrears: None,
         batch: batch.cloned(),
         capacity,
         stance: tollway_core::lanes::Stance::Content,

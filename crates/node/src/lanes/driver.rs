@@ -6,9 +6,9 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, Commit, Update},
-    lanes::{ChainTip, Event, Turnout},
+    lanes::{ChainTip, Event},
 };
-use tollway_protocol::{Timestamp, ValidatorIndex, decode};
+use tollway_protocol::{Timestamp, decode};
 
 use super::{Lanes, Shared};
 use crate::{
@@ -58,22 +58,12 @@ impl Lanes {
     }
 
     fn show_load(&self) {
-        let Shared { peers, metrics, .. } = &*self.0;
+        let metrics = &self.0.metrics;
         let load = self.read(|machine, now| machine.load(now));
         metrics.backlog.set((load.own + load.others) as i64);
         metrics.shared_budget.set(load.budget as i64);
         metrics.voters_budget.set(load.executable as i64);
         metrics.sharing_lanes.set(load.sharers as i64);
-        let validators = (0..load.limits.lanes as u16).map(ValidatorIndex);
-        let turnouts = self.read(|lanes, _| Vec::from_iter(validators.map(|id| lanes.turnout(id))));
-        let late = turnouts.iter().filter(|&&turnout| turnout != Turnout::Prompt);
-        metrics.late_voters.set(late.count() as i64);
-        let own = peers.index_of(peers.me()).map(|me| turnouts[me.index()]);
-        let is_suspended = own >= Some(Turnout::Warned);
-        if metrics.lane_suspended.set(is_suspended.into()) == 0 && is_suspended {
-            tracing::info!("most validators find this one's votes late: it forwards its transfers");
-            metrics.event("lane_suspended");
-        }
     }
 
     /// Notarized blocks show when the next is due, and how much waits to be executed.

@@ -4,7 +4,6 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use tollway_core::{
-    attendance::Arrears,
     lanes::{Capacity, Claim, Frame, LaneBatch, Repair, Room, ShortNumber, Stance, Vouch},
     term::Term,
 };
@@ -194,12 +193,6 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
     }
     if liar.tells(Lie::NoCapacity) {
         frame.capacity.budget = 0;
-    }
-    if let Some(report) = &mut frame.arrears
-        && liar.tells(Lie::FalseArrears)
-    {
-        report.fill(Arrears(0));
-        liar.honest.iter().for_each(|peer| report[peer.index()] = Arrears(u8::MAX));
     }
     // Honest nodes then wait for its vouches, and verify more themselves.
     if liar.lies.iter().any(|lie| matches!(lie.part(), Part::Lane | Part::Flood | Part::Joint)) {

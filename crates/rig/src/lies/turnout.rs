@@ -1,5 +1,5 @@
-//! Lies about when a liar votes, and to whom. Each tries to keep the liars' lanes while the quorum gains as
-//! little from them as it can. `journal/bug-liars-vote-to-a-few.md` says what each achieves.
+//! Lies about when a liar votes, and to whom. Each passes for voting, while the quorum gains as little from
+//! the liars as it can. `journal/bug-liars-vote-to-a-few.md` says why no rule goes by who votes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +10,6 @@ use std::{
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Notarize};
-use tollway_core::attendance::GRACE;
 use tollway_node::{
     Watch,
     p2p::{Channel, PeerId, To},
@@ -24,10 +23,9 @@ use super::{
     layer::{Layer, Tactic},
 };
 
-/// For the honest votes' way to the liar, and its own vote's way back.
-const MARGIN: Duration = Duration::from_millis(25);
+/// How long after the median vote a late one is sent.
+const LATENESS: Duration = Duration::from_millis(50);
 
-/// The arrears for one missed view are cleared by the rest of so many.
 const VIEWS_A_SKIP: u64 = 5;
 
 const INTERVALS_BEFORE_DESERTING: u32 = 40;
@@ -138,7 +136,6 @@ fn round_of(channel: Channel, bytes: &Bytes) -> Option<Round> {
     }
 }
 
-/// Sends a vote at the last moment at which it is in time.
 async fn send_late(
     layer: Arc<Layer<Turnout>>,
     round: Round,
@@ -152,10 +149,10 @@ async fn send_late(
     let median = ((epoch.validators().len() - 1) / 2).max(epoch.faults() + 1);
     let has_median = tactic.heard.until(|heard| voters(heard) >= median);
     liar.host.timeout(epoch.rules().block_interval(), has_median).await;
-    liar.host.sleep(GRACE - 2 * MARGIN).await;
+    liar.host.sleep(LATENESS / 2).await;
     // A forgery that came before the quorum would be checked.
     let is_spare = tactic.heard.read(voters) >= epoch.quorum();
-    liar.host.sleep(MARGIN).await;
+    liar.host.sleep(LATENESS / 2).await;
     match Vote::decode(bytes.clone()) {
         Ok(vote) if is_spare && liar.tells(Lie::ForgedVotes) => bytes = forge(liar, vote).encode(),
         _ => liar.count(Lie::LateVotes),

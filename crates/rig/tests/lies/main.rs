@@ -31,7 +31,7 @@ const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 /// These need exact timing, so `simulate/tests` tells them.
 const SIMULATED: [Lie; 7] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize];
-const SIMULATED_SHARING: [Lie; 4] = [PaidFlood, NoCapacity, FalseArrears, FalseLacking];
+const SIMULATED_SHARING: [Lie; 3] = [PaidFlood, NoCapacity, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =
     [HalfVote, SkipVotes, Desert, EarlyVotes, LateVotes, ForgedVotes, NarrowVotes, SparseVotes];
 

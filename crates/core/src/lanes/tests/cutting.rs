@@ -212,7 +212,7 @@ fn a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_ne
             let frame = Frame { capacity, ..network.frame(from, None) };
             network.apply(0, Event::Frame(peer(from), frame));
         }
-        assert_eq!(network.peers[0].machine.budget(network.now()).shared, budget, "{case}");
+        assert_eq!(network.peers[0].machine.budget(network.now()).executable, budget, "{case}");
         network.run(FRAME_MEMORY.as_millis() as u64);
         assert_eq!(
             network.peers[0].machine.budget(network.now()).shared,

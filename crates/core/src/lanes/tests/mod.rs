@@ -7,7 +7,7 @@ mod network;
 mod owing;
 mod random;
 mod repairing;
-mod voting;
+mod sharing;
 mod vouching;
 mod writing;
 

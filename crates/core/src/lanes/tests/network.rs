@@ -205,7 +205,6 @@ impl Network {
             batch,
             capacity: Capacity::default(),
             stance: Stance::Content,
-            arrears: None,
             salt,
             claims,
             vouches: Vec::new(),

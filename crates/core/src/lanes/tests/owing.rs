@@ -113,6 +113,15 @@ fn only_a_full_block_that_is_fair_to_a_lane_restarts_its_clock() {
 }
 
 #[test]
+fn a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest() {
+    let mut network = Network::new(4, 1);
+    let batches = network.owe(1, 4, FLOOR as usize / 4);
+    network.run(100);
+    let cut = network.cut_to(&[(1, tip(&batches[0]))]);
+    assert_eq!(network.left_by(&cut), Some(1));
+}
+
+#[test]
 fn an_honest_cut_leaves_nothing_overdue_whatever_the_lengths_of_the_batches() {
     for lengths in [[64, 5, 5], [64, 63, 7], [33, 60, 10], [10, 64, 64]] {
         for budget in (FLOOR..400).step_by(7) {
@@ -154,7 +163,8 @@ fn no_liar_can_make_an_honest_leaders_block_look_too_large() {
         (&[2000][..], None),
         (&[2000, 1600, 0], Some(2000)),
         (&[2000, 1600, u32::MAX], Some(2500)),
-        (&[10, 10, 10], Some(FLOOR)),
+        // One of these may have boasted to the leader, whose equal parts would then follow this node.
+        (&[10, 10, 10], Some(FLOOR * 4 / 3)),
     ] {
         let mut network = Network::new(4, 1);
         network.apply(0, Event::Budget(1000));

@@ -318,15 +318,3 @@ fn a_crumb_does_not_pass_for_a_full_answer_however_small_the_window() {
     let took = network.time_until(2000, |network| network.named(0, &cut).is_some());
     assert!(took.is_some_and(|ms| ms <= 3 * TICK_MS + 2 * DELAY_MS), "{took:?}");
 }
-
-#[test]
-fn a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it() {
-    let mut network = Network::new(4, 1);
-    network.peers[0].machine.lanes[3].turnout = Turnout::Silent;
-    let last = tip(&network.batches(3, 1, 1)[0]);
-    for (holder, is_asked_for) in [(3, false), (2, true)] {
-        network.claim(holder, 3, last, 0);
-        network.run(100);
-        assert_eq!(!network.asked_by(0).is_empty(), is_asked_for);
-    }
-}

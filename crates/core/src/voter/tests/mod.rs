@@ -77,7 +77,6 @@ impl Offer {
             let claim = Claim { held: ShortNumber(0), ready: ShortNumber(0), tag: [0] };
             let (batch, capacity) = (Some(batch.clone()), Capacity::default());
             let frame = Frame {
-                arrears: None,
                 batch,
                 capacity,
                 stance: lanes::Stance::Content,

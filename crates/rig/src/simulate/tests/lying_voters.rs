@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use tollway_core::{
-    attendance::GRACE,
-    lanes::{Budget, Lanes, Turnout},
-};
+use tollway_core::lanes::{Budget, Lanes};
 use tollway_node::p2p::Channel;
-use tollway_protocol::{Rules, ValidatorIndex};
+use tollway_protocol::Rules;
 
 use super::{calm_network, scene::Scene};
 use crate::{
@@ -16,7 +13,7 @@ use crate::{
         Plan,
         machine::events,
         run::run,
-        wires::{Group, Obstacle, Traffic},
+        wires::{Obstacle, Traffic},
     },
 };
 
@@ -72,13 +69,6 @@ impl Attack<'_> {
         self.scene.0.wires.obstruct(0, obstacle);
     }
 
-    fn suspended(&self, validators: &[usize]) -> usize {
-        self.scene.gateway(self.honest[0]).node.lanes.read(|lanes, _| {
-            let turnouts = validators.iter().map(|&it| lanes.turnout(ValidatorIndex(it as u16)));
-            turnouts.filter(|&turnout| turnout >= Turnout::Warned).count()
-        })
-    }
-
     fn budget(&self) -> Budget {
         self.scene.gateway(self.honest[0]).node.lanes.read(Lanes::budget)
     }
@@ -91,12 +81,16 @@ impl Attack<'_> {
         theirs.map(|(_, batch)| batch.weight()).sum()
     }
 
-    /// Liars must either make up for validators that are so slow, or stop loading them.
-    async fn assert_relieved_or_spared(&self, slow_ms: u128) {
-        // The median, since a new leader cuts before its block's time.
-        let is_needed = self.commits(16).await[8].as_millis() >= slow_ms;
-        let is_loaded = self.liars_transfers() > 0;
-        assert!(!(is_needed && is_loaded), "liars load a validator that commits wait for");
+    /// Every honest validator writes its lane, and counts on 1/n of the largest block at least.
+    fn assert_honest_lanes_have_their_parts(&self) {
+        for &node in &self.honest {
+            let load = self.scene.gateway(node).node.lanes.read(Lanes::load);
+            assert!(self.scene.status(node).lane_open, "validator {node} has no lane");
+            assert!(
+                load.equal_part() * load.limits.lanes >= u64::from(BLOCK_TRANSFERS_MAX),
+                "{load:?}"
+            );
+        }
     }
 
     fn told(&self, lie: Lie) -> u64 {
@@ -110,24 +104,24 @@ impl Attack<'_> {
 }
 
 #[test]
-fn a_paid_flood_is_ordered_only_from_the_liars_that_cast_every_kind_of_vote() {
-    for (lie, suspended) in [(PaidFlood, 0), (HalfVote, 1), (NoFinalize, 2), (NoVotes, 2)] {
+fn a_paid_flood_is_ordered_and_costs_no_honest_lane_its_part_however_the_liars_vote() {
+    for lie in [PaidFlood, HalfVote, NoFinalize, NoVotes] {
         attack(7, &[PaidFlood, lie], async |attack| {
             attack.commits(12).await;
-            assert_eq!(attack.suspended(&attack.liars), suspended, "{lie}");
+            attack.assert_honest_lanes_have_their_parts();
             // Each writes 200 in four blocks.
-            let lanes = (attack.liars_transfers() + 100) / 200;
-            assert_eq!(lanes as usize, 2 - suspended, "{lie}");
+            assert_eq!((attack.liars_transfers() + 100) / 200, 2, "{lie}");
         });
     }
 }
 
 #[test]
-fn a_deserter_keeps_its_lane_until_it_falls_silent() {
+fn commits_wait_for_a_slow_validator_only_once_a_deserter_has_fallen_silent() {
     attack(4, &[Desert], async |attack| {
-        for (blocks, suspended) in [(30, 0), (16, 1)] {
-            attack.commits(blocks).await;
-            assert_eq!(attack.suspended(&attack.liars), suspended);
+        attack.slow_down(1, Traffic::All, 50);
+        for (blocks, is_needed) in [(30, false), (24, true)] {
+            let median = attack.commits(blocks).await[blocks / 2];
+            assert_eq!(median.as_millis() >= 100, is_needed, "{median:?}");
         }
     });
 }
@@ -138,18 +132,16 @@ fn liars_that_skip_votes_keep_their_lanes_and_leave_one_commit_in_five_to_the_sl
         attack.slow_down(1, Traffic::All, 50);
         let delays = attack.commits(15).await;
         assert_eq!(delays.iter().filter(|it| it.as_millis() >= 100).count(), 3, "{delays:?}");
-        assert_eq!(attack.suspended(&attack.liars), 0);
     });
 }
 
 #[test]
-fn late_votes_keep_a_lane_and_add_less_than_the_grace_to_each_of_three_steps() {
+fn late_votes_add_their_lateness_to_each_of_three_steps() {
     attack(7, &[LateVotes], async |attack| {
         let calm = attack.commits(5).await[2];
         attack.slow_down(1, Traffic::All, 300);
         let added = attack.commits(9).await[4] - calm;
-        assert!((GRACE / 2..GRACE).contains(&(added / 3)), "{added:?}");
-        assert_eq!(attack.suspended(&attack.liars), 0);
+        assert!((38..75).contains(&(added / 3).as_millis()), "{added:?}");
     });
 }
 
@@ -158,46 +150,29 @@ fn forged_votes_after_the_quorum_go_unnoticed_and_keep_a_lane() {
     attack(7, &[ForgedVotes], async |attack| {
         attack.commits(8).await;
         assert!(attack.told(ForgedVotes) >= 2 * 2 * 8);
-        assert_eq!([attack.suspended(&attack.liars), attack.disconnections()], [0, 0]);
+        assert_eq!(attack.disconnections(), 0);
     });
 }
 
 #[test]
-fn early_votes_cost_slower_validators_their_lanes() {
-    for (lies, suspended) in [([LateVotes], 0), ([EarlyVotes], 2)] {
-        attack(7, &lies, async |attack| {
-            // Every vote that a node casts waits for its disk.
-            for &node in attack.honest[2..].iter().chain(&attack.liars) {
-                attack.scene.0.machines[node].ailments.lock().sync_delay = GRACE * 5 / 4;
-            }
-            attack.commits(12).await;
-            assert_eq!(attack.suspended(&attack.honest), suspended, "{lies:?}");
-            assert_eq!(attack.disconnections(), 0);
-        });
-    }
+fn early_votes_cost_slower_validators_no_lane() {
+    attack(7, &[EarlyVotes], async |attack| {
+        // Every vote that a node casts waits for its disk.
+        for &node in attack.honest[2..].iter().chain(&attack.liars) {
+            attack.scene.0.machines[node].ailments.lock().sync_delay = Duration::from_millis(94);
+        }
+        attack.commits(12).await;
+        attack.assert_honest_lanes_have_their_parts();
+        assert_eq!(attack.disconnections(), 0);
+    });
 }
 
 #[test]
-fn false_arrears_suspend_a_lane_only_if_they_complete_a_majority() {
-    for (lies, witnesses, suspended) in
-        [(&[FalseArrears][..], 1, 0), (&[], 2, 0), (&[FalseArrears], 2, 1)]
-    {
-        attack(7, lies, async |attack| {
-            let witnesses = Group::from_iter(attack.honest[1..=witnesses].iter().copied());
-            attack.scene.lose(0, [attack.honest[4]], witnesses, Traffic::On(Channel::Entered));
-            attack.commits(6).await;
-            assert_eq!(attack.suspended(&attack.honest), suspended, "{lies:?}");
-        });
-    }
-}
-
-#[test]
-fn reports_of_no_capacity_count_only_while_an_honest_validator_is_late() {
+fn reports_of_no_capacity_lower_no_budget_though_an_honest_validator_is_late() {
     attack(7, &[NoCapacity], async |attack| {
-        assert_eq!(attack.budget(), Budget::of(BLOCK_TRANSFERS_MAX.into()));
         attack.slow_down(1, Traffic::All, 150);
         attack.commits(6).await;
-        assert_eq!(attack.budget(), Budget { shared: BLOCK_TRANSFERS_MAX.into(), executable: 1 });
+        assert_eq!(attack.budget(), Budget::of(BLOCK_TRANSFERS_MAX.into()));
     });
 }
 
@@ -212,43 +187,21 @@ fn a_leader_supplies_what_it_has_cut_ahead_to_a_liar_that_has_it() {
 
 /// `journal/bug-liars-vote-to-a-few.md`
 #[test]
-#[should_panic(expected = "liars load a validator that commits wait for")]
-fn known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody() {
-    attack(7, &[PaidFlood, NarrowVotes], async |attack| {
-        attack.slow_down(1, Traffic::All, 120);
-        attack.assert_relieved_or_spared(120).await;
-    });
-}
-
-/// The same entry. A prompt validator has to hold its votes until the slow one has spoken, and is blamed for that.
-#[test]
-#[should_panic(expected = "only the slow validator loses its lane")]
-fn known_bug_liars_that_vote_to_only_a_third_cost_prompt_validators_their_lanes() {
-    attack(7, &[FalseArrears, NarrowVotes], async |attack| {
-        attack.slow_down(1, Traffic::All, 120);
-        attack.commits(8).await;
-        assert_eq!(
-            attack.suspended(&attack.honest[..4]),
-            0,
-            "only the slow validator loses its lane"
-        );
-    });
-}
-
-/// The same entry. Each commit needs one of two slow validators, and the budget is that of the others.
-#[test]
-#[should_panic(expected = "liars load a validator that commits wait for")]
-fn known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow() {
-    attack(7, &[PaidFlood, SparseVotes], async |attack| {
-        attack.slow_down(2, Traffic::All, 120);
-        attack.assert_relieved_or_spared(120).await;
-    });
+fn liars_that_vote_to_a_few_cost_no_honest_lane_its_part() {
+    for (lie, slow) in [(NarrowVotes, 1), (SparseVotes, 2)] {
+        attack(7, &[PaidFlood, NoCapacity, lie], async |attack| {
+            attack.slow_down(slow, Traffic::All, 120);
+            attack.commits(16).await;
+            assert!(attack.told(lie) > 0 && attack.liars_transfers() > 0, "{lie}");
+            attack.assert_honest_lanes_have_their_parts();
+        });
+    }
 }
 
 #[test]
 fn no_lie_about_voting_breaks_a_verdict() {
     for lie in [Desert, EarlyVotes, ForgedVotes, NarrowVotes, SparseVotes] {
-        let lies = vec![PaidFlood, BoastHoldings, FalseArrears, FalseLacking, lie];
+        let lies = vec![PaidFlood, BoastHoldings, FalseLacking, lie];
         let storm = Duration::from_secs(if lie == Desert { 24 } else { 8 });
         let plan = Plan { validators: 7, lies, storm, ..calm_network(0, Rules::default()) };
         let outcome = run(Plan { liars: plan.leaders().skip(1).take(2).collect(), ..plan });
