@@ -10,7 +10,7 @@
 use std::time::SystemTime;
 
 use tollway_ledger::throttle;
-use tollway_protocol::{Block, ValidatorIndex};
+use tollway_protocol::ValidatorIndex;
 
 use super::{Lanes, limits::JUNK_DIVISOR};
 
@@ -47,31 +47,6 @@ impl Lanes {
         let heard = self.lately_heard(now).map(|(validator, _)| validator).chain(self.own_lane);
         let holding = self.lanes.iter().filter(|lane| lane.log.transfers() > 0);
         (holding.count() + heard.filter(is_empty).count()).max(self.epoch.quorum()) as u64
-    }
-
-    /// Takes a block that has just been committed, and how much its cut `named` of each lane.
-    pub(super) fn note_junk(&mut self, block: &Block, named: &[u64]) {
-        let mut refused = named.to_vec();
-        for (entry, batch) in block.parts() {
-            let lane = &mut refused[usize::from(entry.lane)];
-            *lane = lane.saturating_sub(batch.weight());
-        }
-        for ((lane, refused), &named) in self.lanes.iter_mut().zip(refused).zip(named) {
-            lane.refused_part = refused as f64 / named.max(1) as f64;
-        }
-        if self.junk_lanes() > 0 {
-            self.junk_until = block.header().time.plus(self.epoch.rules().batch_lifetime());
-        }
-    }
-
-    /// How many lanes' worth of junk the last block refused.
-    pub(super) fn junk_lanes(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.refused_part).sum::<f64>().round() as u64
-    }
-
-    /// Whether blocks have lately refused enough to make [a longer cut](crate::proposer::Extension) worth its time.
-    pub fn has_junk(&self) -> bool {
-        self.time < self.junk_until
     }
 
     /// By the validators that have lately been heard.

@@ -12,7 +12,7 @@ use std::{
 use tollway_protocol::ValidatorIndex;
 
 use super::{
-    Action, Check, Checked, Lane, Lanes,
+    Action, Check, Checked, Lane, Lanes, Load,
     check::{Job, Verify},
     limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS},
     log::{Slot, Stage},
@@ -20,11 +20,11 @@ use super::{
 
 /// How far along a lane a check may go.
 #[derive(Clone, Copy)]
-enum Depth {
+enum Depth<'a> {
     /// As far as the cut does.
     Sought,
-    /// By so many transfers.
-    BeyondReady(u64),
+    /// As far as the next cuts may go.
+    Reachable(&'a Load),
 }
 
 impl Lane {
@@ -67,14 +67,14 @@ impl Lanes {
 
     /// Starts on what the cut names, and if there is room, on whatever else is due.
     pub(super) fn start_check(&mut self, now: SystemTime) {
-        let ahead = self.load_to_receive(now).checked_ahead();
+        let load = self.load_to_receive(now);
         let size = match self.lanes.iter().map(Lane::sought_unstarted).sum::<u64>() {
             0 => CHECK_TOGETHER_TRANSFERS,
             sought => u64::div_ceil(sought + self.unchecked, self.checks_free as u64)
                 .clamp(CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS),
         };
         let (mut jobs, mut transfers) = (Vec::new(), 0);
-        for depth in [Depth::Sought, Depth::BeyondReady(ahead)] {
+        for depth in [Depth::Sought, Depth::Reachable(&load)] {
             let turns = (0..).map(ValidatorIndex).zip(&self.lanes);
             let mut turns: BinaryHeap<_> = turns
                 .map(|(id, lane)| Reverse((lane.check_turn.max(self.check_turn), id)))
@@ -110,16 +110,24 @@ impl Lanes {
         let unverified =
             lane.log.between(checked, held).find(|slot| matches!(slot.stage, Stage::Opened(_)));
         let unopened = lane.log.next_unchecked(self.accounts);
+        // What an honest validator calls ready may be owed, so a leader has to be able to cut it.
+        let is_due = |Slot { tip, .. }: &Slot| match depth {
+            Depth::Reachable(load) if is_on_duty => {
+                tip.number <= lane.reach(load)
+                    || tip.number <= lane.claims.called_ready(self.epoch.faults() + 1)
+            }
+            _ => false,
+        };
         let slot = match depth {
             Depth::Sought => unverified.or(unopened).filter(|slot| is_sought(slot)),
-            Depth::BeyondReady(ahead) => unverified
-                .filter(|_| is_on_duty)
-                .or_else(|| unopened.filter(|slot| self.is_near(id, slot.tip.number, ahead))),
+            Depth::Reachable(load) => unverified
+                .filter(|slot| is_due(slot))
+                .or_else(|| unopened.filter(|slot| self.is_near(id, slot.tip.number, load))),
         }?;
 
         let is_vouched = slot.vouchers.count_ones(..) >= self.vouchers_needed();
         let opened = slot.stage.opened().cloned();
-        let verify = if opened.is_none() && (is_vouched || !(is_on_duty || is_sought(slot))) {
+        let verify = if opened.is_none() && (is_vouched || !(is_due(slot) || is_sought(slot))) {
             Verify::No
         } else if lane.has_forged {
             Verify::Apart
@@ -133,13 +141,13 @@ impl Lanes {
         Some(job)
     }
 
-    /// Whether a batch begins less than `ahead` transfers past what is ready. Otherwise a liar could keep this
+    /// Whether a batch begins only a little past what is ready. Otherwise a liar could keep this
     /// node checking two windows that nobody else has, and date them to expire at every block. What came
     /// by repair always counts: it was asked for, and a false end would keep the lane from being ready.
-    fn is_near(&self, id: ValidatorIndex, number: u64, ahead: u64) -> bool {
+    fn is_near(&self, id: ValidatorIndex, number: u64, load: &Load) -> bool {
         let Lane { log, claims, .. } = &self.lanes[id.index()];
         let before = log.between(claims.ready(), number - 1);
-        before.map(|slot| slot.batch.weight()).sum::<u64>() < ahead
+        before.map(|slot| slot.batch.weight()).sum::<u64>() < load.checked_ahead()
             || log.slot(log.end().number).is_some_and(|last| last.from != self.roster.peer_of(id))
     }
 

@@ -131,22 +131,23 @@ impl Claims {
         }
     }
 
-    /// Moves `ready` towards what this node and so many `others` hold.
+    /// Moves `ready` towards what this node and so many `others` hold, as far as batch `last`.
     ///
     /// It moves only a little faster than an honest lane can grow. Otherwise liars could show a whole
     /// block's worth to half of the honest validators, and complete its quorum just before the cut.
-    pub fn advance(&mut self, log: &Log, others: usize, load: &Load, elapsed: Duration) {
+    pub fn advance(&mut self, log: &Log, others: usize, last: u64, load: &Load, elapsed: Duration) {
         self.pace.set_pace(CATCH_UP_FACTOR * load.rate(), load.limits.burst());
         self.pace.refill_over(elapsed);
         self.ready = self.ready.max(log.committed().number);
-        if self.ready == log.held().number {
+        let last = last.min(log.held().number);
+        if self.ready >= last {
             return;
         }
         for holding in &mut self.by_validator {
             // That validator's next claim will show a mismatch again.
             let _ = holding.compare(log);
         }
-        let target = self.reached_by(others, |holding| holding.held).min(log.held().number);
+        let target = self.reached_by(others, |holding| holding.held).min(last);
         let waiting = log.between(self.ready, target);
         self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.weight())).count() as u64;
     }
@@ -189,10 +190,12 @@ impl Claims {
     /// The last batch that this node may put in a cut: it is checked here, and ready here or for so many
     /// `others` that one of them is honest, or only a little ahead.
     pub fn cuttable(&self, log: &Log, others: usize) -> u64 {
-        self.reached_by(others, |holding| holding.ready)
-            .max(self.ready)
-            .max(self.ahead)
-            .min(log.checked().number)
+        self.called_ready(others).max(self.ahead).min(log.checked().number)
+    }
+
+    /// The last batch that this node calls ready, or so many `others` that one of them is honest.
+    pub fn called_ready(&self, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.ready).max(self.ready)
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.

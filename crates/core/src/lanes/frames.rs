@@ -145,7 +145,7 @@ impl Lanes {
         let (elapsed, load) = (elapsed.unwrap_or_default(), self.load_to_receive(now));
         for lane in self.lanes.iter_mut().filter(|lane| !lane.is_closed_at(self.time)) {
             let before = lane.claims.ready();
-            lane.claims.advance(&lane.log, others, &load, elapsed);
+            lane.claims.advance(&lane.log, others, lane.reach(&load), &load, elapsed);
             lane.claims.note_owed(&lane.log, others, now);
             if lane.claims.ready() > before && lane.log.next_unchecked(self.accounts).is_some() {
                 self.check_at.get_or_insert(now);

@@ -72,6 +72,9 @@ pub const RECOVERING_BATCHES_FACTOR: u64 = 16;
 /// of nothing but junk.
 pub const JUNK_DIVISOR: u64 = 2;
 
+/// No lane is verified deeper than so many budgets: one for the block that is being committed, and one for the next.
+pub const REACHED_BUDGETS: u64 = 2;
+
 /// A block of more than so many budgets is overfull. Validators see the budget a little differently.
 pub const OVERFULL_BUDGETS: f64 = 1.25;
 

@@ -168,6 +168,26 @@ impl Log {
         self.slots.range(count(after)..count(last.max(after)))
     }
 
+    /// The number of the last batch that ends within this `weight` of the committed tip. The first always counts.
+    pub fn last_within(&self, weight: u64) -> u64 {
+        if self.transfers <= weight {
+            return self.end().number;
+        }
+        let mut total = 0;
+        let fits = |slot: &&Slot| {
+            total += slot.batch.weight();
+            total <= weight
+        };
+        self.committed.number + self.slots.iter().take_while(fits).count().max(1) as u64
+    }
+
+    /// The weight of the opened batches numbered above `after` that a block of this `time` has dropped.
+    pub fn opened_to_expire(&self, after: u64, time: Timestamp) -> u64 {
+        let is_live = |slot: &&Slot| time < slot.birth().plus(self.rules.batch_lifetime());
+        let dropped = self.between(after, self.held().number).skip_while(is_live);
+        dropped.map(|slot| slot.batch.weight()).sum()
+    }
+
     /// Whether there is room for a batch of any length.
     pub fn has_room(&self) -> bool {
         self.has_room_for(self.limits.batch_length)

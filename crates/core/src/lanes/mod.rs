@@ -13,6 +13,7 @@
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
 //! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `frames`, `claims` |
 //! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut`, `ahead` |
+//! | Waste | Keep a lane of junk to its equal part of the cores | `junk` |
 //! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
 //! | Owe | Time how long a leader leaves a batch that a quorum calls ready | `owed` |
@@ -30,6 +31,7 @@ mod claims;
 mod copies;
 mod cut;
 mod frames;
+mod junk;
 pub mod limits;
 mod log;
 mod message;
@@ -57,6 +59,7 @@ use self::{
     ahead::Ahead,
     claims::Claims,
     frames::{News, Told},
+    junk::Junk,
     limits::*,
     log::{Log, Slot, Stage},
     owed::Expectation,
@@ -231,8 +234,7 @@ struct Lane {
     has_forged: bool,
     /// A time of the chain, in the past unless the lane has forked.
     closed_until: Timestamp,
-    /// The part that the last block refused of what it named here.
-    refused_part: f64,
+    junk: Junk,
     sought: Option<Sought>,
     /// The last batch that was worth asking for a tick ago, and so is not just on its way.
     overdue: u64,
@@ -273,7 +275,7 @@ impl Lanes {
             check_turn: 0,
             has_forged: false,
             closed_until: Timestamp(0),
-            refused_part: 0.0,
+            junk: Junk::default(),
             sought: None,
             overdue: 0,
             ask_at: now,
@@ -455,6 +457,7 @@ impl Lanes {
             intervals_max: self.intervals_max(now),
             usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
+            is_wasteful: lane.is_some_and(|lane| lane.is_wasteful_at(self.time)),
             is_closed: lane.is_some_and(|lane| !is_open(&lane)),
         }
     }

@@ -98,7 +98,7 @@ impl Lanes {
             let slots = lane.log.between(0, block.compact().lane(number).number);
             slots.map(|slot| slot.batch.weight()).sum::<u64>()
         }));
-        self.note_junk(block, &taken);
+        self.note_junk(block, &taken, self.load(now).equal_part());
         let term = Term::of(block.header().view);
         for (number, lane) in self.lanes.iter_mut().enumerate() {
             lane.claims.note_taken(&lane.log, block.compact().lane(number).number, taken[number]);

@@ -38,6 +38,8 @@ pub struct Load {
     pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
+    /// Whether this node's lane has lately carried so much junk that others verify only its equal part.
+    pub is_wasteful: bool,
     /// Whether this node's lane has been proved to fork.
     pub is_closed: bool,
 }
@@ -62,7 +64,8 @@ impl Load {
         let intervals = HEAD_START_INTERVALS + self.intervals.min(self.intervals_max);
         let allowance = |budget: u64| (budget as f64 * intervals).ceil() as u64;
         let surplus = allowance(self.executable).saturating_sub(self.others);
-        let most = surplus.max(allowance(self.budget).div_ceil(self.sharers));
+        let part = allowance(self.budget).div_ceil(self.sharers);
+        let most = if self.is_wasteful { part } else { part.max(surplus) };
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
     }
 

@@ -206,10 +206,8 @@ fn a_lane_that_has_held_a_forgery_spoils_no_more_joint_checks() {
     assert!(jobs.iter().map(|job| job.verify).eq([check::Verify::Apart, check::Verify::Together]));
 }
 
-/// One cause of `journal/bug-backlog-after-outage.md`. The starving itself needs real cores that are full.
 #[test]
-#[should_panic(expected = "verified only to expire")]
-fn known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified() {
+fn junk_that_no_cut_can_reach_before_it_expires_is_not_verified() {
     let (mut network, budget) = (Network::new(4, 3), 4 * 16);
     (0..3).for_each(|node| network.apply(node, Event::Budget(budget)));
     network.run(300);
@@ -224,4 +222,49 @@ fn known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified() {
     network.run(500);
     let verified = network.peers[0].signatures;
     assert!(verified <= 2 * budget as usize, "{verified} were verified only to expire");
+}
+
+#[test]
+fn a_lane_whose_junk_is_refused_or_expires_is_verified_only_as_far_as_its_equal_part() {
+    for is_cut in [false, true] {
+        let (mut network, part) = (Network::new(4, 3), 100);
+        let set_budget = |network: &mut Network| {
+            (0..3).for_each(|node| network.apply(node, Event::Budget(3 * part)));
+            network.run(300);
+        };
+        // How many of five equal parts are verified in an interval.
+        let flood = |network: &mut Network| {
+            set_budget(network);
+            let (top, before) = (network.top(), network.peers[0].signatures);
+            let lifetime = network.node.spec.batch_lifetime();
+            let birth = top.header().time.minus(lifetime - Duration::from_millis(1));
+            let mut previous = top.compact().lane(3);
+            for _ in 0..part / 4 {
+                let expired = network.fares(20).into_iter().map(|fare| {
+                    network.node.sign(Transfer { expires_at: Timestamp(0), ..fare.transfer })
+                });
+                let batch = network.node.batch(3, previous, birth, &Vec::from_iter(expired));
+                previous = tip(&batch);
+                (0..3).for_each(|node| network.send(3, node, std::slice::from_ref(&batch)));
+            }
+            network.run(500);
+            let verified = (network.peers[0].signatures - before) as u32;
+            let cut = if is_cut { network.choose(0, WINDOW) } else { network.cut_to(&[]) };
+            network.commit(0, &cut);
+            let (block, accounts) = (network.top(), network.peers[0].machine.accounts);
+            for node in 0..3 {
+                let (block, executed) = (block.clone(), block.height());
+                let tip = ChainTip { block, age: Duration::ZERO, executed, accounts };
+                network.apply(node, Event::Tip(Some(tip)));
+            }
+            verified
+        };
+        assert_eq!(flood(&mut network), 5 * part);
+        for _ in 0..3 {
+            let verified = flood(&mut network);
+            assert!((part..=3 * part / 2).contains(&verified), "{verified}, {is_cut}");
+        }
+        network.pass_blocks(LIFETIME_BLOCKS);
+        assert_eq!(flood(&mut network), 5 * part, "it is forgiven");
+    }
 }

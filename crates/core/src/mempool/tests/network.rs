@@ -159,6 +159,7 @@ impl Network {
             intervals_max: 1.25,
             usual_wait: self.usual_wait(),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
+            is_wasteful: false,
             is_closed: false,
         }
     }
