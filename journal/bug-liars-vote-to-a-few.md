@@ -1,6 +1,6 @@
 # Liars that vote to a few keep their lanes, and honest validators lose theirs
 
-Open. Found by attacking [capacity for voters](capacity-for-voters.md). It costs time and room, and no verdict on safety failed.
+Fixed, [by deleting the rule](#the-fix). Found by attacking [capacity for voters](capacity-for-voters.md). It costs time and room, and no verdict on safety failed.
 
 **Cause.** Suspension takes 51 reports of 100, and only 67 are honest. So a liar keeps its lane, and its budget counts, if it votes in time to 17 honest validators. There are two ways to use that.
 
@@ -68,10 +68,33 @@ A leader answers `false-lacking`, but no run had the load that would make it sto
 
 `bad-votes` and `no-finalize` now lose their lanes too. The counts of `bloated`, `hoard` and `replay-flood` fell by 15 to 28%, which one seed cannot tell from chance.
 
-## Ideas, none built
+## The fix
 
-- Suspend on f + 1 reports. A liar must then vote to 34, which `narrow-votes` nearly does, and the liars with one slow validator could suspend anyone.
-- Time a vote to finalize only from when the *quorum* was complete, or drop that step's mark. That spares the 34 honest lanes, and lets liars be late with that vote.
-- Let a validator's word that it has entered a view be passed on. That ends `narrow-votes`, and not `sparse-votes`.
+**No lane depends on votes any more.** Each way to mend the rule was followed to the liars' best answer, on paper:
 
-**Tests.** `simulate/tests/lying_voters.rs`, of which three begin with `known_bug_liars_that`.
+| Mend | What liars do then |
+|---|---|
+| Suspend on f + 1 reports | With one slow honest validator they suspend anyone |
+| Drop the mark for the vote to finalize, or pass on the word that a view is entered | `sparse-votes`, which keeps their lanes as before |
+| Count only the signers of certificates, which all can check | Vote first. The 33 slowest honest validators are then in no certificate |
+| Any rule at all | Vote properly while they load the slow, and then `desert` |
+
+So at best the rule changes which lie is worst. It cost 237 lines with their tests, a record in frames, and in calm ten honest lanes of 100.
+What it bought is lost: liars that pay and never vote again load a validator that every commit needs, and one that cannot execute the floor must not have to.
+
+**The budget.** Reports are all that a leader has, and it cannot tell 33 false low ones from 33 false high ones. In descending order:
+
+| Size follows report number | With low reports | With boasts |
+|---|---|---|
+| 67, as before | The slowest honest validator, so the floor. Honest lanes get 100,000/s, and a backlog of 2 s takes 18 s | The honest median |
+| 51 | The honest lower quartile, which under load was at the floor too | The upper quartile |
+| 34 | The honest median | The fastest honest validator |
+| 34 of those that show in time that they have executed | The honest median | The fastest, until they stop showing it with k large blocks under way |
+| **34 for equal parts, up to 1½ floors, and 67 for the surplus** | Honest lanes get two thirds of the median: 120,000/s, and 6 s | Liars get what the honest leave of the median, or half a floor |
+
+The last needs no state and no new constant. Its cost is that under an honest overload, blocks of up to 1½ floors follow the fastest third, where they followed two thirds.
+
+**A lone lying leader.** The surplus may again reach the floor whatever is reported, so voters again demand a block of the floor's size before they excuse a lane that was left waiting.
+
+**Tests.** `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median`, `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, and
+`a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest`.

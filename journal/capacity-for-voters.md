@@ -1,9 +1,11 @@
 # Capacity goes to validators that vote
 
+**Replaced.** [Liars turned these rules against honest lanes](bug-liars-vote-to-a-few.md). The code is at `5506e895`.
+
 **Problem.** Among 100 at 90,000/s, the p99 was 2.1 and 2.6 s with 33 killed, and 24 s with 33 telling `scatter,no-votes`. A bare quorum needs the slowest honest machine, which could execute
 about 50,000 transfers a block. Silent liars filled blocks to the floor of 75,000, and their budgets still counted. With a third down, the lanes' allowance was still divided by 100.
 
-**Decision.** [docs/lanes.md](../docs/lanes.md#who-shares-a-block) has the rules. Validity depends on none of them, but for the size of a cut.
+**Decision.** Each validator marked the others' votes as in time or not, and a majority could suspend the lanes of the worst f. Validity depends on none of them, but for the size of a cut.
 
 ## Choices
 

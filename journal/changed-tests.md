@@ -402,3 +402,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_paid_flood_is_ordered_only_from_the_liars_that_cast_every_kind_of_vote`, `a_deserter_keeps_its_lane_until_it_falls_silent`, `early_votes_cost_slower_validators_their_lanes`, `reports_of_no_capacity_count_only_while_an_honest_validator_is_late`, `late_votes_keep_a_lane_and_add_less_than_the_grace_to_each_of_three_steps`, `a_validator_whose_votes_are_late_serves_its_clients_through_other_lanes_until_they_are_not` | Counted suspended lanes | Renamed. The same lies and delays must cost no honest lane anything, and `desert` is shown by the delay of commits. The tests of `skip-votes` and `forged-votes` no longer count suspensions | The same | Pending |
 | `no_liar_can_make_an_honest_leaders_block_look_too_large` | With one high report, the largest honest block is the floor | n / (n - f) floors | An honest leader's equal parts can now rest on one honest report and f boasts | Pending |
 | `a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it` | Its four figures were of the size that lanes share equally | The same figures are of the size that bounds a surplus | A slow validator no longer lowers the equal parts, which have a test of their own | Pending |
+| `known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified` | Expected to fail | Must pass, without its prefix | That cause is fixed | Pending |
