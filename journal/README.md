@@ -50,6 +50,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
 | [validators-keep-history.md](validators-keep-history.md) | Why history rests on no follower |
 | [coded-history.md](coded-history.md) | Keeping old blocks as shares, and voting before they are back |
+| [seats.md](seats.md) | Keeping shares while the validators change |
+| [remade-shares.md](remade-shares.md) | Having peers compute a lost share |
 | [refused-handshakes.md](refused-handshakes.md) | Reporting a peer of another version, and not beginning a chain that it may hold |
 | [second-chain.md](second-chain.md) | Keeping a ledger from starting again when too many disks are lost |
 | [choosing-a-chain.md](choosing-a-chain.md) | Why naming a block cannot end a fork, and a leap in views can |

@@ -77,6 +77,4 @@ profiled. The suspects are decoding and hashing each block again as it is read, 
 
 ## Not done
 
-- Peers do not compute a lost share, so a rebuild downloads whole segments, one at a time.
-- Segments do not end with an epoch, and there is no recoding. Both are needed once the validators can change.
 - A full disk does not shorten the `retention` by itself.

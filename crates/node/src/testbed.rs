@@ -19,7 +19,10 @@ use commonware_parallel::Sequential;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use commonware_utils::non_empty;
 use futures::{FutureExt, StreamExt, channel::mpsc, future::BoxFuture, stream};
-use tollway_core::chain::{Chain, ValidBlock};
+use tollway_core::{
+    chain::{Chain, ValidBlock},
+    history::{SEGMENT_HEIGHTS, Seating},
+};
 use tollway_ledger::State;
 use tollway_protocol::{
     Amount, ChainSpec, EngineFinalization, Finality, Genesis, Hash, Header, Height, Rules,
@@ -29,6 +32,7 @@ use tollway_protocol::{
 use crate::{
     Host, Workers,
     chain::ChainHandle,
+    history::Shelves,
     limits,
     metrics::Metrics,
     p2p::{
@@ -151,6 +155,13 @@ impl Testbed {
     pub fn chain(&self) -> ChainHandle {
         let chain = Chain::new(self.spec.clone(), Arc::default());
         ChainHandle::start(self.host.clone(), Metrics::new(&self.host), chain)
+    }
+
+    /// Those of a node that keeps no shares.
+    pub async fn no_shelves(&self) -> Arc<Shelves> {
+        let seating = Seating::of(&self.spec, self.spec.epoch_at(Height::GENESIS), SEGMENT_HEIGHTS);
+        let identity = self.spec.genesis().validators[0].identity;
+        Shelves::open(&self.host, &self.spec, None, seating, identity).await
     }
 
     pub fn requests_sent(&self) -> usize {

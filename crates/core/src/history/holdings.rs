@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::Height;
-
-use super::Thresholds;
 
 type Run = RangeInclusive<Height>;
 
@@ -13,7 +10,7 @@ type Run = RangeInclusive<Height>;
 const CLAIMS_TRIED: usize = 3;
 
 /// One node's claim. Each list has the first and last height of each unbroken run.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
     /// Whole blocks.
     pub blocks: Vec<(Height, Height)>,
@@ -41,16 +38,6 @@ pub struct Stretch {
 }
 
 impl Census {
-    /// How many more validators may lose their disks, by the worst held of these heights. Lower ones were
-    /// given up, and count only if an honest validator holds them, so that no setting loses a block.
-    pub fn spare(&self, thresholds: Thresholds, heights: &Run) -> i32 {
-        let mut stretches = self.stretches(&(Height(1)..=*heights.end()));
-        stretches
-            .retain(|it| it.heights.end() >= heights.start() || it.holders > thresholds.faults());
-        let fewest = stretches.iter().map(|stretch| stretch.holders).min();
-        thresholds.spare(fewest.unwrap_or(self.validators.len()))
-    }
-
     /// The gaps in parts, since a fetch stops at the first block that nobody supplies. Each is cut by one
     /// claim from each of a few random nodes. So false claims cost a round a bounded number of fetches, and
     /// some round goes by a true one. The gaps take turns, so one that nobody can fill holds up no other.
@@ -147,34 +134,6 @@ mod tests {
         let runs =
             |runs: &[(u64, u64)]| runs.iter().map(|&(a, b)| (Height(a), Height(b))).collect();
         Holdings { blocks: runs(blocks), shares: runs(shares) }
-    }
-
-    #[test]
-    fn spare_goes_by_the_worst_held_height_and_counts_each_validator_once_and_no_follower() {
-        let whole = holdings(&[(1, 100)], &[]);
-        for (fourth, spare) in [
-            (Some(whole.clone()), 1),
-            (Some(holdings(&[(51, 100)], &[(1, 50)])), 1),
-            (Some(holdings(&[(52, 100)], &[(1, 50)])), 0),
-            (Some(holdings(&[(1, 99)], &[])), 0),
-            (Some(holdings(&[(0, u64::MAX), (1, 100), (9, 2)], &[(1, 100), (1, 100)])), 1),
-            (None, 0),
-        ] {
-            let mut validators = vec![whole.clone(); 3];
-            validators.extend(fourth.clone());
-            let census = Census { validators, followers: vec![whole.clone()] };
-            let found = census.spare(Thresholds::among(4), &(Height(1)..=Height(100)));
-            assert_eq!(found, spare, "{fourth:?}");
-        }
-    }
-
-    #[test]
-    fn blocks_that_were_given_up_count_only_if_more_than_f_validators_hold_them() {
-        for (keepers, spare) in [(0, 1), (1, 1), (2, -1), (3, 0), (4, 1)] {
-            let claim = |number| holdings(&[(if number < keepers { 1 } else { 50 }, 100)], &[]);
-            let census = Census { validators: (0..4).map(claim).collect(), followers: Vec::new() };
-            assert_eq!(census.spare(Thresholds::among(4), &(Height(50)..=Height(100))), spare);
-        }
     }
 
     #[test]

@@ -5,10 +5,14 @@ mod holdings;
 #[cfg(test)]
 mod model;
 mod rule;
+mod seating;
 mod segments;
+mod spare;
 
 pub use self::{
     holdings::{Census, Holdings, Stretch},
-    rule::{Thresholds, Verdict},
+    rule::{Code, Thresholds, Verdict},
+    seating::Seating,
     segments::{Boundaries, SEGMENT_HEIGHTS},
+    spare::{Claim, Claims, Risk},
 };

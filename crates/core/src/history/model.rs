@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, iter::repeat_n};
 
 use tollway_protocol::Hash;
 
-use super::{Thresholds, Verdict};
+use super::{Code, Thresholds, Verdict};
 
 const TRUE: Hash = Hash::ZERO;
 const MISCOMPUTED: Hash = Hash([1; 32]);
@@ -44,6 +44,7 @@ enum Bug {
 
 struct Model {
     validators: usize,
+    code: Code,
     rule: Thresholds,
     losses: Losses,
     bug: Option<Bug>,
@@ -58,9 +59,17 @@ enum Outcome {
 
 impl Model {
     fn check(validators: usize, losses: Losses, bug: Option<Bug>) -> Outcome {
-        let model = Self { validators, rule: Thresholds::among(validators), losses, bug };
-        let mut start = vec![Validator::default(); model.rule.quorum()];
-        start[model.rule.faults()..].iter_mut().for_each(|it| it.has_blocks = true);
+        Self::check_code(validators, Code::among(validators), losses, bug)
+    }
+
+    fn check_code(validators: usize, code: Code, losses: Losses, bug: Option<Bug>) -> Outcome {
+        let model = Self { validators, code, rule: Thresholds::new(validators, code), losses, bug };
+        let honest = code.seats().min(validators) - model.rule.faults();
+        let mut start = vec![Validator::default(); honest];
+        // As many honest holders as the promise needs. In the validators' own code, a commit ensures them.
+        let needed = model.rule.losses() + code.needed().div_ceil(2);
+        let slow = model.rule.faults().min(honest - needed);
+        start[slow..].iter_mut().for_each(|it| it.has_blocks = true);
         let (mut seen, mut queue) = (BTreeSet::from([start.clone()]), vec![start]);
         let mut outcome = Outcome::Safe;
         while let Some(state) = queue.pop() {
@@ -96,7 +105,7 @@ impl Model {
 
     fn is_readable(&self, state: &[Validator]) -> bool {
         let shares: usize = state.iter().map(|it| it.shares.max(it.unsynced)).sum();
-        shares >= self.rule.needed() || state.iter().any(|it| it.has_blocks)
+        shares >= self.code.needed() || state.iter().any(|it| it.has_blocks)
     }
 
     /// What one validator may do by itself, when so many liars agree with it.
@@ -209,5 +218,22 @@ fn each_weakening_of_the_rules_loses_a_segment() {
         (Bug::SpareCountsSecondShares, Losses::WhileSpare),
     ] {
         assert_eq!(Model::check(4, losses, Some(bug)), Outcome::Lost, "{bug:?}");
+    }
+}
+
+/// Its blocks may have to stay while the liars are silent, so the disk is not always freed.
+#[test]
+fn a_segment_survives_as_much_in_any_older_code_that_fits() {
+    for (validators, seats) in [(4, 3), (4, 5), (5, 4), (5, 7), (6, 4), (8, 5), (9, 10), (10, 8)] {
+        let code = Code::among(seats);
+        let rule = Thresholds::new(validators, code);
+        assert!(rule.fits(), "{rule:?}");
+        for losses in [Losses::AtOnce(rule.losses()), Losses::WhileSpare] {
+            assert_ne!(
+                Model::check_code(validators, code, losses, None),
+                Outcome::Lost,
+                "{rule:?}"
+            );
+        }
     }
 }

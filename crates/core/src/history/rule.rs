@@ -6,15 +6,48 @@
 //! | n - f | Both shares |
 //! | n - f + w | Its first share |
 //!
-//! History then survives f liars, f slow validators and w lost disks at once.
+//! History then survives f liars, f slow validators and w lost disks at once. A code that was made for
+//! another n takes as many answers as leave enough shares after f liars and w losses.
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::Hash;
 
+/// An erasure code, named by the number of validators that it was made for. It has a seat for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Code(u16);
+
+impl Code {
+    pub fn among(validators: usize) -> Self {
+        Self(validators as u16)
+    }
+
+    pub fn seats(self) -> usize {
+        self.0.into()
+    }
+
+    /// How many shares decode a segment.
+    pub fn needed(self) -> usize {
+        Thresholds::among(self.seats()).faults() + 1
+    }
+
+    /// How many shares a segment is coded into.
+    pub fn shares(self) -> usize {
+        2 * self.seats()
+    }
+
+    /// The numbers of a seat's first and second share.
+    pub fn shares_of(self, seat: usize) -> [usize; 2] {
+        [seat, self.seats() + seat]
+    }
+}
+
+/// For segments of one code, among the validators that there are now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Thresholds {
     validators: usize,
+    code: Code,
 }
 
 /// Each from `KeepAll` on allows what those before it do.
@@ -28,8 +61,12 @@ pub enum Verdict {
 }
 
 impl Thresholds {
+    pub fn new(validators: usize, code: Code) -> Self {
+        Self { validators, code }
+    }
+
     pub fn among(validators: usize) -> Self {
-        Self { validators }
+        Self::new(validators, Code::among(validators))
     }
 
     pub fn faults(self) -> usize {
@@ -40,35 +77,43 @@ impl Thresholds {
         self.validators - self.faults()
     }
 
-    /// How many shares decode a segment.
-    pub fn needed(self) -> usize {
-        self.faults() + 1
-    }
-
-    /// How many shares a segment is coded into.
-    pub fn shares(self) -> usize {
-        2 * self.validators
-    }
-
-    /// The numbers of a validator's first and second share.
-    pub fn shares_of(self, validator: usize) -> [usize; 2] {
-        [validator, self.validators + validator]
-    }
-
     /// w: the disks that may be lost at once.
     pub fn losses(self) -> usize {
-        self.needed() / 2
+        self.faults().div_ceil(2)
+    }
+
+    fn is_own_code(self) -> bool {
+        self.code.seats() == self.validators
+    }
+
+    /// With so many holders, two shares each are enough.
+    pub fn holders_of_two(self) -> usize {
+        if self.is_own_code() {
+            return self.quorum();
+        }
+        self.faults() + self.losses() + self.code.needed().div_ceil(2)
     }
 
     /// With so many holders, one share each is enough.
     pub fn holders_of_one(self) -> usize {
-        self.quorum() + self.losses()
+        if self.is_own_code() {
+            return self.quorum() + self.losses();
+        }
+        self.faults() + self.losses() + self.code.needed()
+    }
+
+    /// Whether these validators can keep the promise with the code, and still let one of them leave.
+    pub fn fits(self) -> bool {
+        let seated = self.code.seats().min(self.validators);
+        // It takes f + 1 honest ones to vouch for a manifest.
+        let can_vouch = seated > 2 * self.faults();
+        self.is_own_code() || (can_vouch && self.spare(seated) >= self.losses().max(1) as i32)
     }
 
     /// How many more disks may be lost, if f of the holders lie. Second shares do not count, since an
     /// answer that is on its way may be about to delete them.
     pub fn spare(self, holders: usize) -> i32 {
-        holders as i32 - (self.faults() + self.needed()) as i32
+        holders as i32 - (self.faults() + self.code.needed()) as i32
     }
 
     /// For a validator that has synced its shares and read them back. `others` has at most one answer
@@ -78,9 +123,9 @@ impl Thresholds {
         others.into_iter().for_each(|hash| *support.entry(hash).or_default() += 1);
         if support[&own] >= self.holders_of_one() {
             Verdict::DropSecondShare
-        } else if support[&own] >= self.quorum() {
+        } else if support[&own] >= self.holders_of_two() {
             Verdict::DropBlocks
-        } else if support.values().any(|&count| count >= self.quorum()) {
+        } else if support.values().any(|&count| count >= self.holders_of_two()) {
             Verdict::SealAgain
         } else {
             Verdict::KeepAll

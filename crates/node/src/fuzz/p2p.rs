@@ -4,7 +4,10 @@ use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Vote};
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::{history::Holdings, sync::Progress};
+use tollway_core::{
+    history::{Claim, Code},
+    sync::Progress,
+};
 use tollway_ledger::Restore;
 use tollway_protocol::{
     Batch, Block, CompactBlock, Entry, Hash, Height, LaneTip, Signature, SignedHeight, VoteScheme,
@@ -67,8 +70,9 @@ fn requests() {
         Request::Choice,
         Request::Compare(Box::new(Samples::new().finality)),
         Request::Holdings,
-        Request::ManifestHash(Height(3)),
-        Request::Manifest(Height(3)),
+        Request::ManifestHash(Height(3), Code::among(4)),
+        Request::Manifest(Height(3), Code::among(4)),
+        Request::Stripe { height: Height(3), code: Code::among(7), number: 1 },
         Request::Finalizations { first: Height(3), count: 2 },
         Request::EnteredView,
         Request::Ancestors { top: Height(3), count: 2 },
@@ -100,9 +104,9 @@ fn responses() {
             strikes: 7,
         }),
         Response::Compared(Box::new(finality.clone())),
-        Response::Holdings(Holdings {
+        Response::Holdings(Claim {
             blocks: vec![(Height(3), Height(9))],
-            shares: vec![(Height(1), Height(2))],
+            shares: vec![(Code::among(4), Height(1), Height(2))],
         }),
         Response::SignedHeight(SignedHeight {
             validator: 1,

@@ -72,16 +72,16 @@ impl Reader {
 
     /// An urgent read asks f more holders than it needs, so that liars cannot lengthen it. Any read asks
     /// another for each that fails, and after a growing pause for each that has not answered.
-    async fn gather_rows(
+    pub(super) async fn gather_rows(
         &self,
         manifest: &Arc<Manifest>,
         rows: Range<usize>,
         urgency: Urgency,
     ) -> Option<Vec<u8>> {
-        let thresholds = manifest.thresholds();
-        let (needed, mut holders) = (thresholds.needed(), self.holders(manifest).into_iter());
+        let code = manifest.code;
+        let (needed, mut holders) = (code.needed(), self.holders(manifest).into_iter());
         let ask = |(peer, share)| self.fetch_share(manifest, peer, share, rows.clone(), urgency);
-        let extra = if urgency == Urgency::Recent { thresholds.faults() } else { 0 };
+        let extra = if urgency == Urgency::Recent { self.thresholds().faults() } else { 0 };
         let mut asked = FuturesUnordered::from_iter(holders.by_ref().take(needed + extra).map(ask));
         let mut patience = limits::PROPOSAL_HEDGE_DELAY + 2 * self.peers.round_trip();
         let (mut shares, mut timer) = (BTreeMap::new(), self.host.sleep(patience));
@@ -103,16 +103,16 @@ impl Reader {
             asked.extend(holders.by_ref().take(more).map(ask));
         }
         drop(asked);
-        self.host.compute(priority(urgency), move || decode_rows(thresholds, &shares)).await
+        self.host.compute(priority(urgency), move || decode_rows(code, &shares)).await
     }
 
     /// Every share with its validator: this node's first, and second shares last, since most are gone.
     fn holders(&self, manifest: &Manifest) -> Vec<(PeerId, usize)> {
         let peers = std::iter::once(self.peers.me()).chain(self.peers.shuffled());
-        let seats = peers.filter_map(|peer| Some((peer, self.peers.index_of(peer)?.index())));
+        let seats = peers.filter_map(|peer| Some((peer, self.seat(manifest.code, peer)?)));
         let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
-        for (peer, validator) in seats {
-            let [first, second] = manifest.thresholds().shares_of(validator);
+        for (peer, seat) in seats {
+            let [first, second] = manifest.code.shares_of(seat);
             firsts.push((peer, first));
             seconds.push((peer, second));
         }
@@ -135,13 +135,13 @@ impl Reader {
                 Some((share, self.host.compute(Priority::Intake, check).await?))
             }
         };
-        let segment = manifest.segment;
+        let Manifest { segment, code, .. } = **manifest;
         if peer == self.peers.me() {
-            let own = self.shelf.as_ref()?.pieces(segment, share, rows.clone()).await?;
+            let own = self.shelves.of(code)?.pieces(segment, share, rows.clone()).await?;
             return accept(Response::Pieces(own)).await;
         }
         let (first_row, count) = (u32::try_from(rows.start).ok()?, rows.len() as u16);
-        let request = Request::Pieces { segment, share: share as u16, first_row, count };
+        let request = Request::Pieces { segment, code, share: share as u16, first_row, count };
         if urgency == Urgency::Recent {
             return accept(self.peers.ask(peer, request, limits::FETCH_TIMEOUT).await?).await;
         }

@@ -4,9 +4,10 @@
 //! | Part | Job |
 //! |---|---|
 //! | `format` | The bytes of a segment, and its code |
-//! | `shelf`, `share_file` | This validator's shares on disk |
+//! | `shelves`, `shelf`, `share_file` | This validator's shares on disk |
 //! | `poll` | Who holds what, and so `spare` |
 //! | `sealer` | Makes the shares that the validator lacks |
+//! | `remake` | Has a peer compute them, and does so for peers |
 //! | `keeper` | Compares manifests, allows deletions, and scrubs |
 //! | `reader`, `gather`, `proofs`, `search` | Read any height, from whoever has shares |
 
@@ -16,11 +17,13 @@ mod keeper;
 mod poll;
 mod proofs;
 mod reader;
+mod remake;
 mod sealer;
 mod search;
 mod serve;
 mod share_file;
 mod shelf;
+mod shelves;
 #[cfg(test)]
 mod tests;
 
@@ -28,34 +31,26 @@ use std::sync::Arc;
 
 use tollway_protocol::Height;
 
-use self::{keeper::Keeper, poll::Poll, sealer::Sealer};
+use self::{keeper::Keeper, poll::Poll, sealer::Sealer, shelf::Shelf};
 pub use self::{
     reader::{Reader, groups},
-    shelf::Shelf,
+    shelves::Shelves,
 };
 use crate::{Setup, chain::ChainHandle, lanes::Fetcher};
 
-/// Starts the poll and, on a validator, the work on its shares.
+/// Starts the poll, and the work on whatever shares the node has to keep, now or later.
 pub fn start(reader: &Arc<Reader>, fetcher: &Fetcher, chain: &ChainHandle, setup: &Setup) {
-    let (host, own, first_height) =
-        (&reader.host, reader.clone(), setup.first_height.max(Height(1)));
-    host.spawn(
-        "poll",
-        reader.poll.clone().run(chain.clone(), first_height, move || own.holdings()),
-    );
-    let Some(shelf) = reader.shelf.clone() else { return };
-    let sealer = Sealer {
-        reader: reader.clone(),
-        shelf: shelf.clone(),
-        fetcher: fetcher.clone(),
-        chain: chain.clone(),
-        segment_heights: setup.segment_heights,
-        first_height,
-    };
-    let keeper = Keeper { reader: reader.clone(), shelf, prunes: setup.retention.is_some() };
+    let (host, first_height) = (&reader.host, setup.first_height.max(Height(1)));
+    let (shelves, prunes) = (reader.shelves.clone(), setup.retention.is_some());
+    let keeper = Keeper { reader: reader.clone(), shelves: shelves.clone(), prunes };
+    host.spawn("poll", reader.poll.clone().run(chain.clone(), first_height, keeper.clone()));
+    if !shelves.has_disk() {
+        return;
+    }
+    let (reader, fetcher, chain) = (reader.clone(), fetcher.clone(), chain.clone());
+    let sealer = Sealer { reader, shelves, fetcher, chain, first_height };
     host.spawn("seal", sealer.clone().seal_own_blocks());
     host.spawn("rebuild", sealer.rebuild());
-    host.spawn("place_shares", keeper.clone().place());
-    host.spawn("scrub", keeper.clone().scrub());
+    keeper.shelves.all().for_each(|shelf| keeper.look_after(shelf));
     host.spawn("keep_shares", keeper.run());
 }

@@ -1,14 +1,15 @@
 //! Asks every node, again and again, which heights it holds.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
 
 use futures::future::join_all;
 use tollway_core::{
     chain::Chain,
-    history::{Census, Holdings, Thresholds},
+    history::{Census, Claim, Claims, Risk, Seating},
 };
-use tollway_protocol::Height;
+use tollway_protocol::{Height, PublicKey};
 
+use super::{Keeper, Shelves};
 use crate::{
     Host, Watch,
     chain::ChainHandle,
@@ -20,58 +21,77 @@ use crate::{
 pub struct Poll {
     host: Host,
     peers: Peers,
+    shelves: Arc<Shelves>,
+    pub claims: Watch<Arc<Claims>>,
+    /// The same, with shares of all codes together.
     pub census: Watch<Arc<Census>>,
-    /// With the time at which its poll began.
-    spare: Watch<Option<(SystemTime, i32)>>,
+    last: Watch<Option<Arc<Outcome>>>,
+}
+
+struct Outcome {
+    began: SystemTime,
+    heights: RangeInclusive<Height>,
+    seating: Arc<Seating>,
+    claims: Arc<Claims>,
+    spare: i32,
 }
 
 impl Poll {
-    pub fn new(host: Host, peers: Peers) -> Self {
-        Self { host, peers, census: Watch::default(), spare: Watch::default() }
+    pub fn new(host: Host, peers: Peers, shelves: Arc<Shelves>) -> Self {
+        let (claims, census, last) = Default::default();
+        Self { host, peers, shelves, claims, census, last }
     }
 
-    /// How many more validators may lose their disks. `None` without a recent poll, as after a pause.
+    /// How many more validators may lose their disks. `None` without a recent poll, as after a pause or
+    /// a change of validators.
     pub fn spare(&self) -> Option<i32> {
-        let (began, spare) = self.spare.get()?;
-        (self.host.since(began) <= 4 * limits::POLL_INTERVAL).then_some(spare)
+        Some(self.recent()?.spare)
     }
 
-    pub async fn run(self, chain: ChainHandle, first_height: Height, own: impl Fn() -> Holdings) {
+    pub(super) fn check_change(&self, validators: &[PublicKey]) -> Result<(), Risk> {
+        let outcome = self.recent().ok_or(Risk::Unknown)?;
+        outcome.claims.check_change(&outcome.seating, &outcome.heights, validators)
+    }
+
+    fn recent(&self) -> Option<Arc<Outcome>> {
+        let last = self.last.get().filter(|last| last.seating.epoch == self.peers.epoch().number());
+        last.filter(|last| self.host.since(last.began) <= 4 * limits::POLL_INTERVAL)
+    }
+
+    pub(super) async fn run(self, chain: ChainHandle, first_height: Height, keeper: Keeper) {
         loop {
             chain.until(Chain::is_current).await;
             // Read before the pause, since a healthy peer may lack the very newest blocks.
             let top = chain.snapshot().ordered().map(|header| header.height);
             self.host.sleep(limits::POLL_INTERVAL).await;
+            keeper.follow_validators().await;
             let Some(top) = top else { continue };
-            let began = self.host.clock();
-            let census = self.ask(own()).await;
-            let thresholds = Thresholds::among(self.peers.validators().count());
-            self.spare.set(Some((began, census.spare(thresholds, &(first_height..=top)))));
+            let (began, heights) = (self.host.clock(), first_height..=top);
+            let (claims, seating) = (self.ask(keeper.reader.claim()).await, self.shelves.seating());
+            let spare = claims.spare(&seating, &heights);
+            self.last.set(Some(Arc::new(Outcome { began, heights, seating, claims, spare })));
         }
     }
 
-    pub async fn ask(&self, own: Holdings) -> Arc<Census> {
+    pub async fn ask(&self, own: Claim) -> Arc<Claims> {
         let ask = async |peer| match self
             .peers
             .ask(peer, Request::Holdings, limits::POLL_INTERVAL)
             .await?
         {
-            Response::Holdings(holdings) => Some((peer, holdings)),
+            Response::Holdings(claim) => Some((peer, claim)),
             _ => None,
         };
         let answers = join_all(self.peers.others().map(ask)).await.into_iter().flatten();
-        let mut census = Census::default();
-        for (peer, mut holdings) in answers.chain([(self.peers.me(), own)]) {
-            holdings.blocks.truncate(limits::HELD_RUNS_MAX);
-            holdings.shares.truncate(limits::HELD_RUNS_MAX);
-            if self.peers.is_validator(peer) {
-                census.validators.push(holdings);
-            } else {
-                census.followers.push(holdings);
-            }
+        let mut claims = Claims::default();
+        for (peer, mut claim) in answers.chain([(self.peers.me(), own)]) {
+            claim.blocks.truncate(limits::HELD_RUNS_MAX);
+            claim.shares.truncate(limits::HELD_RUNS_MAX);
+            claims.0.insert(self.peers.directory().identity_of(peer), claim);
         }
-        let census = Arc::new(census);
-        self.census.set(census.clone());
-        census
+        let claims = Arc::new(claims);
+        self.census.set(Arc::new(claims.census(&self.shelves.seating())));
+        self.claims.set(claims.clone());
+        claims
     }
 }

@@ -1,11 +1,11 @@
 //! The finalizations of old blocks. Each validator keeps its own whole, beside its share.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use parking_lot::Mutex;
 use tollway_protocol::{Finality, Finalization, Height};
 
-use super::Reader;
+use super::{Reader, share_file::ShareFile};
 use crate::{
     Priority, limits,
     p2p::{Request, Response, Urgency},
@@ -34,7 +34,7 @@ impl Reader {
     pub async fn own_finalizations(&self, run: &Run) -> Finalizations {
         let (mut found, mut next) = (Finalizations::new(), *run.start());
         while next <= *run.end() {
-            if let Some(file) = self.own_file(next).await {
+            if let Some(file) = self.any_own_file(next).await {
                 let later = file.trailer.finalizations.iter().filter(|(height, _)| *height >= next);
                 let inside = later.clone().take_while(|(height, _)| height < run.end()).count();
                 found.extend(later.take(inside + 1).cloned());
@@ -47,6 +47,11 @@ impl Reader {
             }
         }
         found
+    }
+
+    async fn any_own_file(&self, height: Height) -> Option<Arc<ShareFile>> {
+        let shelf = self.shelves.all().find(|shelf| shelf.held_at(height).is_some())?;
+        shelf.file_at(height).await
     }
 
     /// Enough to prove every block of one of the [`super::groups`]. A liar may leave most out, so peers

@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     sync::Arc,
+    time::SystemTime,
 };
 
 use bytes::Bytes;
@@ -17,18 +18,21 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use tollway_core::history::{Holdings, Thresholds};
-use tollway_protocol::{Batch, Block, ChainSpec, Entry, Finality, Hash, Header, Height, Transfer};
+use prometheus_client::metrics::counter::Counter;
+use tollway_core::history::{Claim, Code, Risk, Thresholds};
+use tollway_protocol::{
+    Batch, Block, ChainSpec, Entry, Finality, Hash, Header, Height, PublicKey, Transfer,
+};
 
 use super::{
-    Poll, Shelf,
-    format::{Head, Manifest},
+    Poll, Shelves,
+    format::{Head, Manifest, Vouched},
     share_file::ShareFile,
 };
 use crate::{
     Host, Priority, limits,
     old_blocks::{BlockPart, OldBlocks, entries_holding},
-    p2p::{Peers, Request, Response, Urgency},
+    p2p::{PeerId, Peers, Request, Response, Urgency},
     store::{Search, Store},
     sync::Lineage,
     turns::Turns,
@@ -41,10 +45,12 @@ pub struct Reader {
     pub store: Store,
     pub lineage: Lineage,
     pub poll: Poll,
-    /// `None` on a follower.
-    pub shelf: Option<Arc<Shelf>>,
+    pub shelves: Arc<Shelves>,
     /// Limits clients' reads of shares, which cost peers far more than they cost the client.
     pub turns: Turns,
+    /// Held while a stripe is made for a peer.
+    pub(super) next_stripe_at: tokio::sync::Mutex<SystemTime>,
+    pub(super) remade: Counter,
     recent: Mutex<Recent>,
 }
 
@@ -84,7 +90,7 @@ impl Reader {
         peers: &Peers,
         store: &Store,
         lineage: &Lineage,
-        shelf: Option<Arc<Shelf>>,
+        shelves: Arc<Shelves>,
     ) -> Arc<Self> {
         Arc::new(Self {
             host: host.clone(),
@@ -92,9 +98,15 @@ impl Reader {
             peers: peers.clone(),
             store: store.clone(),
             lineage: lineage.clone(),
-            poll: Poll::new(host.clone(), peers.clone()),
-            shelf,
+            poll: Poll::new(host.clone(), peers.clone(), shelves.clone()),
+            shelves,
+            next_stripe_at: host.clock().into(),
             turns: Turns::new(limits::STORE_READS_MAX),
+            remade: host.metric(
+                "shares_remade",
+                "Segments whose shares a peer computed",
+                Counter::default(),
+            ),
             recent: Mutex::default(),
         })
     }
@@ -103,52 +115,90 @@ impl Reader {
         Thresholds::among(self.peers.validators().count())
     }
 
+    /// Whether history would be safe if these validators took over now.
+    pub fn check_change(&self, validators: &[PublicKey]) -> Result<(), Risk> {
+        self.poll.check_change(validators)
+    }
+
     /// Runs that do not fit are left out, which can only lower `spare`.
-    pub fn holdings(&self) -> Holdings {
+    pub fn claim(&self) -> Claim {
         let blocks = self.store.runs(Height(1)).into_iter().map(RangeInclusive::into_inner);
-        let held = self.shelf.as_ref().map(|shelf| shelf.held()).unwrap_or_default();
-        let linked = self.lineage.linked();
-        let shares = held.intersection(&linked).map(|run| (Height(run.start), Height(run.end - 1)));
-        Holdings {
-            blocks: blocks.take(limits::HELD_RUNS_MAX).collect(),
-            shares: shares.take(limits::HELD_RUNS_MAX).collect(),
+        let (linked, mut shares) = (self.lineage.linked(), Vec::new());
+        for shelf in self.shelves.all() {
+            for run in shelf.held().intersection(&linked) {
+                shares.push((shelf.code, Height(run.start), Height(run.end - 1)));
+            }
         }
+        shares.truncate(limits::HELD_RUNS_MAX);
+        Claim { blocks: blocks.take(limits::HELD_RUNS_MAX).collect(), shares }
     }
 
-    pub(super) async fn own_file(&self, height: Height) -> Option<Arc<ShareFile>> {
-        self.shelf.as_ref()?.file_at(height).await
+    pub(super) async fn own_file(&self, height: Height, code: Code) -> Option<Arc<ShareFile>> {
+        self.shelves.of(code)?.file_at(height).await
     }
 
-    /// The other validators' hashes of the manifest at this height, as they come.
-    pub(super) fn manifest_hashes(&self, height: Height) -> impl Stream<Item = Hash> + Unpin {
+    /// The codes in which the height may be kept, the best held first.
+    pub(super) fn codes_at(&self, height: Height) -> Vec<Code> {
+        let (claims, seating) = (self.poll.claims.get(), self.shelves.seating());
+        let mut holders = BTreeMap::from([(seating.due_at(height), 0)]);
+        if seating.codes().len() > 1 {
+            for (node, claim) in &claims.0 {
+                for code in claim.codes_at(height) {
+                    if seating.seat(code, node).is_some() {
+                        *holders.entry(code).or_default() += 1;
+                    }
+                }
+            }
+        }
+        let mut codes = Vec::from_iter(holders.keys().copied());
+        codes.sort_by_key(|code| Reverse(seating.thresholds(*code).spare(holders[code])));
+        codes
+    }
+
+    /// The seat of a peer, or of this node.
+    pub(super) fn seat(&self, code: Code, peer: PeerId) -> Option<usize> {
+        self.shelves.seating().seat(code, &self.peers.directory().identity_of(peer))
+    }
+
+    /// What the others with a seat in the code say of its manifest at this height, as they answer, and
+    /// the thresholds among those very validators.
+    pub(super) fn manifest_hashes(
+        &self,
+        height: Height,
+        code: Code,
+    ) -> (Thresholds, impl Stream<Item = Vouched> + Unpin) {
         let ask = move |peer| async move {
-            let request = Request::ManifestHash(height);
+            let request = Request::ManifestHash(height, code);
             match self.peers.ask(peer, request, limits::POLL_INTERVAL).await? {
-                Response::ManifestHash(hash) => Some(hash),
+                Response::ManifestHash(vouched) => Some(vouched),
                 _ => None,
             }
         };
-        let others = self.peers.validators().filter(|&peer| peer != self.peers.me());
-        FuturesUnordered::from_iter(others.map(ask)).filter_map(ready)
+        let (seating, directory) = (self.shelves.seating(), self.peers.directory());
+        let is_seated = |&peer: &PeerId| seating.seat(code, &directory.identity_of(peer)).is_some();
+        let answers = FuturesUnordered::from_iter(self.peers.others().filter(is_seated).map(ask));
+        (seating.thresholds(code), answers.filter_map(ready))
     }
 
-    pub(super) async fn offered(&self, height: Height) -> Offered {
-        if let Some(file) = self.own_file(height).await {
+    pub(super) async fn offered(&self, height: Height, code: Code) -> Offered {
+        if let Some(file) = self.own_file(height, code).await {
             return Offered::Trusted(Arc::new(file.manifest().clone()));
         }
-        let covers = |manifest: &&Arc<Manifest>| manifest.segment.heights().contains(&height);
+        let covers =
+            |it: &&Arc<Manifest>| it.code == code && it.segment.heights().contains(&height);
         if let Some(manifest) = self.recent.lock().manifests.iter().find(covers) {
             return Offered::Trusted(manifest.clone());
         }
         if self.poll.census.get().at(height).with_shares == 0 {
             return Offered::Doubtful(Vec::new());
         }
-        let (mut answers, mut support) = (self.manifest_hashes(height), BTreeMap::new());
-        while let Some(hash) = answers.next().await {
+        let (thresholds, mut answers) = self.manifest_hashes(height, code);
+        let mut support = BTreeMap::new();
+        while let Some(Vouched { hash, .. }) = answers.next().await {
             let count: &mut usize = support.entry(hash).or_default();
             *count += 1;
-            if *count == self.thresholds().faults() + 1
-                && let Some(manifest) = self.fetch_manifest(height, hash).await
+            if *count == thresholds.faults() + 1
+                && let Some(manifest) = self.fetch_manifest(height, code, hash).await
             {
                 let manifests = &mut self.recent.lock().manifests;
                 manifests.push_front(manifest.clone());
@@ -161,7 +211,12 @@ impl Reader {
         Offered::Doubtful(hashes)
     }
 
-    async fn fetch_manifest(&self, height: Height, hash: Hash) -> Option<Arc<Manifest>> {
+    pub(super) async fn fetch_manifest(
+        &self,
+        height: Height,
+        code: Code,
+        hash: Hash,
+    ) -> Option<Arc<Manifest>> {
         let accept = |response| {
             ready(match response {
                 Response::Manifest(manifest) if manifest.hash() == hash => Some(manifest),
@@ -169,9 +224,9 @@ impl Reader {
             })
         };
         let manifest =
-            self.peers.fetch(Urgency::Recent, || Request::Manifest(height), accept).await?;
-        let fits =
-            manifest.is_well_formed(&self.spec) && manifest.segment.heights().contains(&height);
+            self.peers.fetch(Urgency::Recent, || Request::Manifest(height, code), accept).await?;
+        let fits = manifest.is_well_formed(&self.spec, code)
+            && manifest.segment.heights().contains(&height);
         fits.then(|| Arc::new(manifest))
     }
 
@@ -181,15 +236,22 @@ impl Reader {
         height: Height,
         read: impl Fn(Arc<Manifest>) -> Read,
     ) -> Option<T> {
-        let hashes = match self.offered(height).await {
-            Offered::Trusted(manifest) => return read(manifest).await,
-            Offered::Doubtful(hashes) => hashes,
-        };
-        for hash in hashes {
-            if let Some(manifest) = self.fetch_manifest(height, hash).await
-                && let Some(found) = read(manifest).await
-            {
-                return Some(found);
+        for code in self.codes_at(height) {
+            match self.offered(height, code).await {
+                Offered::Trusted(manifest) => {
+                    if let Some(found) = read(manifest).await {
+                        return Some(found);
+                    }
+                }
+                Offered::Doubtful(hashes) => {
+                    for hash in hashes {
+                        if let Some(manifest) = self.fetch_manifest(height, code, hash).await
+                            && let Some(found) = read(manifest).await
+                        {
+                            return Some(found);
+                        }
+                    }
+                }
             }
         }
         None

@@ -1,16 +1,16 @@
 //! Makes the shares that this validator lacks: of new segments, of those that an earlier release left
-//! whole, and of those that it has lost. All three are the same work, from different sources.
+//! whole, of those that it has lost or inherited, and in a new code. All are the same work, from different sources.
 
 use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
 
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tollway_core::{
     chain::Chain,
     history::{Boundaries, Stretch},
 };
 use tollway_protocol::{Block, Header, Height};
 
-use super::{Reader, Shelf, format::Coder, groups, proofs::Finalizations};
+use super::{Reader, Shelves, format::Coder, groups, proofs::Finalizations, shelves::run_of};
 use crate::{Priority, chain::ChainHandle, lanes::Fetcher, limits, p2p::Urgency};
 
 type Run = RangeInclusive<Height>;
@@ -18,10 +18,9 @@ type Run = RangeInclusive<Height>;
 #[derive(Clone)]
 pub struct Sealer {
     pub reader: Arc<Reader>,
-    pub shelf: Arc<Shelf>,
+    pub shelves: Arc<Shelves>,
     pub fetcher: Fetcher,
     pub chain: ChainHandle,
-    pub segment_heights: u64,
     pub first_height: Height,
 }
 
@@ -79,6 +78,9 @@ impl Sealer {
     /// case the top is lost for good.
     async fn seal_any(&self, stretches: &[Stretch]) -> bool {
         for Stretch { heights, .. } in stretches {
+            if self.remake_top(heights).await {
+                return true;
+            }
             let length = heights.end().next().above(*heights.start());
             for height in [*heights.end(), heights.start().plus(self.reader.host.random() % length)]
             {
@@ -92,13 +94,43 @@ impl Sealer {
         false
     }
 
-    /// The heights that have headers and no share, once the node is current.
+    /// Has peers compute the shares of the run's highest segments, each peer another. False if none was.
+    async fn remake_top(&self, run: &Run) -> bool {
+        let reader = &self.reader;
+        // Where two shares are the whole segment, nothing would be saved.
+        let shelf = self.shelves.due_at(*run.end()).filter(|shelf| shelf.code.needed() > 2);
+        let Some(shelf) = &shelf else { return false };
+        let (claims, mut helpers) = (reader.poll.claims.get(), reader.peers.shuffled());
+        helpers.retain(|&peer| {
+            let claim = claims.0.get(&reader.peers.directory().identity_of(peer));
+            let has_share = claim.is_some_and(|it| it.codes_at(*run.end()).contains(&shelf.code));
+            has_share && reader.seat(shelf.code, peer).is_some()
+        });
+        if helpers.len() + 1 < self.shelves.seating().thresholds(shelf.code).holders_of_two() {
+            return false;
+        }
+        let (mut next, mut remakes) = (*run.end(), Vec::new());
+        while run.contains(&next)
+            && remakes.len() < limits::OPEN_SEGMENTS_MAX
+            && self.shelves.seating().due_at(next) == shelf.code
+            && let Some(headers) = self.segment_at(next).await
+        {
+            next = headers[0].height.minus(1);
+            let turn = helpers.iter().copied().cycle().skip(remakes.len());
+            let turn = turn.take(reader.thresholds().faults() + 1).collect();
+            remakes.push(async move { reader.remake(shelf, &headers, turn).await }.boxed());
+        }
+        let made: Vec<bool> = stream::iter(remakes).buffer_unordered(helpers.len()).collect().await;
+        made.contains(&true)
+    }
+
+    /// The heights that have headers and no share in the code that is due, once the node is current.
     async fn unsealed(&self) -> Vec<Run> {
         self.chain.until(Chain::is_current).await;
         let (mut heights, origin) = (self.reader.lineage.linked(), self.origin());
-        self.shelf.held().into_iter().for_each(|run| heights.remove(run));
+        self.shelves.sealed().into_iter().for_each(|run| heights.remove(run));
         heights.remove(0..origin.0);
-        heights.into_iter().map(|run| Height(run.start)..=Height(run.end - 1)).collect()
+        heights.into_iter().map(run_of).collect()
     }
 
     /// `first_height` begins a segment only if the block below it is really gone. Otherwise validators
@@ -113,7 +145,8 @@ impl Sealer {
     /// The headers of the segment that holds the height, if it is complete.
     async fn segment_at(&self, height: Height) -> Option<Vec<Header>> {
         let span =
-            Boundaries { heights: self.segment_heights, origin: self.origin() }.span_of(height);
+            Boundaries { heights: self.shelves.seating().segment_heights(), origin: self.origin() }
+                .span_of(height);
         let mut headers = self.reader.lineage.headers(span.clone()).await;
         let segments = Boundaries::segments_in(&span, headers.iter().map(|it| it.transfers));
         let segment = segments.into_iter().find(|segment| segment.contains(&height))?;
@@ -124,9 +157,10 @@ impl Sealer {
     /// False if some block or proof cannot be had just now.
     async fn seal(&self, headers: &[Header]) -> bool {
         let Reader { host, spec, .. } = &*self.reader;
-        let mut coder = Coder::new(spec, headers, self.shelf.numbers[0]);
+        let Some(shelf) = self.shelves.due_at(headers[0].height) else { return false };
+        let mut coder = Coder::new(spec, headers, shelf.code, shelf.numbers[0]);
         let (segment, began) = (coder.segment(), host.clock());
-        let Some(mut draft) = self.shelf.begin(segment) else { return false };
+        let Some(mut draft) = shelf.begin(segment) else { return false };
         let mut finalizations = Finalizations::new();
         for group in groups(headers) {
             let Some((blocks, proofs)) = self.obtain(group).await else {

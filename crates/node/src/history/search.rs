@@ -7,9 +7,11 @@ use std::{
     collections::BTreeMap,
     ops::{Range, RangeInclusive},
     sync::Arc,
+    vec::IntoIter,
 };
 
 use futures::{FutureExt, StreamExt, future::join, stream};
+use tollway_core::history::Code;
 use tollway_protocol::{AccountId, Height, Position, Timestamp, Transfer, TransferId};
 
 use super::{
@@ -59,14 +61,20 @@ impl Reader {
         let (mut next, last) = heights.await?.into_inner();
         let mut searches = Vec::new();
         while next <= last {
-            let Offered::Trusted(manifest) = self.offered(next).await else { return None };
-            // After a choice of chains, honest validators may still give the other one's.
-            let end = self.lineage.header(manifest.segment.last).await?;
-            if end.hash() != manifest.segment.hash {
-                return None;
-            }
-            next = manifest.segment.last.next();
-            searches.push(self.search_segment(manifest, group).boxed());
+            let mut codes = self.codes_at(next).into_iter();
+            let mut manifest = self.next_trusted(next, &mut codes).await?;
+            let segment = manifest.segment;
+            next = segment.last.next();
+            let search = async move {
+                loop {
+                    if let Some(hits) = self.search_segment(manifest, group).await {
+                        return Some(hits);
+                    }
+                    let other = self.next_trusted(segment.last, &mut codes).await;
+                    manifest = other.filter(|other| other.segment == segment)?;
+                }
+            };
+            searches.push(search.boxed());
         }
         let mut searches = stream::iter(searches).buffered(limits::STORE_SEARCHED_BLOCKS_MAX);
         let mut seen = BTreeMap::<(AccountId, TransferId), Vec<Hit>>::new();
@@ -83,6 +91,23 @@ impl Reader {
             exact.or(hits.next_back()).map_or(Search::Absent, |hit| Search::Found(hit.position))
         };
         Some(group.iter().map(answer).collect())
+    }
+
+    /// The manifest at this height in the next of the codes that has a trusted one.
+    async fn next_trusted(
+        &self,
+        height: Height,
+        codes: &mut IntoIter<Code>,
+    ) -> Option<Arc<Manifest>> {
+        for code in codes {
+            // After a choice of chains, honest validators may still give the other one's.
+            if let Offered::Trusted(manifest) = self.offered(height, code).await
+                && self.lineage.header(manifest.segment.last).await?.hash() == manifest.segment.hash
+            {
+                return Some(manifest);
+            }
+        }
+        None
     }
 
     /// The heights of all blocks with these times. `None` unless the headers reach beyond both ends.

@@ -1,24 +1,36 @@
 //! Answers peers' questions about sealed history.
 
-use super::{Reader, format::PIECE_BYTES};
+use super::{
+    Reader,
+    format::{PIECE_BYTES, Vouched},
+};
 use crate::{
     limits,
-    p2p::{Request, Response},
+    p2p::{PeerId, Request, Response},
 };
 
 impl Reader {
-    pub async fn answer(&self, request: Request) -> Option<Response> {
+    pub async fn answer(&self, peer: PeerId, request: Request) -> Option<Response> {
         Some(match request {
-            Request::ManifestHash(height) => {
-                Response::ManifestHash(self.own_file(height).await?.manifest().hash())
+            Request::ManifestHash(height, code) => {
+                let hash = self.own_file(height, code).await?.manifest().hash();
+                Response::ManifestHash(Vouched {
+                    hash,
+                    is_due: self.shelves.seating().due_at(height) == code,
+                })
             }
-            Request::Manifest(height) => {
-                Response::Manifest(self.own_file(height).await?.manifest().clone())
+            Request::Manifest(height, code) => {
+                Response::Manifest(self.own_file(height, code).await?.manifest().clone())
             }
-            Request::Pieces { segment, share, first_row, count } => {
+            Request::Pieces { segment, code, share, first_row, count } => {
                 let count = usize::from(count).min(limits::FETCH_BYTES / PIECE_BYTES);
                 let rows = first_row as usize..first_row as usize + count;
-                Response::Pieces(self.shelf.as_ref()?.pieces(segment, share.into(), rows).await?)
+                let shelf = self.shelves.of(code)?;
+                Response::Pieces(shelf.pieces(segment, share.into(), rows).await?)
+            }
+            Request::Stripe { height, code, number } => {
+                let make = self.make_stripe(peer, height, code, number);
+                Response::Stripe(self.host.timeout(limits::FETCH_TIMEOUT, make).await??)
             }
             Request::Finalizations { first, count } => {
                 let last = first.plus(count.min(limits::FETCH_HEADERS_MAX).into()).minus(1);
@@ -31,17 +43,24 @@ impl Reader {
 
     /// What a request makes this node read besides its answer: a share's hashes, unless it is open.
     pub async fn opening_bytes(&self, request: &Request) -> usize {
-        let Some(shelf) = &self.shelf else { return 0 };
-        let (height, share) = match *request {
-            Request::Pieces { segment, share, .. } => (segment.last, share.into()),
-            Request::ManifestHash(height)
-            | Request::Manifest(height)
-            | Request::Finalizations { first: height, .. } => (height, shelf.numbers[0]),
+        let shelves = &self.shelves;
+        let (height, shelf, share) = match *request {
+            Request::Pieces { segment, code, share, .. } => {
+                (segment.last, shelves.of(code), Some(share.into()))
+            }
+            Request::ManifestHash(height, code)
+            | Request::Manifest(height, code)
+            | Request::Stripe { height, code, .. } => (height, shelves.of(code), None),
+            Request::Finalizations { first, .. } => {
+                (first, shelves.all().find(|shelf| shelf.held_at(first).is_some()), None)
+            }
             _ => return 0,
         };
-        if shelf.is_open(height, share) {
-            return 0;
+        match shelf {
+            Some(shelf) if !shelf.is_open(height, share.unwrap_or(shelf.numbers[0])) => {
+                shelf.file_at(height).await.map_or(0, |file| file.opening_bytes())
+            }
+            _ => 0,
         }
-        shelf.file_at(height).await.map_or(0, |file| file.opening_bytes())
     }
 }

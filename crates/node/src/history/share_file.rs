@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollway_core::history::Code;
 use tollway_protocol::{
     ChainSpec, Finalization, Hash, Height, decode, encode,
     merkle::{Tree, root_from},
@@ -52,7 +53,7 @@ impl ShareFile {
         host: &Host,
         spec: &ChainSpec,
         (file, length): (Arc<dyn File>, u64),
-        (segment, share): (SegmentId, usize),
+        (segment, code, share): (SegmentId, Code, usize),
     ) -> Option<Self> {
         let end = length.checked_sub(FOOTER_BYTES as u64)?;
         let footer = file.read(end, FOOTER_BYTES, Cache::Keep).await.ok()?;
@@ -64,7 +65,7 @@ impl ShareFile {
         }
         let trailer: Trailer = decode(&bytes).ok()?;
         let manifest = &trailer.manifest;
-        if !manifest.is_well_formed(spec) || manifest.segment != segment {
+        if !manifest.is_well_formed(spec, code) || manifest.segment != segment {
             return None;
         }
         let (pieces, hashes) = (manifest.rows() * PIECE_BYTES, manifest.rows() * size_of::<Hash>());
@@ -75,8 +76,7 @@ impl ShareFile {
         let leaves = Vec::from_iter(hashes.as_chunks().0.iter().copied().map(Hash));
         let copy = leaves.clone();
         let tree = host.compute(Priority::Intake, move || Tree::new(copy)).await;
-        let shares = manifest.thresholds().shares();
-        let root = root_from(shares, vec![(share, tree.root())], &trailer.path)?;
+        let root = root_from(code.shares(), vec![(share, tree.root())], &trailer.path)?;
         (root == manifest.root).then(|| Self {
             host: host.clone(),
             file,
@@ -111,8 +111,10 @@ impl ShareFile {
 
     /// Reads every byte afresh.
     pub async fn is_intact(&self, spec: &ChainSpec) -> bool {
-        let (opened, share) =
-            ((self.file.clone(), self.length), (self.manifest().segment, self.share));
+        let (opened, share) = (
+            (self.file.clone(), self.length),
+            (self.manifest().segment, self.manifest().code, self.share),
+        );
         if Self::open(&self.host, spec, opened, share).await.is_none() {
             return false;
         }

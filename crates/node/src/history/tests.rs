@@ -5,15 +5,18 @@ use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 use bytes::Bytes;
 use commonware_runtime::{Runner, Supervisor, deterministic};
 use futures::FutureExt;
-use tollway_core::history::{Holdings, Thresholds};
+use tollway_core::history::{Claim, Code, SEGMENT_HEIGHTS, Seating};
 use tollway_protocol::{
     AccountId, Amount, Batch, Block, ChainSpec, Hash, Header, Height, Payee, Position, Signature,
     SignedTransfer, Timestamp, Transfer, TransferId, encode, merkle::Tree,
 };
 
 use super::{
-    Keeper, Reader, Shelf,
-    format::{Coder, Head, Manifest, PIECE_BYTES, Pieces, Probe, decode_rows},
+    Keeper, Reader, Shelf, Shelves,
+    format::{
+        Coder, Head, Manifest, PIECE_BYTES, Pieces, Probe, Stripe, StripeChecker, Vouched,
+        decode_rows,
+    },
     shelf::Name,
 };
 use crate::{
@@ -74,6 +77,29 @@ fn spec_of(validators: u8) -> Arc<ChainSpec> {
     spec.unwrap()
 }
 
+fn code_of(spec: &ChainSpec) -> Code {
+    Code::among(spec.genesis().validators.len())
+}
+
+/// Validator 0's shelves, and the only one among them.
+#[derive(Clone)]
+struct Own(Arc<Shelves>, Arc<Shelf>);
+
+impl std::ops::Deref for Own {
+    type Target = Arc<Shelf>;
+
+    fn deref(&self) -> &Arc<Shelf> {
+        &self.1
+    }
+}
+
+async fn open(host: &Host, spec: &Arc<ChainSpec>, disk: Box<dyn Disk>) -> Own {
+    let seating = Seating::of(spec, spec.epoch_at(Height::GENESIS), SEGMENT_HEIGHTS);
+    let identity = spec.genesis().validators[0].identity;
+    let shelves = Shelves::open(host, spec, Some(disk), seating, identity).await;
+    Own(shelves.clone(), shelves.due_at(Height(1)).unwrap())
+}
+
 /// A segment with every share in memory, each with its tree and its path.
 struct Coded {
     manifest: Manifest,
@@ -85,7 +111,7 @@ impl Coded {
     fn new(spec: &ChainSpec, headers: &[Header], blocks: &[Arc<Block>]) -> Self {
         let (mut manifests, mut shares) = (Vec::new(), BTreeMap::new());
         for validator in 0..spec.genesis().validators.len() {
-            let mut coder = Coder::new(spec, headers, validator);
+            let mut coder = Coder::new(spec, headers, code_of(spec), validator);
             // Each takes the blocks in steps of its own.
             let steps = blocks.chunks(1 + validator % SEALED);
             let mut parts =
@@ -94,7 +120,7 @@ impl Coded {
             parts.push(last);
             for (which, proof) in proofs.into_iter().enumerate() {
                 let bytes = parts.iter().flat_map(|part| part[which].iter().copied()).collect();
-                let number = manifest.thresholds().shares_of(validator)[which];
+                let number = manifest.code.shares_of(validator)[which];
                 shares.insert(number, (bytes, Tree::new(proof.leaves), proof.path));
             }
             manifests.push(manifest);
@@ -118,11 +144,14 @@ impl Coded {
     fn answer(&self, request: &Request) -> Response {
         match *request {
             Request::Holdings => {
-                let shares = vec![self.manifest.segment.heights().into_inner()];
-                Response::Holdings(Holdings { blocks: Vec::new(), shares })
+                let Manifest { code, segment, .. } = self.manifest;
+                let shares = vec![(code, segment.first, segment.last)];
+                Response::Holdings(Claim { blocks: Vec::new(), shares })
             }
-            Request::ManifestHash(_) => Response::ManifestHash(self.manifest.hash()),
-            Request::Manifest(_) => Response::Manifest(self.manifest.clone()),
+            Request::ManifestHash(..) => {
+                Response::ManifestHash(Vouched { hash: self.manifest.hash(), is_due: true })
+            }
+            Request::Manifest(..) => Response::Manifest(self.manifest.clone()),
             Request::Pieces { share, first_row, count, .. } => {
                 Response::Pieces(self.pieces(share.into(), first_row as usize, count.into()))
             }
@@ -147,7 +176,7 @@ fn segments_are_coded_as_in_every_earlier_release() {
             Arc::new(block)
         };
         let blocks = Vec::from_iter(chain(&spec)[..SEALED].iter().map(again));
-        let mut coder = Coder::new(&spec, &headers(&blocks), 0);
+        let mut coder = Coder::new(&spec, &headers(&blocks), code_of(&spec), 0);
         coder.add(blocks.iter().map(|block| &**block));
         Manifest { network: Hash::ZERO, ..coder.finish().1 }.hash().to_string()
     };
@@ -163,8 +192,7 @@ fn segments_are_coded_as_in_every_earlier_release() {
 #[test]
 fn any_f_plus_one_shares_decode_and_no_fewer() {
     for validators in [1, 4, 16] {
-        let (coded, rule) =
-            (Coded::honest(&spec_of(validators)), Thresholds::among(validators.into()));
+        let (coded, rule) = (Coded::honest(&spec_of(validators)), Code::among(validators.into()));
         let decode = |first: usize, step: usize, count: usize| {
             let numbers = (0..count).map(|it| (first + it * step) % rule.shares());
             decode_rows(rule, &numbers.map(|it| (it, coded.shares[&it].0.clone())).collect())
@@ -181,12 +209,48 @@ fn any_f_plus_one_shares_decode_and_no_fewer() {
 }
 
 #[test]
+fn stripes_give_the_shares_that_sealing_does_and_any_false_one_is_found_out() {
+    let (spec, seat) = (spec_of(7), 2);
+    let (code, blocks) = (code_of(&spec), vec![chain(&spec).remove(2); 60]);
+    let mut coder = Coder::new(&spec, &headers(&blocks), code, seat);
+    let begun = coder.add(blocks.iter().map(|block| &**block));
+    let (ended, manifest, proofs) = coder.finish();
+    let coded = Coded::new(&spec, &headers(&blocks), &blocks);
+    let plain = decode_rows(code, &(4..7).map(|it| (it, coded.shares[&it].0.clone())).collect());
+    let (plain, row) = (plain.unwrap(), manifest.row_bytes());
+    assert_eq!(manifest.stripes().count(), 3);
+    let remake = |spoil: fn(&mut Stripe)| {
+        let (mut checker, mut second) = (StripeChecker::new(code, seat), Vec::new());
+        for rows in manifest.stripes() {
+            let mut stripe = Stripe::of(code, seat, &plain[rows.start * row..rows.end * row]);
+            if rows.start == 0 {
+                spoil(&mut stripe);
+            }
+            checker = checker.add(&stripe, rows.len())?;
+            second.append(&mut stripe.pieces[1]);
+        }
+        Some((checker.finish(&manifest)?.map(|it| (it.leaves, it.path)), second))
+    };
+    let expected = (proofs.map(|it| (it.leaves, it.path)), [&begun[1][..], &ended[1]].concat());
+    assert!(remake(|_| ()) == Some(expected));
+    let lies: [fn(&mut Stripe); 5] = [
+        |stripe| stripe.pieces[0][9] ^= 1,
+        |stripe| stripe.pieces[1][9] ^= 1,
+        |stripe| stripe.pieces[1].truncate(PIECE_BYTES),
+        |stripe| stripe.roots[13] = Hash::ZERO,
+        |stripe| stripe.roots.truncate(13),
+    ];
+    assert!(lies.into_iter().all(|lie| remake(lie).is_none()));
+}
+
+#[test]
 fn damaged_manifests_pieces_heads_and_names_do_no_harm() {
     let spec = spec_of(4);
     let (coded, block) = (Coded::honest(&spec), chain(&spec).remove(1));
     let pieces = coded.pieces(5, 3, 1);
     fuzz("manifests", &[encode(&coded.manifest)], |bytes| {
-        let manifest = decode_exactly::<Manifest>(bytes).filter(|it| it.is_well_formed(&spec));
+        let manifest =
+            decode_exactly::<Manifest>(bytes).filter(|it| it.is_well_formed(&spec, code_of(&spec)));
         let Some(manifest) = manifest else { return false };
         let end = manifest.rows() * manifest.row_bytes();
         assert!(manifest.place_of(block.header()).is_none_or(|place| place.batches.end <= end));
@@ -216,15 +280,16 @@ fn damaged_manifests_pieces_heads_and_names_do_no_harm() {
         fits
     });
     let name = format!("000000000001-000000000008-{}-0.share-3", Hash::ZERO);
-    fuzz("names", &[name.into()], |bytes| {
+    let recoded = name.replace('.', "-among7.");
+    fuzz("names", &[name.into(), recoded.into()], |bytes| {
         Name::parse(bytes).inspect(|name| assert_eq!(name.to_string().as_bytes(), bytes)).is_some()
     });
 }
 
 /// Seals the segment unless it is held.
-async fn seal(shelf: &Shelf, spec: &ChainSpec) {
+async fn seal(shelf: &Own, spec: &ChainSpec) {
     let blocks = &chain(spec)[..SEALED];
-    let mut coder = Coder::new(spec, &headers(blocks), 0);
+    let mut coder = Coder::new(spec, &headers(blocks), shelf.code, 0);
     let Some(mut draft) = shelf.begin(coder.segment()) else { return };
     draft.append(coder.add(blocks.iter().map(|block| &**block))).await;
     let (pieces, manifest, proofs) = coder.finish();
@@ -257,13 +322,12 @@ fn a_power_cut_at_any_step_of_sealing_mending_or_deleting_leaves_what_was_promis
                 .start_and_recover(async |context| {
                     let (host, disk) = parts(context);
                     if is_mending {
-                        seal(&*Shelf::open(host.clone(), spec.clone(), disk(), 0).await, &spec)
-                            .await;
+                        seal(&open(&host, &spec, disk()).await, &spec).await;
                         flip_a_bit(&*disk(), "share-0", |_| 0).await;
                     }
                     let fuse = Fuse::new(host.clone(), changes);
                     let work = async {
-                        let shelf = Shelf::open(host, spec.clone(), fuse.guard(disk()), 0).await;
+                        let shelf = open(&host, &spec, fuse.guard(disk())).await;
                         assert!(shelf.pieces(segment, 0, 0..1).await.is_none());
                         seal(&shelf, &spec).await;
                         steps_done = 1;
@@ -275,7 +339,7 @@ fn a_power_cut_at_any_step_of_sealing_mending_or_deleting_leaves_what_was_promis
                 });
             deterministic::Runner::from(disk).start(async |context| {
                 let (host, disk) = parts(context);
-                let shelf = Shelf::open(host, spec.clone(), disk(), 0).await;
+                let shelf = open(&host, &spec, disk()).await;
                 shelf.place(segment, segment.hash);
                 let (is_claimed, is_agreed) =
                     (!shelf.held().is_empty(), !shelf.agreed_at(Height(1)).is_empty());
@@ -307,12 +371,14 @@ enum Conduct {
     Forges,
     /// It gives the true manifest, and the forged pieces.
     FalsePieces,
+    /// It has gone on to a committee for which another code is due.
+    Recodes,
 }
 
 /// Validator 0, whose log begins above the segment, 20 ms from its peers.
 async fn reader(
     bed: &Testbed,
-    shelf: Option<Arc<Shelf>>,
+    shelf: Option<Own>,
     conduct: impl Fn(u16) -> Conduct + Send + Sync + 'static,
 ) -> Arc<Reader> {
     let (host, blocks) = (bed.host.clone(), chain(&bed.spec));
@@ -333,6 +399,12 @@ async fn reader(
             (_, &Request::Finalizations { first, .. }) => {
                 Some(Response::Finalizations(vec![(first, proof.1.clone())]))
             }
+            (Conduct::Recodes, Request::ManifestHash(..)) => {
+                Some(Response::ManifestHash(Vouched {
+                    hash: honest.manifest.hash(),
+                    is_due: false,
+                }))
+            }
             (Conduct::Forges, _) | (Conduct::FalsePieces, Request::Pieces { .. }) => {
                 Some(forged.answer(&request))
             }
@@ -343,8 +415,12 @@ async fn reader(
     let disk = partition(bed.context(), "headers");
     let lineage = Lineage::start(&bed.host, &bed.spec, &peers, &store, disk).await;
     lineage.until_refilled().await;
-    let reader = Reader::new(&bed.host, &bed.spec, &peers, &store, &lineage, shelf);
-    reader.poll.ask(reader.holdings()).await;
+    let shelves = match shelf {
+        Some(Own(shelves, _)) => shelves,
+        None => bed.no_shelves().await,
+    };
+    let reader = Reader::new(&bed.host, &bed.spec, &peers, &store, &lineage, shelves);
+    reader.poll.ask(reader.claim()).await;
     reader
 }
 
@@ -400,6 +476,7 @@ fn blocks_and_second_shares_go_only_on_enough_answers_with_the_same_manifest() {
     // Among seven: the honest peers, what the others do, and whether blocks and the second share may go.
     for (honest, others, expected) in [
         (3, Conduct::Forges, (false, false)),
+        (3, Conduct::Recodes, (false, false)),
         (4, Conduct::Silent, (true, false)),
         (4, Conduct::Forges, (true, false)),
         (5, Conduct::Silent, (true, true)),
@@ -407,12 +484,12 @@ fn blocks_and_second_shares_go_only_on_enough_answers_with_the_same_manifest() {
     ] {
         Testbed::run(7, 3, async |bed| {
             let disk = partition(bed.context(), "shares");
-            let shelf = Shelf::open(bed.host.clone(), bed.spec.clone(), disk, 0).await;
+            let shelf = open(&bed.host, &bed.spec, disk).await;
             seal(&shelf, &bed.spec).await;
             let conduct = move |peer| if peer <= honest { Conduct::Honest } else { others };
             let reader = reader(&bed, Some(shelf.clone()), conduct).await;
             bed.commit(&reader.store, chain(&bed.spec)[SEALED - 1].header()).await;
-            let keeper = Keeper { reader, shelf: shelf.clone(), prunes: true };
+            let keeper = Keeper { reader, shelves: shelf.0.clone(), prunes: true };
             bed.host.timeout(Duration::from_secs(20), keeper.run()).await;
             let may_prune = !shelf.agreed_at(Height(1)).is_empty();
             assert_eq!(
@@ -433,17 +510,22 @@ fn scrubbing_finds_a_flipped_bit_in_any_part_of_either_share() {
     for (place, suffix) in places.into_iter().flat_map(|it| [(it, "share-0"), (it, "share-4")]) {
         Testbed::run(4, 3, async |bed| {
             let disk = || partition(bed.context(), "shares");
-            let open = || Shelf::open(bed.host.clone(), bed.spec.clone(), disk(), 0);
-            seal(&*open().await, &bed.spec).await;
+            let open = || open(&bed.host, &bed.spec, disk());
+            seal(&open().await, &bed.spec).await;
             flip_a_bit(&*disk(), suffix, place).await;
             let shelf = open().await;
             let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Honest).await;
-            let keeper = Keeper { reader: reader.clone(), shelf: shelf.clone(), prunes: true };
-            keeper.clone().place().await;
-            assert!(!reader.holdings().shares.is_empty());
-            bed.host.timeout(limits::SCRUB_PAUSE_MAX, keeper.scrub()).await;
-            assert_eq!(reader.holdings().shares, []);
-            assert!(reader.answer(Request::ManifestHash(Height(1))).await.is_none());
+            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0.clone(), prunes: true };
+            keeper.clone().place(Arc::clone(&shelf)).await;
+            assert!(!reader.claim().shares.is_empty());
+            bed.host.timeout(limits::SCRUB_PAUSE_MAX, keeper.scrub(Arc::clone(&shelf))).await;
+            assert_eq!(reader.claim().shares, []);
+            assert!(
+                reader
+                    .answer(PeerId(1), Request::ManifestHash(Height(1), shelf.code))
+                    .await
+                    .is_none()
+            );
             reads_every_block(&reader).await;
         });
     }
@@ -454,13 +536,15 @@ fn a_share_of_another_chain_is_neither_claimed_nor_removed() {
     Testbed::run(4, 3, async |bed| {
         let disk = || partition(bed.context(), "shares");
         let other = bed.other_spec().spec;
-        seal(&*Shelf::open(bed.host.clone(), other.clone(), disk(), 0).await, &other).await;
-        let shelf = Shelf::open(bed.host.clone(), bed.spec.clone(), disk(), 0).await;
+        seal(&open(&bed.host, &other, disk()).await, &other).await;
+        let shelf = open(&bed.host, &bed.spec, disk()).await;
         let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Honest).await;
-        Keeper { reader: reader.clone(), shelf: shelf.clone(), prunes: true }.place().await;
-        assert_eq!(reader.holdings().shares, []);
+        Keeper { reader: reader.clone(), shelves: shelf.0.clone(), prunes: true }
+            .place(Arc::clone(&shelf))
+            .await;
+        assert_eq!(reader.claim().shares, []);
         seal(&shelf, &bed.spec).await;
-        assert_eq!(reader.holdings().shares, [(Height(1), Height(SEALED as u64))]);
+        assert_eq!(reader.claim().shares, [(shelf.code, Height(1), Height(SEALED as u64))]);
         assert_eq!(disk().names().await.unwrap().len(), 4);
     });
 }

@@ -23,3 +23,6 @@ pub const SHARE_CHECK_ROWS: usize = 1024;
 /// Every share is checked in each period. While there are few, one is checked after each pause.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 pub const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// The bytes of segments that a validator decodes and codes again for its peers. It takes a sixth of a core.
+pub const REMADE_BYTES_A_SECOND: u32 = 16_000_000;

@@ -40,7 +40,7 @@ pub struct Node {
     pub store: Store,
     pub(crate) old_blocks: Arc<dyn OldBlocks>,
     pub(crate) retention: Retention,
-    pub(crate) history: Arc<Reader>,
+    pub history: Arc<Reader>,
     pub live_ids: Arc<LiveIds>,
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,

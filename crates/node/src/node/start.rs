@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tollway_core::{
     chain::Chain,
+    history::Seating,
     sync::{CatchUp, Choice, Signed},
 };
 use tollway_ledger::{GenesisKeys, LiveIds};
@@ -18,7 +19,7 @@ use crate::{
     disk,
     epochs::{self, Epochs, files::Files},
     executor::Executor,
-    history::{self, Reader, Shelf},
+    history::{self, Reader, Shelves},
     lanes::{Fetcher, Lanes},
     limits,
     metrics::Metrics,
@@ -83,11 +84,10 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let keys = setup.genesis_keys.clone();
     let snapshots =
         Snapshots::open(context.child("snapshots"), host.clone(), spec.clone(), keys).await;
-    let shelf = match setup.shares.take().zip(peers.index_of(me)) {
-        Some((disk, me)) => Some(Shelf::open(host.clone(), spec.clone(), disk, me.index()).await),
-        None => None,
-    };
-    let retention = Retention::new(log.store.clone(), shelf.clone(), &setup);
+    let seating = Seating::of(&spec, peers.epoch(), setup.segment_heights);
+    let shelves =
+        Shelves::open(&host, &spec, setup.shares.take(), seating, identity.public()).await;
+    let retention = Retention::new(log.store.clone(), Some(shelves.clone()), &setup);
     if (setup.room_wanted_bytes)() > 0 {
         retention.prune(&snapshots).await;
     }
@@ -159,7 +159,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         epoch_files,
         saved_changes,
     );
-    let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelf);
+    let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelves);
     history::start(&history, &fetcher, &chain, &setup);
     let node = Node {
         epochs: epochs.clone(),

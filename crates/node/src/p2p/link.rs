@@ -160,6 +160,10 @@ impl Directory {
         Roster::new(epoch.validators().iter().map(peer), self.keys.len())
     }
 
+    pub fn identity_of(&self, peer: PeerId) -> PublicKey {
+        PublicKey(self.keys[peer.index()].as_ref().try_into().expect("both are Ed25519 keys"))
+    }
+
     pub fn peer_with_identity(&self, identity: &PublicKey) -> Option<PeerId> {
         self.peer(&transport_key(identity)?)
     }

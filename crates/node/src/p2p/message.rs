@@ -4,14 +4,18 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollway_core::{history::Holdings, lanes::Cut, sync::Progress};
+use tollway_core::{
+    history::{Claim, Code},
+    lanes::Cut,
+    sync::Progress,
+};
 use tollway_protocol::{
     Boundary, CompactBlock, Finality, Finalization, Hash, Header, Height, SignedChange,
     SignedHeight, limits::CHANGE_BYTES_MAX, stream::FRAME_BYTES_MAX,
 };
 
 use crate::{
-    history::format::{Manifest, Pieces, SegmentId},
+    history::format::{Manifest, Pieces, SegmentId, Stripe, Vouched},
     limits::{self, FETCH_BATCHES_MAX},
 };
 
@@ -67,14 +71,21 @@ pub enum Request {
     /// A change for the peer to record when it leads.
     Record(Box<SignedChange>),
     /// Of the segment at this height, if the peer has synced its shares and read them back.
-    ManifestHash(Height),
-    Manifest(Height),
+    ManifestHash(Height, Code),
+    Manifest(Height, Code),
     /// Some rows of one share.
     Pieces {
         segment: SegmentId,
+        code: Code,
         share: u16,
         first_row: u32,
         count: u16,
+    },
+    /// Some rows of the asker's own shares of the segment at this height, for the peer to compute.
+    Stripe {
+        height: Height,
+        code: Code,
+        number: u32,
     },
     /// Those of `count` blocks from `first` up, and the next if the last block has none.
     Finalizations {
@@ -105,7 +116,8 @@ impl Request {
             | Self::Batches { .. }
             | Self::Headers { .. }
             | Self::Ancestors { .. }
-            | Self::Manifest(_)
+            | Self::Manifest(..)
+            | Self::Stripe { .. }
             | Self::Pieces { .. }
             | Self::Finalizations { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
@@ -121,7 +133,7 @@ impl Request {
             | Self::SignedHeight(_)
             | Self::FirstBlock
             | Self::Holdings
-            | Self::ManifestHash(_)
+            | Self::ManifestHash(..)
             | Self::Choice
             | Self::Record(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
@@ -143,7 +155,7 @@ pub enum Response {
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
-    Holdings(Holdings),
+    Holdings(Claim),
     /// The latest finalization that the peer trusts, and its vote for the block after the chosen one.
     Choice {
         finalization: Option<Finalization>,
@@ -154,9 +166,10 @@ pub enum Response {
     EnteredView(u64),
     Change(Box<SignedChange>),
     Boundary(Box<Boundary>),
-    ManifestHash(Hash),
+    ManifestHash(Vouched),
     Manifest(Manifest),
     Pieces(Pieces),
+    Stripe(Stripe),
     /// Ascending.
     Finalizations(Vec<(Height, Finalization)>),
 }

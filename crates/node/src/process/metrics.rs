@@ -62,7 +62,7 @@ impl Collector for NetworkMetrics {
         let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
         let voting = node.validators_voting();
         let losses = node.history.thresholds().losses();
-        let segments = node.history.shelf.as_ref().map_or(0, |shelf| shelf.segments());
+        let segments = node.history.shelves.segments();
         let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
         let missing = node.retention.missing_blocks() as usize;
         let gauges = [

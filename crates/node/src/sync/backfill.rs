@@ -178,7 +178,7 @@ mod tests {
     use std::{future::ready, num::NonZeroU8, time::Duration};
 
     use bytes::Bytes;
-    use tollway_core::{chain::ValidBlock, history::Holdings, sync::Choice};
+    use tollway_core::{chain::ValidBlock, history::Claim, sync::Choice};
     use tollway_protocol::{Header, ValidatorSecret};
 
     use super::*;
@@ -237,8 +237,9 @@ mod tests {
             last_vote: Default::default(),
             choice,
         };
+        let shelves = bed.no_shelves().await;
         let retention = Retention::new(store.clone(), None, &setup);
-        let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, None);
+        let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelves);
         let fetcher = Fetcher::new(&lanes);
         let source = BlockSource { host, spec, peers, store, fetcher, chain, conflicts };
         Backfill { source, retention, history }
@@ -313,7 +314,7 @@ mod tests {
                 let backfill = backfill_after(Some(choice), &bed, &chain[400..], peers).await;
                 let BlockSource { store, conflicts, .. } = &backfill.source;
                 conflicts.lineage.until_refilled().await;
-                backfill.history.poll.ask(Holdings::default()).await;
+                backfill.history.poll.ask(Claim::default()).await;
                 for _ in 0..2 {
                     backfill.fill(&backfill.retention.gaps()).await;
                 }
@@ -345,7 +346,7 @@ mod tests {
                 _ => ready(Some(Response::Nothing)),
             });
             let (backfill, began) = (backfill(&bed, &blocks, peers).await, bed.host.clock());
-            backfill.history.poll.ask(Holdings::default()).await;
+            backfill.history.poll.ask(Claim::default()).await;
             backfill.fill(&backfill.retention.gaps()).await;
             let took = bed.host.since(began);
             assert!(took < 3 * limits::FETCH_TIMEOUT, "the round took {took:?}");
@@ -363,7 +364,7 @@ mod tests {
             });
             let backfill = backfill(&bed, &bed.headers(10, 0)[10..], peers).await;
             bed.host.sleep(2 * limits::PEER_SILENCE).await;
-            backfill.history.poll.ask(Holdings::default()).await;
+            backfill.history.poll.ask(Claim::default()).await;
             let began = bed.host.clock();
             backfill.fill(&backfill.retention.gaps()).await;
             let took = bed.host.since(began);
@@ -372,7 +373,7 @@ mod tests {
     }
 
     fn holding(blocks: Vec<(Height, Height)>) -> Response {
-        Response::Holdings(Holdings { blocks, shares: Vec::new() })
+        Response::Holdings(Claim { blocks, shares: Vec::new() })
     }
 
     type Runs<'a> = &'a [(u64, u64)];

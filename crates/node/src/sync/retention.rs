@@ -12,7 +12,7 @@ use tollway_protocol::{Height, Timestamp, Transfer};
 use super::Snapshots;
 use crate::{
     Setup,
-    history::Shelf,
+    history::Shelves,
     limits,
     old_blocks::OldBlocks,
     store::{Search, Store},
@@ -28,12 +28,11 @@ pub struct Retention {
     block_interval: Duration,
     lifetime: Duration,
     first_height: Height,
-    /// `None` on a follower, on whose copies nothing rests.
-    shelf: Option<Arc<Shelf>>,
+    shelves: Option<Arc<Shelves>>,
 }
 
 impl Retention {
-    pub fn new(store: Store, shelf: Option<Arc<Shelf>>, setup: &Setup) -> Self {
+    pub fn new(store: Store, shelves: Option<Arc<Shelves>>, setup: &Setup) -> Self {
         let rules = setup.spec.epoch_at(store.next_height()).rules();
         let lifetime = setup.spec.longest_lifetime();
         Self {
@@ -42,13 +41,18 @@ impl Retention {
             block_interval: rules.block_interval(),
             lifetime,
             first_height: setup.first_height.max(Height(1)),
-            shelf,
+            shelves,
         }
+    }
+
+    /// `None` while the node is a follower, on whose copies nothing rests.
+    fn shelves(&self) -> Option<&Shelves> {
+        self.shelves.as_deref().filter(|shelves| shelves.is_seated())
     }
 
     /// Whether it deletes blocks by their age alone, sealed or not.
     pub fn prunes(&self) -> bool {
-        self.period.is_some() && self.shelf.is_none()
+        self.period.is_some() && self.shelves().is_none()
     }
 
     /// The lowest block that has not outlived the period. `None` keeps all.
@@ -105,7 +109,7 @@ impl Retention {
     /// The lowest block that the node fetches if a peer has it. A validator does so even below its
     /// `first_height`, or wiping validators one by one would lose the blocks that are left there.
     pub fn first_wanted(&self) -> Height {
-        if self.shelf.is_some() { Height(1) } else { self.floor() }
+        if self.shelves().is_some() { Height(1) } else { self.floor() }
     }
 
     /// The blocks to fetch into the log, ascending. An expired one is wanted until some honest validator
@@ -134,7 +138,7 @@ impl Retention {
     }
 
     fn shared(&self) -> RangeSet<u64> {
-        self.shelf.as_ref().map(|shelf| shelf.held()).unwrap_or_default()
+        self.shelves().map(Shelves::kept).unwrap_or_default()
     }
 
     /// The log's gaps from a height up, but for the blocks that have expired and are `sealed`.
@@ -160,19 +164,24 @@ impl Retention {
         let Some(unexpired) = self.first_unexpired() else { return };
         let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
         let mut below = unexpired.min(oldest_snapshot).minus(1);
-        if let Some(shelf) = &self.shelf {
-            below = self.first_unreleased(shelf, below).await;
+        if let Some(shelves) = self.shelves() {
+            below = self.first_unreleased(shelves, below).await;
         }
         self.store.prune(below).await;
     }
 
     /// The height, at most `wanted`, below which a quorum has sealed all that the log has, and a lifetime
     /// of blocks beyond. So no search needs both the log and shares.
-    async fn first_unreleased(&self, shelf: &Shelf, wanted: Height) -> Height {
+    async fn first_unreleased(&self, shelves: &Shelves, wanted: Height) -> Height {
         let (mut next, mut unreleased) = (Height(1), Height::GENESIS);
         while unreleased < wanted
             && let Some(height) = self.store.lowest(next)
         {
+            // Nothing rests on its copy of a height for which it has no seat.
+            let Some(shelf) = shelves.due_at(height) else {
+                next = shelves.next_due(height);
+                continue;
+            };
             let mut own = None;
             for segment in shelf.agreed_at(height) {
                 // At a start no share has been compared with the headers yet.
@@ -211,7 +220,7 @@ mod tests {
                 block_interval,
                 first_height: Height(1),
                 lifetime: block_interval,
-                shelf: None,
+                shelves: None,
             };
             let mut top: Header = bed.spec.genesis_header();
             // So many blocks, so far apart, and then the lowest to keep.

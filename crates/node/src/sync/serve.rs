@@ -144,11 +144,12 @@ impl Server {
             Request::Record(signed) => {
                 self.epochs.offer(*signed).await.ok().map(|()| Response::Nothing)
             }
-            Request::Holdings => Some(Response::Holdings(self.history.holdings())),
-            Request::ManifestHash(_)
-            | Request::Manifest(_)
+            Request::Holdings => Some(Response::Holdings(self.history.claim())),
+            Request::ManifestHash(..)
+            | Request::Manifest(..)
+            | Request::Stripe { .. }
             | Request::Pieces { .. }
-            | Request::Finalizations { .. } => self.history.answer(request).await,
+            | Request::Finalizations { .. } => self.history.answer(peer, request).await,
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::EnteredView

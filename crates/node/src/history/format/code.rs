@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
-use tollway_core::history::Thresholds;
+use tollway_core::history::Code;
 use tollway_protocol::{
     Block, ChainSpec, Hash, Header, encode,
     merkle::{Tree, root_from},
@@ -36,23 +36,22 @@ pub struct ShareProof {
 
 impl Coder {
     /// For the segment with these headers, of which there is at least one.
-    pub fn new(spec: &ChainSpec, headers: &[Header], validator: usize) -> Self {
-        let (first, last) = (headers[0].height, &headers[headers.len() - 1]);
+    pub fn new(spec: &ChainSpec, headers: &[Header], code: Code, seat: usize) -> Self {
         let manifest = Manifest {
             version: VERSION,
             network: spec.id(),
-            validators: spec.epoch_at(first).validators().len() as u16,
-            segment: SegmentId { first, last: last.height, hash: last.hash() },
+            code,
+            segment: SegmentId::of(headers),
             blocks: Vec::new(),
             bucket_ends: Vec::new(),
             root: Hash::ZERO,
         };
         let transfers = headers.iter().map(|header| header.transfers as usize).sum();
         Self {
-            kept: manifest.thresholds().shares_of(validator),
+            kept: manifest.code.shares_of(seat),
             index: IndexBuilder::new(manifest.segment.hash, transfers),
             uncoded: Vec::new(),
-            leaves: vec![Vec::new(); manifest.thresholds().shares()],
+            leaves: vec![Vec::new(); manifest.code.shares()],
             manifest,
         }
     }
@@ -95,26 +94,36 @@ impl Coder {
     }
 
     fn code_whole_rows(&mut self) -> [Vec<u8>; 2] {
-        let (needed, shares) = (self.manifest.thresholds().needed(), self.leaves.len());
-        let mut encoder = Encoder::new(needed, shares - needed, PIECE_BYTES).expect(SUPPORTED);
-        let rows = self.uncoded.chunks_exact(self.manifest.row_bytes());
-        let coded = self.uncoded.len() - rows.remainder().len();
-        let mut kept = [(); 2].map(|()| Vec::with_capacity(rows.len() * PIECE_BYTES));
-        for row in rows {
-            let originals = row.chunks(PIECE_BYTES);
-            originals.clone().for_each(|piece| encoder.add_original_shard(piece).expect(SUPPORTED));
-            let recovery = encoder.encode().expect(SUPPORTED);
-            let pieces = Vec::from_iter(originals.chain(recovery.recovery_iter()));
-            for (leaves, hash) in self.leaves.iter_mut().zip(Hash::of_each(&pieces)) {
-                leaves.push(hash);
-            }
-            for (bytes, share) in kept.iter_mut().zip(self.kept) {
-                bytes.extend_from_slice(pieces[share]);
-            }
-        }
-        self.uncoded.drain(..coded);
-        kept
+        let whole = self.uncoded.len() - self.uncoded.len() % self.manifest.row_bytes();
+        let rows = self.uncoded.drain(..whole);
+        encode_rows(self.manifest.code, rows.as_slice(), self.kept, &mut self.leaves)
     }
+}
+
+/// Gives the pieces of two shares, and adds the hashes of each share's pieces to its `leaves`.
+pub(super) fn encode_rows(
+    code: Code,
+    rows: &[u8],
+    wanted: [usize; 2],
+    leaves: &mut [Vec<Hash>],
+) -> [Vec<u8>; 2] {
+    let needed = code.needed();
+    let mut encoder = Encoder::new(needed, code.shares() - needed, PIECE_BYTES).expect(SUPPORTED);
+    let rows = rows.chunks_exact(needed * PIECE_BYTES);
+    let mut kept = [(); 2].map(|()| Vec::with_capacity(rows.len() * PIECE_BYTES));
+    for row in rows {
+        let originals = row.chunks(PIECE_BYTES);
+        originals.clone().for_each(|piece| encoder.add_original_shard(piece).expect(SUPPORTED));
+        let recovery = encoder.encode().expect(SUPPORTED);
+        let pieces = Vec::from_iter(originals.chain(recovery.recovery_iter()));
+        for (leaves, hash) in leaves.iter_mut().zip(Hash::of_each(&pieces)) {
+            leaves.push(hash);
+        }
+        for (bytes, share) in kept.iter_mut().zip(wanted) {
+            bytes.extend_from_slice(pieces[share]);
+        }
+    }
+    kept
 }
 
 /// One share of some consecutive rows, with its proof.
@@ -133,17 +142,17 @@ impl Pieces {
         }
         let hashes = Hash::of_each(&Vec::from_iter(self.bytes.chunks(PIECE_BYTES)));
         let own_root = root_from(manifest.rows(), rows.zip(hashes).collect(), &self.siblings);
-        let shares = manifest.thresholds().shares();
+        let shares = manifest.code.shares();
         own_root.and_then(|own| root_from(shares, vec![(share, own)], &self.path))
             == Some(manifest.root)
     }
 }
 
 /// The rows of which these are shares, by number. `None` if they are too few, or of unequal lengths.
-pub fn decode_rows(thresholds: Thresholds, shares: &BTreeMap<usize, Bytes>) -> Option<Vec<u8>> {
-    let (needed, length) = (thresholds.needed(), shares.values().next()?.len());
+pub fn decode_rows(code: Code, shares: &BTreeMap<usize, Bytes>) -> Option<Vec<u8>> {
+    let (needed, length) = (code.needed(), shares.values().next()?.len());
     // The code treats each 64 bytes of a piece apart, so many rows decode as one long one.
-    let mut decoder = Decoder::new(needed, thresholds.shares() - needed, length).ok()?;
+    let mut decoder = Decoder::new(needed, code.shares() - needed, length).ok()?;
     for (&share, bytes) in shares {
         match share.checked_sub(needed) {
             None => decoder.add_original_shard(share, bytes).ok()?,

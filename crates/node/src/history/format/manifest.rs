@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_core::history::{SEGMENT_HEIGHTS, Thresholds};
+use tollway_core::history::{Code, SEGMENT_HEIGHTS};
 use tollway_protocol::{ChainSpec, Hash, Header, Height, Position, limits::TRANSFER_BYTES_MAX};
 
 use super::{Head, PIECE_BYTES, VERSION, index::ENTRY_BYTES};
@@ -18,6 +18,12 @@ pub struct SegmentId {
 }
 
 impl SegmentId {
+    /// Of the segment with these headers, of which there is at least one.
+    pub fn of(headers: &[Header]) -> Self {
+        let last = &headers[headers.len() - 1];
+        Self { first: headers[0].height, last: last.height, hash: last.hash() }
+    }
+
     pub fn heights(&self) -> RangeInclusive<Height> {
         self.first..=self.last
     }
@@ -27,7 +33,7 @@ impl SegmentId {
 pub struct Manifest {
     pub version: u16,
     pub network: Hash,
-    pub validators: u16,
+    pub code: Code,
     pub segment: SegmentId,
     pub blocks: Vec<Extent>,
     /// For each bucket of the index, how many entries it and those before it have.
@@ -43,6 +49,15 @@ pub struct Extent {
     pub transfers: u32,
 }
 
+/// A validator's word that it has synced its shares of a segment, and read them back.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vouched {
+    /// Of the manifest.
+    pub hash: Hash,
+    /// Whether it means to keep them. If not, shares of another code are replacing them.
+    pub is_due: bool,
+}
+
 /// Where a block is in its segment.
 pub struct Place {
     pub head: Range<usize>,
@@ -54,23 +69,19 @@ impl Manifest {
         Hash::tagged("tollway/manifest", self)
     }
 
-    /// Whether it has the shape of one of this network's. The other methods rely on that.
-    pub fn is_well_formed(&self, spec: &ChainSpec) -> bool {
+    /// Whether it has the shape of one of this network's, in that code. The other methods rely on that.
+    pub fn is_well_formed(&self, spec: &ChainSpec, code: Code) -> bool {
         let SegmentId { first, last, .. } = self.segment;
         (self.version, self.network) == (VERSION, spec.id())
-            && usize::from(self.validators) == spec.epoch_at(first).validators().len()
+            && self.code == code
             && (1..=SEGMENT_HEIGHTS as usize).contains(&self.blocks.len())
             && last.0.checked_sub(first.0) == Some(self.blocks.len() as u64 - 1)
             && !self.bucket_ends.is_empty()
             && self.bucket_ends.is_sorted()
     }
 
-    pub fn thresholds(&self) -> Thresholds {
-        Thresholds::among(self.validators.into())
-    }
-
     pub fn row_bytes(&self) -> usize {
-        self.thresholds().needed() * PIECE_BYTES
+        self.code.needed() * PIECE_BYTES
     }
 
     pub fn rows(&self) -> usize {

@@ -7,12 +7,14 @@ mod block;
 mod code;
 mod index;
 mod manifest;
+mod remade;
 
 pub use self::{
     block::Head,
     code::{Coder, Pieces, ShareProof, decode_rows},
     index::Probe,
-    manifest::{Manifest, SegmentId},
+    manifest::{Manifest, SegmentId, Vouched},
+    remade::{Stripe, StripeChecker},
 };
 
 const VERSION: u16 = 1;

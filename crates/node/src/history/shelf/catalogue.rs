@@ -59,6 +59,13 @@ impl Catalogue {
         self.at(height).find(|(_, entry)| entry.is_held()).map(|(segment, _)| segment)
     }
 
+    pub fn remove(&mut self, segment: SegmentId) {
+        self.set(segment, Standing::Damaged);
+        self.entries.remove(&segment);
+        self.with_second.remove(&segment);
+        self.agreed.remove(&segment);
+    }
+
     pub fn set(&mut self, segment: SegmentId, standing: Standing) {
         let Some(entry) = self.entries.get_mut(&segment) else { return };
         let heights = segment.first.0..segment.last.next().0;

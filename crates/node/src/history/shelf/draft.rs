@@ -30,7 +30,7 @@ impl Shelf {
             return None;
         }
         let generation = earlier.map_or(0, |entry| entry.generation.wrapping_add(1));
-        let mark = Name { segment, generation, kind: Kind::Unfinished };
+        let mark = Name { segment, generation, code: self.suffix, kind: Kind::Unfinished };
         Some(Draft { shelf: self, mark, files: Vec::new() })
     }
 }

@@ -1,4 +1,4 @@
-//! A validator's shares on disk.
+//! A validator's shares of one code, on disk.
 //!
 //! - **A segment is held** once both shares are synced and read back, and its last hash is the chain's.
 //! - **Damage makes it a gap.** What is left is still served, until new files have taken its place.
@@ -17,14 +17,14 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rangemap::RangeSet;
-use tollway_core::history::Thresholds;
+use tollway_core::history::Code;
 use tollway_protocol::{ChainSpec, Hash, Height};
 
-pub use self::name::Name;
 use self::{
     catalogue::{Catalogue, Entry, Standing, before},
     name::Kind,
 };
+pub use self::{draft::Draft, name::Name};
 use super::{
     format::{Pieces, SegmentId},
     share_file::ShareFile,
@@ -38,7 +38,10 @@ use crate::{
 pub struct Shelf {
     host: Host,
     spec: Arc<ChainSpec>,
-    disk: Box<dyn Disk>,
+    disk: Arc<dyn Disk>,
+    pub code: Code,
+    /// What its files' names say of the code.
+    suffix: Option<Code>,
     /// The numbers of this validator's first and second share.
     pub numbers: [usize; 2],
     catalogue: Mutex<Catalogue>,
@@ -51,27 +54,30 @@ pub struct Shelf {
 }
 
 impl Shelf {
-    /// Removes what a crash left unfinished. Any file that is not this validator's is left alone.
+    /// Removes what a crash left unfinished. Any file that is not this seat's is left alone.
     pub async fn open(
         host: Host,
         spec: Arc<ChainSpec>,
-        disk: Box<dyn Disk>,
-        validator: usize,
+        disk: Arc<dyn Disk>,
+        (code, seat): (Code, usize),
+        damaged: Counter,
     ) -> Arc<Self> {
-        let thresholds = Thresholds::among(spec.epoch_at(Height::GENESIS).validators().len());
         let shelf = Self {
-            damaged: host.metric("shares_damaged", "Shares found damaged", Counter::default()),
-            numbers: thresholds.shares_of(validator),
+            suffix: Some(code).filter(|code| code.seats() != spec.genesis().validators.len()),
+            numbers: code.shares_of(seat),
             catalogue: Mutex::default(),
             open: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
             drafts: Mutex::default(),
+            code,
+            damaged,
             host,
             spec,
             disk,
         };
         let names = shelf.or_stop(shelf.disk.names().await).await;
-        let names = BTreeSet::from_iter(names.iter().filter_map(|name| Name::parse(name)));
+        let names = names.iter().filter_map(|name| Name::parse(name));
+        let names = BTreeSet::from_iter(names.filter(|name| name.code == shelf.suffix));
         let [first, second] = shelf.numbers.map(Kind::Share);
         let own = names.iter().filter(|it| [first, second, Kind::Unfinished].contains(&it.kind));
         for name in BTreeSet::from_iter(own.map(|name| name.with(first))) {
@@ -117,6 +123,13 @@ impl Shelf {
         let catalogue = self.catalogue.lock();
         let run = catalogue.held.overlapping(from.0..u64::MAX).next()?;
         catalogue.held_at(from.max(Height(run.start)))
+    }
+
+    /// The first segment of this chain that ends at or above the height, sound or damaged.
+    pub fn next_placed(&self, from: Height) -> Option<SegmentId> {
+        let catalogue = self.catalogue.lock();
+        let is_placed = |entry: &Entry| entry.is_held() || entry.standing == Standing::Damaged;
+        catalogue.entries.range(before(from)..).find(|it| is_placed(it.1)).map(|it| *it.0)
     }
 
     /// The first segment that ends at or above the height, and whose second share is kept.
@@ -184,6 +197,13 @@ impl Shelf {
         self.remove_all(name).await;
     }
 
+    /// For shares that those of another code have replaced.
+    pub async fn retire(&self, segment: SegmentId) {
+        let Some(name) = self.name_of(segment, Kind::Unfinished) else { return };
+        self.catalogue.lock().remove(segment);
+        self.remove_all(name).await;
+    }
+
     /// The first share of the held segment at this height.
     pub async fn file_at(&self, height: Height) -> Option<Arc<ShareFile>> {
         self.file(self.share_name(self.held_at(height)?, self.numbers[0])?).await
@@ -241,7 +261,7 @@ impl Shelf {
 
     fn name_of(&self, segment: SegmentId, kind: Kind) -> Option<Name> {
         let generation = self.catalogue.lock().entries.get(&segment)?.generation;
-        Some(Name { segment, generation, kind })
+        Some(Name { segment, generation, code: self.suffix, kind })
     }
 
     /// `None` unless this validator keeps that share.
@@ -280,12 +300,15 @@ impl Shelf {
 
     async fn parse(&self, name: Name, opened: (Arc<dyn disk::File>, u64)) -> Option<ShareFile> {
         let Kind::Share(share) = name.kind else { return None };
-        ShareFile::open(&self.host, &self.spec, opened, (name.segment, share)).await
+        ShareFile::open(&self.host, &self.spec, opened, (name.segment, self.code, share)).await
     }
 
     /// The note keeps a restart from counting the share again. A disk that cannot take it stops nothing.
     async fn or_damaged<T>(&self, name: Name, read: Option<T>) -> Option<T> {
-        let is_new = || self.catalogue.lock().entries[&name.segment].standing != Standing::Damaged;
+        let is_new = || {
+            let entry = self.catalogue.lock().entries.get(&name.segment).copied();
+            entry.is_some_and(|entry| entry.standing != Standing::Damaged)
+        };
         if read.is_none() && self.is_kept(name) && is_new() {
             self.catalogue.lock().set(name.segment, Standing::Damaged);
             self.damaged.inc();

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use tollway_core::history::Code;
 use tollway_protocol::Height;
 
 use crate::history::format::SegmentId;
@@ -11,6 +12,8 @@ pub struct Name {
     pub segment: SegmentId,
     /// Raised when a damaged share is made again, so that what is left of it stays until then.
     pub generation: u32,
+    /// `None` for the code of the validators in genesis.
+    pub code: Option<Code>,
     pub kind: Kind,
 }
 
@@ -34,6 +37,10 @@ impl Name {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let text = str::from_utf8(bytes).ok()?;
         let (stem, kind) = text.split_once('.')?;
+        let (stem, code) = match stem.split_once("-among") {
+            Some((stem, seats)) => (stem, Some(Code::among(seats.parse().ok()?))),
+            None => (stem, None),
+        };
         let [first, last, hash, generation] = Vec::from_iter(stem.split('-')).try_into().ok()?;
         let (first, last) = (Height(first.parse().ok()?), Height(last.parse().ok()?));
         let kind = match kind {
@@ -43,7 +50,7 @@ impl Name {
             _ => Kind::Share(kind.strip_prefix("share-")?.parse().ok()?),
         };
         let segment = SegmentId { first, last, hash: hash.parse().ok()? };
-        let name = Self { segment, generation: generation.parse().ok()?, kind };
+        let name = Self { segment, generation: generation.parse().ok()?, code, kind };
         (first <= last && name.to_string() == text).then_some(name)
     }
 }
@@ -51,12 +58,15 @@ impl Name {
 impl fmt::Display for Name {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let SegmentId { first, last, hash } = self.segment;
-        write!(formatter, "{:012}-{:012}-{hash}-{}.", first.0, last.0, self.generation)?;
+        write!(formatter, "{:012}-{:012}-{hash}-{}", first.0, last.0, self.generation)?;
+        if let Some(code) = self.code {
+            write!(formatter, "-among{}", code.seats())?;
+        }
         match self.kind {
-            Kind::Share(number) => write!(formatter, "share-{number}"),
-            Kind::Agreed => formatter.write_str("agreed"),
-            Kind::Damaged => formatter.write_str("damaged"),
-            Kind::Unfinished => formatter.write_str("unfinished"),
+            Kind::Share(number) => write!(formatter, ".share-{number}"),
+            Kind::Agreed => formatter.write_str(".agreed"),
+            Kind::Damaged => formatter.write_str(".damaged"),
+            Kind::Unfinished => formatter.write_str(".unfinished"),
         }
     }
 }

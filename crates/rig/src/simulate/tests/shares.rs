@@ -104,6 +104,36 @@ fn history_outlasts_a_liar_that_keeps_nothing_and_the_loss_of_every_whole_disk_i
 }
 
 #[test]
+fn peers_compute_the_shares_of_a_lost_disk_though_f_of_them_give_false_ones() {
+    let plan =
+        Plan { validators: 7, liars: [5, 6].into(), lies: vec![Lie::FalseHistory], ..plan(3) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let mut fares = Fares::default();
+        scene.pay_some(0, &mut fares).await;
+        scene.until_pruned().await;
+        // Three shares decode, so in the end every read needs one that a peer computed.
+        for node in 0..3 {
+            let pruned = (scene.lowest_block(node).0 - 1) / 8;
+            world.machines[node].stop(world, true);
+            world.machines[node].start(world, Image::default());
+            let is_whole =
+                |it: &api::Status| it.voting && it.spare == Some(2) && it.gaps.is_empty();
+            scene.until_status(node, is_whole).await;
+            let metrics = scene.gateway(node).node.host.metrics_text();
+            let remade =
+                metrics.lines().find_map(|it| it.strip_prefix("tollway_shares_remade_total "));
+            assert!(
+                remade.unwrap().parse::<u64>().unwrap() >= pruned.max(1),
+                "{remade:?} of {pruned}"
+            );
+        }
+        let longest = scene.answers_for_all(4, &fares).await;
+        println!("the slowest look-up took {longest:?}");
+        assert!(longest < Duration::from_millis(200), "a look-up took {longest:?}");
+    });
+}
+
+#[test]
 fn f_silent_validators_stop_no_pruning_and_followers_read_or_refill_from_shares() {
     Scene::play(Plan { has_follower: true, ..plan(1) }, async |scene @ Scene(world)| {
         let (mut fares, [silent, follower]) =
