@@ -55,6 +55,10 @@ enum Scenario {
     Scatter,
     /// T4: the same with two slow validators, and one liar votes.
     ScatterAndVote,
+    /// T3: a third are killed for 30 s, and one of the rest can execute only 70% of the load.
+    CrashTooSlow,
+    /// T4: a third scatter and cast no votes, and one of the rest can execute only 70% of the honest load.
+    ScatterTooSlow,
     /// T5: a third are killed for 30 s, and return with no data.
     Wipe,
     /// T5: a third diverge.
@@ -92,7 +96,7 @@ impl Model {
         let all = Scenario::value_variants();
         let scenarios = if self.scenarios.is_empty() { all } else { &self.scenarios };
         let run = |&scenario: &Scenario| {
-            let own = format!("{NETWORK} --steal {} {}", steal_percent(), scenario.flags());
+            let own = format!("{NETWORK} --steal {} {}", steal_percent(scenario), scenario.flags());
             let mut flags = Vec::from_iter(own.split_whitespace().map(String::from));
             if let Some(out) = &self.out {
                 flags.push(format!("--out={}", out.join(scenario.to_string()).display()));
@@ -108,15 +112,18 @@ impl Model {
     }
 }
 
-/// What has a slow validator execute a calm block in about 450 ms, as the slowest of the full network did.
+/// What has a slow validator execute a calm block in about 450 ms, or a too slow one in 700 ms, as the slowest
+/// of the full network did at different times.
+///
 /// Without IFMA, signatures take more of its core. It goes by the processor and not by a trial of the node,
 /// or a faster node would be given a harder test.
-fn steal_percent() -> u32 {
+fn steal_percent(scenario: Scenario) -> u32 {
+    let is_too_slow = matches!(scenario, Scenario::CrashTooSlow | Scenario::ScatterTooSlow);
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512ifma") {
-        return 40;
+        return if is_too_slow { 66 } else { 46 };
     }
-    28
+    if is_too_slow { 59 } else { 35 }
 }
 
 impl Runs {
@@ -148,11 +155,14 @@ impl Scenario {
         match self {
             Self::Calm => "--slow 1 --seconds 20".into(),
             Self::Crash => outage("kill"),
+            Self::CrashTooSlow => {
+                format!("--slow 1 --seconds 120 --fault kill:{FAILS_AT}-{RETURNS_AT}")
+            }
             Self::Pause => outage("pause"),
             Self::CutOff => outage("cut-off"),
             Self::Wipe => outage("wipe"),
             Self::Diverge => format!("{OUTAGE} --seconds 70 --fault diverge:{FAILS_AT}"),
-            Self::Scatter => format!("--slow 1 {ATTACK}"),
+            Self::Scatter | Self::ScatterTooSlow => format!("--slow 1 {ATTACK}"),
             Self::ScatterAndVote => {
                 format!("--slow 2 {ATTACK} --last-lie scatter-and-vote")
             }
@@ -188,7 +198,7 @@ impl Scenario {
             Self::Calm => {
                 vec![figure("", "p99, ms", report.p99_ms, None), execution(record.seconds)]
             }
-            Self::Crash | Self::Pause | Self::CutOff => {
+            Self::Crash | Self::CrashTooSlow | Self::Pause | Self::CutOff => {
                 let mut figures = vec![
                     figure("T3", "p99 of the whole run, ms", whole.p99_ms, Some(1000)),
                     figure(
@@ -210,7 +220,7 @@ impl Scenario {
                 figures
             }
             Self::Wipe | Self::Diverge => returns(30_000).into(),
-            Self::Scatter | Self::ScatterAndVote => {
+            Self::Scatter | Self::ScatterTooSlow | Self::ScatterAndVote => {
                 let committed = (100.0 * report.rate / report.offered.max(1.0)).round() as u64;
                 vec![
                     figure(
