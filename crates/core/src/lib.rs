@@ -5,6 +5,7 @@
 //! actions, so every rule can be tested as a table of inputs and outputs.
 
 pub mod access;
+pub mod adoption;
 mod caller;
 pub mod chain;
 pub mod clock;

@@ -29,6 +29,7 @@ fn main() {
         .bench_function("burn/10000", |bencher| bencher.iter(|| burn::run(black_box(1), 10_000)));
     admit(&mut criterion, genesis());
     execute(&mut criterion, genesis());
+    write_sets(&mut criterion, genesis());
     commit(&mut criterion);
     criterion.final_summary();
 }
@@ -61,6 +62,24 @@ fn execute(criterion: &mut Criterion, genesis: State) {
             states.pop_front();
         },
     );
+}
+
+fn write_sets(criterion: &mut Criterion, mut state: State) {
+    let mut next_pair = |size| {
+        let child = state.execute(&Rules::default(), &block(0, size).iter().collect::<Vec<_>>());
+        let parent = std::mem::replace(&mut state, child.expect("every account is funded"));
+        (parent, state.clone())
+    };
+    by_size(criterion, "write_set", &mut next_pair, |(parent, child)| {
+        black_box(child.write_set(parent));
+    });
+    let fetched = |size| {
+        let (parent, child) = next_pair(size);
+        (child.write_set(&parent), child.summary().root(), parent)
+    };
+    by_size(criterion, "adopt", fetched, |(write_set, root, parent)| {
+        parent.adopt(*root, write_set, &|| {}).expect("it is the true one");
+    });
 }
 
 fn commit(criterion: &mut Criterion) {

@@ -4,10 +4,18 @@
 //! addition. The chain's latency sets its speed, and that is six cycles on x86 processors of the
 //! last decade, whatever their caches or vector units.
 
+use std::ops::ControlFlow;
+
 use rayon::prelude::*;
 use tollway_protocol::{Hash, Payee, Transfer};
 
 use crate::limits::{TASK_BURN_ROUNDS_MIN, TASK_ITEMS_MIN};
+
+/// An execution was given up, after transfers of this much weight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Abandoned {
+    pub done: u32,
+}
 
 /// One transfer's burn. Time it to find the rounds that a number of microseconds stands for.
 // Out of line, so that the compiler cannot overlap the burns of several transfers.
@@ -21,23 +29,30 @@ pub(crate) fn chain(
     earlier: Hash,
     rounds: u64,
     transfers: &[&Transfer],
-    give_way: &(dyn Fn() + Sync),
-) -> Hash {
+    give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
+) -> Result<Hash, Abandoned> {
+    if give_way().is_break() {
+        return Err(Abandoned { done: 0 });
+    }
     if rounds == 0 || transfers.is_empty() {
-        return earlier;
+        return Ok(earlier);
     }
     // With the earlier result in every seed, no burn can be done before its block's parent is.
     let start = absorb(0, &earlier.0);
     let task = (TASK_BURN_ROUNDS_MIN / rounds).clamp(1, TASK_ITEMS_MIN as u64) as usize;
     // Short tasks, or one thread that is preempted for a vote would hold up the whole block.
     let burns = transfers.par_iter().enumerate().with_min_len(task).with_max_len(4 * task);
-    let sum = burns
+    let (sum, done) = burns
+        .filter(|_| give_way().is_continue())
         .map(|(index, transfer)| {
-            give_way();
-            run(seed(mix(start, index as u64), transfer), rounds * u64::from(transfer.weight()))
+            let weight = transfer.weight();
+            (run(seed(mix(start, index as u64), transfer), rounds * u64::from(weight)), weight)
         })
-        .reduce(|| 0, u64::wrapping_add);
-    Hash::tagged("tollway/burn", &(earlier, sum))
+        .reduce(|| (0, 0), |one, other| (u64::wrapping_add(one.0, other.0), one.1 + other.1));
+    if done < transfers.iter().map(|transfer| transfer.weight()).sum() {
+        return Err(Abandoned { done });
+    }
+    Ok(Hash::tagged("tollway/burn", &(earlier, sum)))
 }
 
 fn seed(start: u64, transfer: &Transfer) -> u64 {

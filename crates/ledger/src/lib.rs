@@ -19,6 +19,7 @@ pub mod throttle;
 mod tree;
 mod verified;
 
+pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
 pub use reserve::{Admission, Reserve};
 pub use state::{

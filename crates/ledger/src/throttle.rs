@@ -149,7 +149,7 @@ fn median(speeds: &VecDeque<f64>) -> Option<f64> {
 }
 
 /// How long one execution of a block may take without stretching the interval.
-fn execution_time(rules: &Rules) -> Duration {
+pub fn execution_time(rules: &Rules) -> Duration {
     let interval = rules.block_interval();
     let beside_voting = interval.saturating_sub(VOTING).max(interval / 4);
     match rules.k {

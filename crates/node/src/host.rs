@@ -5,7 +5,11 @@
 
 use std::{
     fmt::Display,
-    sync::Arc,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -39,7 +43,9 @@ pub enum Priority {
     Vote,
     /// Checking what clients and peers send.
     Intake,
-    /// Execution, restoring snapshots, and history.
+    /// Executing blocks. It shares the background's threads.
+    Execution,
+    /// Applying write sets, restoring snapshots, and history.
     Background,
 }
 
@@ -136,7 +142,7 @@ impl Host {
     }
 
     /// Runs `work` off the threads that serve sockets. It may call rayon only if its priority is
-    /// [`Priority::Background`].
+    /// [`Priority::Execution`] or [`Priority::Background`].
     pub async fn compute<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -145,7 +151,27 @@ impl Host {
         self.run(priority, work, |pools, job| pools.run(priority, job)).await
     }
 
-    /// The same with [`Priority::Vote`], for work that calls rayon. Execution pauses meanwhile, so the
+    /// The same for work that ends early once its flag is set, which it is when `stop` returns.
+    pub async fn compute_until<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        stop: impl Future<Output = ()>,
+        work: impl FnOnce(&AtomicBool) -> T + Send + 'static,
+    ) -> T {
+        let flag = Arc::<AtomicBool>::default();
+        let (seen, stop) = (flag.clone(), stop.map(|()| flag.store(true, Relaxed)));
+        if let Workers::Simulated(cost) = &self.0.workers {
+            self.timeout(cost(priority), stop).await;
+            return work(&seen);
+        }
+        let mut result = pin!(self.compute(priority, move || work(&seen)));
+        select! {
+            result = &mut result => result,
+            () = stop => result.await,
+        }
+    }
+
+    /// [`Self::compute`] with [`Priority::Vote`], for work that calls rayon. Execution pauses meanwhile, so the
     /// work must be short, and must not wait for it.
     pub async fn compute_on_all_cores<T: Send + 'static>(
         &self,

@@ -36,6 +36,7 @@ pub struct Metrics {
     pub refused_transfers: Counter,
     pub verified_signatures: Counter,
     pub executed_transfers: Counter,
+    pub adopted_blocks: Counter,
     pub budget: Gauge,
     pub capacity: Gauge,
     pub below_floor: Gauge,
@@ -78,6 +79,10 @@ impl Metrics {
                 "Transfers in other lanes whose signatures this node verified itself",
             ),
             executed_transfers: counter("executed_transfers", "Transfers executed, on any fork"),
+            adopted_blocks: counter(
+                "adopted_blocks",
+                "Blocks whose state came from a peer's write set",
+            ),
             budget: gauge("budget_transfers", "Transfers a block that this node can execute"),
             capacity: gauge("capacity_transfers", "This node's budget if it had no backlog"),
             below_floor: gauge(

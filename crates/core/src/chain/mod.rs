@@ -57,6 +57,7 @@ pub enum Event {
     Finalized(ValidBlock, Finality),
     /// The committed block at this height was finalized in this view, which is later than its own.
     Repeated(Height, u64),
+    /// The state after a block, whether this node executed the block or adopted the state.
     Executed(Job, Result<State, Breach>),
     /// This node's own state is wrong. The text is the evidence.
     Diverged(String),
@@ -379,6 +380,12 @@ impl Chain {
 
     pub fn settled_height(&self) -> Option<Height> {
         Some(self.committed.front()?.header().height)
+    }
+
+    /// The root of the state after a committed block, if a committed block carries it.
+    pub fn committed_root(&self, block: Hash) -> Option<Hash> {
+        let place = self.committed.iter().position(|entry| entry.valid.block.hash() == block)?;
+        Some(self.committed.get(place + self.spec.k() as usize)?.header().carried.root())
     }
 
     /// How many committed blocks await execution.

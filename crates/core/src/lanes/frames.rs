@@ -34,7 +34,7 @@ impl Lane {
 
 impl Lanes {
     pub(super) fn on_frame(&mut self, from: PeerId, frame: Frame, now: SystemTime) {
-        let Frame { batch, capacity, stance, salt, claims, vouches } = frame;
+        let Frame { batch, capacity, stance, salt, claims, vouches, .. } = frame;
         let count = self.lanes.len();
         let fits = (claims.is_empty() || claims.len() == count)
             && vouches.len() <= count
@@ -86,9 +86,11 @@ impl Lanes {
         let news: News = (kind, self.stance);
         let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
         let vouches = self.take_vouches(now);
+        let endorsements = std::mem::take(&mut self.endorsements);
         let salt = Salt(self.rng.random());
         let mut claims = self.take_claims(salt, now);
-        let is_empty = batch.is_none() && claims.is_empty() && vouches.is_empty();
+        let is_empty =
+            batch.is_none() && claims.is_empty() && vouches.is_empty() && endorsements.is_empty();
         if !self.is_validator() || (is_empty && self.last_frame.as_ref().is_some_and(is_told)) {
             return;
         }
@@ -96,7 +98,8 @@ impl Lanes {
             claims = self.lanes.iter().map(|lane| Some(lane.claim(salt))).collect();
         }
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
-        let frame = Frame { batch, capacity, stance: self.stance, salt, claims, vouches };
+        let frame =
+            Frame { batch, capacity, stance: self.stance, salt, claims, vouches, endorsements };
         self.actions.push(Action::Broadcast(frame));
         self.last_frame = Some((news, now));
     }

@@ -10,7 +10,7 @@ use tollway_protocol::{
     Timestamp,
 };
 
-use crate::term::Term;
+use crate::{adoption::Endorsement, term::Term};
 
 /// A batch as it travels. Nothing in it is believed until it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,8 @@ pub struct Frame {
     pub claims: Vec<Option<Claim>>,
     /// At most one for each lane.
     pub vouches: Vec<Vouch>,
+    /// Of the blocks that the sender has executed since its last frame. The lanes only carry them.
+    pub endorsements: Vec<Endorsement>,
 }
 
 /// What a validator thinks of the leader.

@@ -80,7 +80,7 @@ pub use self::{
     pace::{Load, Queued},
     writer::{Ended, Writer},
 };
-use crate::{PeerId, Roster, term::Term};
+use crate::{PeerId, Roster, adoption::Endorsement, term::Term};
 
 pub struct Config {
     pub spec: Arc<ChainSpec>,
@@ -101,6 +101,8 @@ pub enum Event {
     BlockDue(Duration),
     /// A block of this time has been notarized, so long after that time.
     Notarized(Timestamp, Duration),
+    /// This validator has executed these blocks.
+    Endorsed(Vec<Endorsement>),
     /// The size of block that this node can execute has changed.
     Budget(u32),
     /// Whether this node has yet to execute a block that tells its speed.
@@ -166,6 +168,8 @@ pub struct Lanes {
     exchanges: Vec<Exchange>,
     /// What each other validator last said of itself.
     heard: BTreeMap<ValidatorIndex, Heard>,
+    /// For the next frame.
+    endorsements: Vec<Endorsement>,
     actions: Vec<Action>,
 
     is_current: bool,
@@ -292,6 +296,7 @@ impl Lanes {
             me,
             rng: ChaCha8Rng::seed_from_u64(seed),
             heard: BTreeMap::new(),
+            endorsements: Vec::new(),
             actions: Vec::new(),
             is_current: false,
             is_leading: false,
@@ -333,6 +338,7 @@ impl Lanes {
                 let began_at = now.checked_sub(delay).unwrap_or(now);
                 self.notarized = Notarized { time, began_at, delay };
             }
+            Event::Endorsed(endorsements) => self.endorsements.extend(endorsements),
             Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
             Event::Budget(budget) => {
                 self.own_budget = budget;

@@ -1,7 +1,7 @@
 //! Executes a block. Admission made sure that every transfer pays without any credit, so they all
 //! commute: the block becomes a list of changes, sorted by account and applied in parallel.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
@@ -10,7 +10,7 @@ use tollway_protocol::{
 
 use super::{Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in};
 use crate::{
-    burn,
+    Abandoned, burn,
     limits::TASK_ITEMS_MIN,
     tree::{Leaf, Tree},
 };
@@ -50,23 +50,27 @@ struct BlockEffects {
 impl State {
     /// The state after the next block, which holds `transfers`.
     pub fn execute(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Self, Breach> {
-        self.execute_giving_way(rules, transfers, &|| {})
+        let result = self.execute_giving_way(rules, transfers, &|| ControlFlow::Continue(()));
+        result.expect("it is never told to break")
     }
 
     /// The same. Each thread calls `give_way` between transfers, and it may block to free the core.
+    /// Once it breaks, the burns that remain are left out, and there is no result.
     pub fn execute_giving_way(
         &self,
         rules: &Rules,
         transfers: &[&Transfer],
-        give_way: &(dyn Fn() + Sync),
-    ) -> Result<Self, Breach> {
+        give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
+    ) -> Result<Result<Self, Breach>, Abandoned> {
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
-            || self.pay(rules, transfers, give_way),
+            || self.pay(rules, transfers, &|| _ = give_way()),
             || burn::chain(self.summary().burn, rules.burn_rounds, transfers, give_way),
         );
-        let parts = parts?;
-        Ok(Self(Arc::new(Parts { summary: StateSummary { burn, ..parts.summary }, ..parts })))
+        let burn = burn?;
+        let finish =
+            |parts: Parts| Parts { summary: StateSummary { burn, ..parts.summary }, ..parts };
+        Ok(parts.map(|parts| Self(Arc::new(finish(parts)))))
     }
 
     /// All of the next state but its burn.

@@ -3,6 +3,7 @@
 mod execute;
 mod keys;
 mod snapshot;
+mod write_set;
 
 use std::{fmt, sync::Arc};
 

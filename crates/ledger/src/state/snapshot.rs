@@ -37,9 +37,9 @@ pub struct Restore {
 }
 
 /// How a state divides into chunks.
-struct Layout {
-    balance_leaves: usize,
-    key_leaves: usize,
+pub(super) struct Layout {
+    pub balance_leaves: usize,
+    pub key_leaves: usize,
 }
 
 enum Part {
@@ -116,7 +116,7 @@ fn join(chunks: &[Chunk], count: usize, root: Hash) -> Result<Tree, BadChunk> {
 }
 
 impl Layout {
-    fn of(summary: &StateSummary, genesis_keys: &[u8]) -> Self {
+    pub fn of(summary: &StateSummary, genesis_keys: &[u8]) -> Self {
         let accounts = summary.accounts as usize;
         let opened = accounts.saturating_sub(genesis_keys.len() / KEY_BYTES);
         Self {

@@ -3,6 +3,7 @@
 //! It is hashed as [`tollway_protocol::BalanceProof`] describes. An edit copies the paths that it
 //! touches and shares the rest, so every earlier version stays whole for as long as someone has it.
 
+mod diff;
 mod edit;
 mod excerpt;
 mod tile;

@@ -123,6 +123,25 @@ impl Tile {
         Ok(hash_each(tiles, &stale))
     }
 
+    /// The leaves whose hashes differ within each pair of tiles, as ascending pairs of a number in `pairs` and
+    /// an index in the tile. Going down a level at a time lets their cache misses overlap.
+    pub fn differing_leaves(pairs: &[[&Self; 2]]) -> Vec<(usize, usize)> {
+        pairs.as_flattened().iter().for_each(|&tile| prefetch(tile));
+        let top = LOWER_CELLS + BRANCH_CHILDREN;
+        let mut differing = Vec::from_iter((0..pairs.len()).map(|pair| (pair, top)));
+        for _ in 0..LEVEL {
+            for (pair, cell) in std::mem::take(&mut differing) {
+                let [one, other] = pairs[pair].map(|tile| tile.cell(cell).as_chunks::<32>().0);
+                for turn in (0..BRANCH_CHILDREN).filter(|&turn| one[turn] != other[turn]) {
+                    let child = (cell - LEAVES) * BRANCH_CHILDREN + turn;
+                    pairs[pair].iter().for_each(|tile| prefetch(tile.cell(child)));
+                    differing.push((pair, child));
+                }
+            }
+        }
+        differing
+    }
+
     #[cfg(test)]
     pub fn leaf_mut(&mut self, index: usize) -> &mut Leaf {
         self.cell_mut(index % LEAVES)

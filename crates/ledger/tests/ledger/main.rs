@@ -13,3 +13,4 @@ mod reserve;
 mod rule;
 mod snapshots;
 mod throttle;
+mod write_sets;

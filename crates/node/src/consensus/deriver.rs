@@ -240,7 +240,7 @@ mod tests {
             spec.clone(),
             peers.clone(),
             Store::open(bed.context(), host.clone(), spec.clone(), None).await,
-            Executor::start(host.clone(), metrics.clone(), chain.clone()),
+            Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone()),
             metrics.clone(),
             Recorder::start(bed.context(), host.clone(), spec.clone(), metrics.clone()),
         );

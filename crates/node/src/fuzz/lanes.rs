@@ -78,6 +78,7 @@ fn frame(batch: Option<&LaneBatch>, held: LaneTip) -> Frame {
         stance: tollway_core::lanes::Stance::Content,
         salt: SALT,
         claims,
+        endorsements: Vec::new(),
         vouches: vec![Vouch::new(LIAR.0, held)],
     }
 }

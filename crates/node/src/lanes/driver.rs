@@ -6,7 +6,7 @@ use futures::StreamExt;
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, Commit, Update},
-    lanes::{ChainTip, Event},
+    lanes::{ChainTip, Event, Frame},
 };
 use tollway_protocol::{Timestamp, decode};
 
@@ -21,14 +21,23 @@ impl Lanes {
         let Shared { host, peers, executor, .. } = &*self.0;
         let [frames, gaps] =
             [Channel::Frames, Channel::Gaps].map(|channel| peers.take_inbox(channel));
-        host.spawn("lane_frames", self.clone().listen(frames, Event::Frame));
+        let write_sets = executor.write_sets.clone();
+        let on_frame = move |peer, frame: Frame| {
+            write_sets.hear(peer, &frame.endorsements);
+            Event::Frame(peer, frame)
+        };
+        host.spawn("lane_frames", self.clone().listen(frames, on_frame));
         host.spawn("lane_gaps", self.clone().listen(gaps, Event::Repair));
         host.spawn("lane_commits", self.clone().follow_commits(executor.chain.subscribe()));
         host.spawn("lane_blocks", self.clone().follow_blocks());
         host.spawn("lane_timer", self.clone().keep_time());
     }
 
-    async fn listen<M: BorshDeserialize>(self, mut inbox: Inbox, event: fn(PeerId, M) -> Event) {
+    async fn listen<M: BorshDeserialize>(
+        self,
+        mut inbox: Inbox,
+        event: impl Fn(PeerId, M) -> Event,
+    ) {
         while let Some((peer, bytes)) = inbox.next().await {
             match decode(&bytes) {
                 Ok(message) => self.apply(event(peer, message)),
@@ -84,6 +93,7 @@ impl Lanes {
                 self.apply(Event::BlockDue(due.since(host.now())));
                 self.apply(Event::Notarized(newest, host.now().since(newest)));
             }
+            self.apply(Event::Endorsed(executor.take_endorsements()));
             self.apply(Event::Budget(executor.budget()));
             self.apply(Event::BudgetIsGuess(executor.is_budget_a_guess()));
         }

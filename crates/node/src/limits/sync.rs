@@ -107,6 +107,13 @@ pub const GAPS_SHOWN_MAX: usize = 16;
 
 // Serving peers
 
+/// The write sets that a validator keeps in memory. At 90,000 transfers a second they cover two minutes.
+pub const WRITE_SETS_KEPT: usize = 256;
+pub const WRITE_SETS_KEPT_BYTES: usize = 48 << 20;
+
+/// The most of a write set in one answer.
+pub const WRITE_SET_PART_BYTES: u32 = super::MESSAGE_BYTES_MAX as u32 / 2;
+
 /// The longest honest request: one for the most batches, each a number and a name.
 pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 

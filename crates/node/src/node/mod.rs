@@ -21,6 +21,7 @@ use crate::{
     chain::ChainHandle,
     consensus::{Oversight, Standing},
     epochs::Epochs,
+    executor::Executor,
     history::Reader,
     lanes::Lanes,
     metrics::Stages,
@@ -48,6 +49,7 @@ pub struct Node {
     chain: ChainHandle,
     pub(crate) peers: Peers,
     pub lanes: Lanes,
+    executor: Executor,
     epochs: Epochs,
     /// Whether the gateway leaves its own lane alone, and forwards every transfer as a follower's does.
     pub forwards_all: Watch<bool>,

@@ -103,7 +103,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(spec.clone(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
-    let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+    let executor = Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone());
     let recorder =
         Recorder::start(context.child("misbehaviour"), host.clone(), spec.clone(), metrics.clone());
     let lanes = Lanes::start(
@@ -177,6 +177,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         chain: chain.clone(),
         peers: peers.clone(),
         lanes: lanes.clone(),
+        executor: executor.clone(),
         forwards_all: Watch::default(),
         earlier_view: Watch::default(),
         leaders: Leaders::new(&spec),
@@ -245,6 +246,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         surveys,
         epochs: epochs.clone(),
         history: history.clone(),
+        write_sets: executor.write_sets.clone(),
     };
     let retention = node.retention.clone();
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };

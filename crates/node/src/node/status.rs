@@ -47,6 +47,7 @@ impl Node {
             ordered_height: ordered,
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
+            adopted_blocks: self.executor.adopted_blocks(),
             earliest_height: self.retention.earliest(),
             gaps: gaps.map(Into::into).collect(),
             spare: self.history.poll.spare(),

@@ -92,6 +92,12 @@ pub enum Request {
         first: Height,
         count: u16,
     },
+    /// Up to `length` bytes of a recent block's write set.
+    WriteSet {
+        block: Hash,
+        offset: u32,
+        length: u32,
+    },
 }
 
 impl Request {
@@ -121,6 +127,7 @@ impl Request {
             | Self::Pieces { .. }
             | Self::Finalizations { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
+            Self::WriteSet { length, .. } => limits::ROUTINE_ANSWER_BYTES_MAX + *length as usize,
             // Any proof that a node gives fits in a client's frame.
             Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
@@ -172,6 +179,7 @@ pub enum Response {
     Stripe(Stripe),
     /// Ascending.
     Finalizations(Vec<(Height, Finalization)>),
+    WriteSet(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

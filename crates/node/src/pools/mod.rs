@@ -50,7 +50,7 @@ impl Pools {
         match priority {
             Priority::Vote => self.vote.push(job),
             Priority::Intake => self.intake.push(job),
-            Priority::Background => self.background.spawn_fifo(job),
+            Priority::Execution | Priority::Background => self.background.spawn_fifo(job),
         }
     }
 

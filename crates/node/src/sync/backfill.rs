@@ -208,7 +208,7 @@ mod tests {
         let (host, spec, store) =
             (bed.host.clone(), bed.spec.clone(), bed.store_with(blocks).await);
         let (chain, metrics) = (bed.chain(), Metrics::new(&host));
-        let executor = Executor::start(host.clone(), metrics.clone(), chain.clone());
+        let executor = Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone());
         let recorder = Recorder::start(bed.context(), host.clone(), spec.clone(), metrics.clone());
         let lanes = Lanes::start(
             host.clone(),

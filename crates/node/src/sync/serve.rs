@@ -14,6 +14,7 @@ use crate::{
     Host,
     consensus::Deriver,
     epochs::Epochs,
+    executor::WriteSets,
     history::Reader,
     limits,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
@@ -32,6 +33,7 @@ pub struct Server {
     pub surveys: Surveys,
     pub epochs: Epochs,
     pub history: Arc<Reader>,
+    pub write_sets: Arc<WriteSets>,
 }
 
 impl Server {
@@ -150,6 +152,9 @@ impl Server {
             | Request::Stripe { .. }
             | Request::Pieces { .. }
             | Request::Finalizations { .. } => self.history.answer(peer, request).await,
+            Request::WriteSet { block, offset, length } => {
+                self.write_sets.serve(block, offset, length).map(Response::WriteSet)
+            }
             Request::Choice => Some(self.resumer.answer()),
             Request::VoteReport
             | Request::EnteredView

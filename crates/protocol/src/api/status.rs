@@ -21,6 +21,10 @@ pub struct Status {
     pub executed_height: Height,
     /// The highest block whose root is in a committed block.
     pub settled_height: Height,
+    /// How many blocks it has not executed itself since it started, having been too slow or too far behind.
+    /// It took the state after each from a peer, and checked that against a root that it could trust.
+    #[serde(default)]
+    pub adopted_blocks: u64,
     /// The block from which its history is unbroken, once it has any.
     pub earliest_height: Option<Height>,
     /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.

@@ -42,6 +42,7 @@ pub struct Liar {
     pub(super) signer: VoteScheme,
     /// The way to the peers that passes no lie.
     pub(super) wire: Arc<dyn Outbox>,
+    pub(super) false_states: super::write_sets::FalseStates,
     pub(super) memory: Mutex<Memory>,
     pub(super) lane: Mutex<OwnLane>,
     pub(super) leader: Arc<Leader>,
@@ -139,6 +140,7 @@ impl Liar {
                 .vote_signer(&setup.secret)
                 .expect("only a validator can lie"),
             wire: link.outbox.clone(),
+            false_states: Mutex::default(),
             memory: Mutex::default(),
             lane: Mutex::default(),
             leader: Arc::default(),

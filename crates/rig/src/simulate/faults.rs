@@ -123,6 +123,10 @@ impl Saboteur {
                 };
                 world.wires.obstruct(number, obstacle);
             }
+            Fault::SlowBurn { ref machines, delay } => {
+                let slow = |it: &mut Ailments| it.burn_delay += delay;
+                self.ail(machines, during.end, slow, |it| it.burn_delay -= delay).await;
+            }
             Fault::SlowExecution { ref machines, delay } => {
                 let slow = |it: &mut Ailments| it.execution_delay += delay;
                 self.ail(machines, during.end, slow, |it| it.execution_delay -= delay).await;

@@ -225,6 +225,7 @@ pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
             ("tollway_events_total{kind", name) => name.to_owned(),
             ("tollway_lies_total{lie", name) => format!("lie: {name}"),
             ("tollway_gateway_forwarded_total", _) => "transfer_forwarded".to_owned(),
+            ("tollway_adopted_blocks_total", _) if times != "0" => "block_adopted".to_owned(),
             ("tollway_gateway_recalled_total", _) => RECALLED.to_owned(),
             _ => return None,
         };

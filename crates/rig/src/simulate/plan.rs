@@ -146,6 +146,12 @@ pub enum Fault {
         #[serde(with = "humantime_serde")]
         delay: Duration,
     },
+    /// Only executing is slow, so adopting a state is quick.
+    SlowBurn {
+        machines: Group,
+        #[serde(with = "humantime_serde")]
+        delay: Duration,
+    },
     SlowDisk {
         machines: Group,
         #[serde(with = "humantime_serde")]
@@ -277,6 +283,7 @@ impl Plan {
         }
         plan.episodes.extend(plan.late_starts(&mut draw));
         plan.episodes.extend(plan.unheard_votes_forgotten(&mut draw));
+        plan.add_slow_executors(&mut draw);
         plan.episodes.sort_by_key(|episode| episode.during.start);
         plan
     }
@@ -331,6 +338,20 @@ impl Plan {
         self.lies = lies.sample(&mut draw.rng, count);
         // Some lies fill a block.
         self.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
+    }
+
+    /// In one seed of four some machines have to adopt states, and any liars try to mislead them.
+    fn add_slow_executors(&mut self, draw: &mut Draw) {
+        if !draw.rng.random_bool(0.25) {
+            return;
+        }
+        let fault =
+            Fault::SlowBurn { machines: draw.group(), delay: draw.up_to(draw.interval * 4) };
+        self.episodes.push(Episode { during: draw.up_to(self.storm / 2)..self.storm, fault });
+        if !self.liars.is_empty() {
+            let lies = [Lie::FalseEndorsements, Lie::FalseWriteSets, Lie::StallWriteSets];
+            self.lies.push(draw.one_of(lies));
+        }
     }
 
     /// In three seeds of four the liars are the first leaders. A run is far shorter than a term, so

@@ -38,6 +38,8 @@ pub struct Ailments {
     /// What its monotonic clock shows, if that has stopped.
     pub clock_stopped_at: Option<SystemTime>,
     pub execution_delay: Duration,
+    /// The same for executing blocks alone, and not for applying their write sets.
+    pub burn_delay: Duration,
     pub sync_delay: Duration,
     /// For the syncs that a new file takes.
     pub creation_delay: Duration,
@@ -134,6 +136,9 @@ impl Process {
     pub fn compute_time(&self, priority: Priority) -> Duration {
         match priority {
             Priority::Background => self.about(3000) + self.ailments.lock().execution_delay,
+            Priority::Execution => {
+                self.compute_time(Priority::Background) + self.ailments.lock().burn_delay
+            }
             Priority::Vote | Priority::Intake => self.about(1000),
         }
     }

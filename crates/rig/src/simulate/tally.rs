@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt};
 use super::Outcome;
 
 /// A range of seeds that misses one of these has not tested what it is there to test.
-pub const RARE_PATHS: [&str; 26] = [
+pub const RARE_PATHS: [&str; 27] = [
     "executed_block_rolled_back",
     "more_than_k_unfinalized",
     "leader_changed_with_hot_sender_at_limit",
@@ -14,6 +14,7 @@ pub const RARE_PATHS: [&str; 26] = [
     "transfer_left_out_for_its_reserve",
     "opened_account_spent",
     "divergence",
+    "block_adopted",
     "withdrawal_seen_between_votes",
     "loss_before_a_first_vote",
     "lost_votes_noticed",

@@ -30,6 +30,7 @@ const FORKS: [Lie; 2] = [ForkLane, StaleRepairs];
 const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 /// These need exact timing, so `simulate/tests` tells them.
+const SIMULATED_ADOPTION: [Lie; 3] = [FalseEndorsements, FalseWriteSets, StallWriteSets];
 const SIMULATED: [Lie; 7] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize];
 const SIMULATED_SHARING: [Lie; 3] = [PaidFlood, NoCapacity, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =
@@ -55,6 +56,7 @@ fn every_lie_is_in_some_test() {
         &FORKS,
         &joint::LIES,
         &slow_peers::LIES,
+        &SIMULATED_ADOPTION,
         &SIMULATED,
         &SIMULATED_SHARING,
         &SIMULATED_VOTING,

@@ -207,6 +207,7 @@ impl Network {
             stance: Stance::Content,
             salt,
             claims,
+            endorsements: Vec::new(),
             vouches: Vec::new(),
         }
     }

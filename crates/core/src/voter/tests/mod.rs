@@ -82,6 +82,7 @@ impl Offer {
                 stance: lanes::Stance::Content,
                 salt: Salt(0),
                 claims: vec![Some(claim)],
+                endorsements: Vec::new(),
                 vouches: Vec::new(),
             };
             lanes::Event::Frame(PeerId(0), frame)

@@ -1,5 +1,6 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
+mod adoption;
 mod clocks;
 mod epochs;
 mod far_nodes;

@@ -1,0 +1,121 @@
+//! When a node *adopts* the state after a block, from a peer's write set, in place of executing the block.
+//!
+//! With a third of the validators out, a quorum needs the slowest honest one, and the chain would go at the
+//! speed of its execution. So a node adopts in two cases, and otherwise executes every block.
+//!
+//! - **It is behind.** Once two blocks await execution it fetches their write sets. It uses one that it has when
+//!   the block's turn comes, and gives an execution up for one when a vote is about to need the state.
+//! - **It rests,** because it has been slow again and again while f + 1 others were not. It then leaves its cores
+//!   to its votes, and executes only now and then, to see whether it still is slow.
+//!
+//! Nothing here bears on safety. That rests on [`Endorsements::agreed`], on [`Chain::committed_root`], and on
+//! the check of an adopted state against the root that either gives.
+
+mod endorsements;
+pub mod limits;
+mod suppliers;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use tollway_ledger::throttle::execution_time;
+use tollway_protocol::{Hash, Height, Rules};
+
+use self::limits::{BUSY_PART, RESTS};
+pub use self::{
+    endorsements::{Endorsement, Endorsements, WriteSetId},
+    suppliers::Suppliers,
+};
+use crate::chain::Chain;
+
+/// One execution by this node.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub weight: u64,
+    /// If it was given up, how long it would have taken.
+    pub took: Duration,
+    /// It was given up too soon to tell, so it may have taken far longer.
+    pub is_only_a_bound: bool,
+    /// How long after its start the node could have begun to adopt instead, if that was before its end.
+    pub endorsed_after: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Adoption {
+    last: Option<Timing>,
+    slow_in_a_row: usize,
+    /// How many more blocks the node rests for.
+    rest: u32,
+}
+
+impl Adoption {
+    /// With k = 0 a block carries its own root, so there is no time in which to fetch anything.
+    pub fn is_possible(rules: &Rules) -> bool {
+        rules.k > 0
+    }
+
+    /// How long to wait for a block's write set before starting to execute it. Liars that stop endorsing cost a
+    /// resting node that much once, since an execution that nobody outruns ends the rest.
+    pub fn patience(&self, rules: &Rules, weight: u64) -> Option<Duration> {
+        let is_large = self.expected(weight).is_some_and(|time| time > busy_time(rules));
+        (self.rest > 0 && is_large).then(|| execution_time(rules))
+    }
+
+    /// The blocks whose write sets should be fetched, if that takes about `fetch_time`.
+    pub fn wanted(&self, chain: &Chain, fetch_time: Duration) -> Vec<Hash> {
+        let rules = chain.epoch().rules();
+        let blocks = Vec::from_iter(chain.unexecuted().map(|entry| &entry.valid.block));
+        let is_wanted = |weight| {
+            // A node that replays always has a backlog, however quickly it executes.
+            let is_trivial =
+                !chain.is_current() && self.expected(weight).is_none_or(|time| time < fetch_time);
+            self.patience(rules, weight).is_some() || (blocks.len() > 1 && !is_trivial)
+        };
+        let wanted = blocks.iter().filter(|it| Self::is_possible(rules) && is_wanted(it.weight()));
+        wanted.map(|block| block.hash()).collect()
+    }
+
+    /// Whether the next vote needs the state at `height`, or an earlier vote did.
+    pub fn is_overdue(chain: &Chain, height: Height) -> bool {
+        let above = chain.spec().k().saturating_sub(1).max(1);
+        chain.unexecuted().any(|entry| entry.header().height >= height.plus(above))
+    }
+
+    pub fn on_executed(&mut self, rules: &Rules, mut timing: Timing) {
+        if timing.is_only_a_bound {
+            timing.took = timing.took.max(self.expected(timing.weight).unwrap_or_default());
+        }
+        let Timing { took, endorsed_after, .. } = timing;
+        // Where all are busy, resting would only leave the work to ever fewer.
+        let is_slow = endorsed_after.is_some_and(|others| {
+            took > execution_time(rules) || (others..took).contains(&busy_time(rules))
+        });
+        self.last = Some(timing);
+        if is_slow {
+            self.rest = RESTS[self.slow_in_a_row.min(RESTS.len() - 1)];
+            self.slow_in_a_row += 1;
+        } else {
+            (self.rest, self.slow_in_a_row) = (0, 0);
+        }
+    }
+
+    /// Applying the write set of a block of this weight `took` so long.
+    pub fn on_adopted(&mut self, weight: u64, took: Duration) {
+        self.rest = self.rest.saturating_sub(1);
+        // With a light burn, applying is most of the work, and a rest frees no cores.
+        if self.expected(weight).is_some_and(|time| took > time / 2) {
+            self.rest /= 2;
+        }
+    }
+
+    /// How long executing a block would take, going by the last.
+    fn expected(&self, weight: u64) -> Option<Duration> {
+        let last = self.last?;
+        Some(last.took.mul_f64(weight.max(1) as f64 / last.weight.max(1) as f64))
+    }
+}
+
+fn busy_time(rules: &Rules) -> Duration {
+    execution_time(rules).mul_f64(BUSY_PART)
+}

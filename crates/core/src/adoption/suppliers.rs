@@ -1,0 +1,28 @@
+//! Whom to ask for a write set.
+
+use std::collections::VecDeque;
+
+use crate::PeerId;
+
+/// Validators, in the order in which they are asked. Being asked sends one to the back, and only a write set
+/// that was used brings it to the front. So a liar that stalls or cheats is not asked again before all others.
+pub struct Suppliers(VecDeque<PeerId>);
+
+impl Suppliers {
+    /// Each node should have its own order, so that no validator serves many.
+    pub fn new(order: impl IntoIterator<Item = PeerId>) -> Self {
+        Self(order.into_iter().collect())
+    }
+
+    /// The next to ask, among those that `is_eligible` accepts.
+    pub fn take(&mut self, is_eligible: impl Fn(&PeerId) -> bool) -> Option<PeerId> {
+        let peer = self.0.remove(self.0.iter().position(is_eligible)?)?;
+        self.0.push_back(peer);
+        Some(peer)
+    }
+
+    pub fn prefer(&mut self, peer: PeerId) {
+        self.0.retain(|&other| other != peer);
+        self.0.push_front(peer);
+    }
+}

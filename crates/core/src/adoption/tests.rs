@@ -1,0 +1,131 @@
+use tollway_protocol::{Amount, ValidatorIndex};
+
+use super::{limits::ENDORSEMENTS_KEPT, *};
+use crate::{PeerId, chain::tests::Node};
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+fn endorsement(block: u8, root: u8, write_set: u8) -> Endorsement {
+    let (block, root) = (Hash([block; 32]), Hash([root; 32]));
+    Endorsement { block, root, write_set: WriteSetId::of(&[write_set]) }
+}
+
+/// After two executions of 1,000 transfers that took so long.
+fn timed(took_ms: u64, endorsed_after_ms: Option<u64>) -> Adoption {
+    let timing = Timing {
+        weight: 1000,
+        took: ms(took_ms),
+        is_only_a_bound: false,
+        endorsed_after: endorsed_after_ms.map(ms),
+    };
+    let mut adoption = Adoption::default();
+    (0..2).for_each(|_| adoption.on_executed(&Rules::default(), timing));
+    adoption
+}
+
+#[test]
+fn a_state_is_agreed_only_if_over_f_validators_and_at_least_two_say_exactly_the_same() {
+    let same = endorsement(1, 1, 1);
+    for (case, validators, said, is_agreed) in [
+        ("f + 1", 7, vec![(0, same), (1, same), (2, same)], true),
+        ("f, one of them twice", 7, vec![(0, same), (1, same), (1, same)], false),
+        ("another block", 7, vec![(0, same), (1, same), (2, endorsement(2, 1, 1))], false),
+        ("another root", 7, vec![(0, same), (1, same), (2, endorsement(1, 2, 1))], false),
+        ("another write set", 7, vec![(0, same), (1, same), (2, endorsement(1, 1, 2))], false),
+        ("one, with f = 0", 3, vec![(0, same)], false),
+        ("two, with f = 0", 3, vec![(0, same), (1, same)], true),
+    ] {
+        let node = Node::among(validators, Rules::default(), &[Amount(1); 3]);
+        let mut all = Endorsements::default();
+        said.iter().for_each(|&(from, it)| all.note(ValidatorIndex(from), &[it]));
+        let agreed = all.agreed(node.chain.epoch(), same.block).map(|(it, _)| it);
+        assert_eq!(agreed, is_agreed.then_some(same), "{case}");
+    }
+}
+
+#[test]
+fn a_flood_of_endorsements_pushes_out_only_its_senders_own() {
+    let node = Node::among(4, Rules::default(), &[Amount(1); 3]);
+    let (mut all, same) = (Endorsements::default(), endorsement(1, 1, 1));
+    (0..3).for_each(|from| all.note(ValidatorIndex(from), &[same]));
+    all.note(ValidatorIndex(0), &[endorsement(2, 2, 2); ENDORSEMENTS_KEPT]);
+    let others = vec![ValidatorIndex(1), ValidatorIndex(2)];
+    assert_eq!(all.agreed(node.chain.epoch(), same.block), Some((same, others)));
+}
+
+#[test]
+fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
+    for (case, took_ms, endorsed_after_ms, weight, rests) in [
+        ("it has slack", 390, Some(100), 1000, false),
+        ("it has none, and others have", 450, Some(300), 1000, true),
+        ("nobody has", 490, Some(420), 1000, false),
+        ("it cannot keep up", 700, Some(600), 1000, true),
+        ("nobody is quicker", 700, None, 1000, false),
+        ("the next block is small", 700, Some(300), 500, false),
+    ] {
+        let patience = timed(took_ms, endorsed_after_ms).patience(&Rules::default(), weight);
+        assert_eq!(patience, rests.then_some(ms(500)), "{case}");
+    }
+}
+
+#[test]
+fn rests_grow_with_each_slow_execution_and_a_quick_one_starts_them_afresh() {
+    let (rules, mut adoption) = (Rules::default(), Adoption::default());
+    let mut rest_after = |took_ms, applying_ms| {
+        let timing = Timing {
+            weight: 1000,
+            took: ms(took_ms),
+            is_only_a_bound: false,
+            endorsed_after: Some(ms(100)),
+        };
+        adoption.on_executed(&rules, timing);
+        let adopt = || {
+            adoption.patience(&rules, 1000)?;
+            adoption.on_adopted(1000, ms(applying_ms));
+            Some(())
+        };
+        std::iter::from_fn(adopt).count()
+    };
+    let rests = [700, 700, 700, 700, 700, 300, 700, 700].map(|took_ms| rest_after(took_ms, 50));
+    assert_eq!(rests, [0, 4, 16, 64, 64, 0, 0, 4]);
+    assert_eq!(rest_after(700, 600), 4, "adopting saves little");
+}
+
+#[test]
+fn write_sets_are_wanted_once_two_blocks_wait_and_are_overdue_when_the_next_vote_needs_one() {
+    let mut node = Node::new(3);
+    let steps = [(); 3].map(|()| {
+        node.commit_next(&[]);
+        let wanted = Adoption::default().wanted(&node.chain, ms(80));
+        (wanted.len(), Adoption::is_overdue(&node.chain, Height(1)))
+    });
+    assert_eq!(steps, [(0, false), (2, false), (3, true)]);
+}
+
+#[test]
+fn only_a_committed_block_vouches_for_the_root_that_it_carries() {
+    let mut node = Node::new(1);
+    let first = node.commit_next(&[]).block.hash();
+    node.execute_all();
+    let second = node.child(first, 2, &[]);
+    node.notarize(&second);
+
+    let mut slow = Node::new(1);
+    slow.commit_next(&[]);
+    slow.notarize(&second);
+    assert_eq!(slow.chain.committed_root(first), None);
+    slow.finalize(&second);
+    let root = node.chain.executed().map(|state| state.summary().root());
+    assert_eq!(slow.chain.committed_root(first), root);
+}
+
+#[test]
+fn a_supplier_that_failed_is_asked_after_all_others_and_one_that_served_is_asked_first() {
+    let mut suppliers = Suppliers::new([1, 2, 3].map(PeerId));
+    assert_eq!(suppliers.take(|_| true), Some(PeerId(1)));
+    assert_eq!(suppliers.take(|&peer| peer != PeerId(2)), Some(PeerId(3)));
+    suppliers.prefer(PeerId(3));
+    assert_eq!([(); 3].map(|()| suppliers.take(|_| true).unwrap().0), [3, 2, 1]);
+}

@@ -1,0 +1,270 @@
+//! Gets the state after each notarized block as soon as its parent has one, final or not: by executing the
+//! block, or where [`Adoption`] says so, from a peer's write set. It also keeps track of how much this node can
+//! execute in a block's time.
+
+mod write_sets;
+
+use std::{
+    future::pending,
+    ops::ControlFlow,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use commonware_macros::select;
+use futures::{FutureExt, future::join};
+use parking_lot::Mutex;
+use tollway_core::{
+    adoption::{Adoption, Endorsement, Timing, WriteSetId},
+    chain::{Chain, Event, Job, unsigned},
+};
+use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
+use tollway_protocol::{Rules, Transfer};
+
+use self::write_sets::Fetched;
+pub use self::write_sets::WriteSets;
+use crate::{Host, Priority, chain::ChainHandle, metrics::Metrics, p2p::Peers};
+
+#[derive(Clone)]
+pub struct Executor {
+    host: Host,
+    metrics: Metrics,
+    pub chain: ChainHandle,
+    pub write_sets: Arc<WriteSets>,
+    /// This validator's endorsements, until the lanes take them for a frame.
+    unsent: Arc<Mutex<Vec<Endorsement>>>,
+    is_validator: bool,
+    pace: Arc<Mutex<Pace>>,
+    adoption: Arc<Mutex<Adoption>>,
+}
+
+/// What came of starting to execute a block.
+struct Execution {
+    result: Result<Result<State, Breach>, Abandoned>,
+    write_set: Option<(WriteSetId, Bytes)>,
+    /// If it was abandoned, how long it would have taken.
+    took: Duration,
+}
+
+impl Executor {
+    pub fn start(host: Host, metrics: Metrics, chain: ChainHandle, peers: Peers) -> Self {
+        let executor = Self {
+            is_validator: peers.is_validator(peers.me()),
+            write_sets: Arc::new(WriteSets::new(host.clone(), peers, chain.clone())),
+            unsent: Arc::default(),
+            pace: Arc::new(Mutex::new(Pace::on(host.parallelism()))),
+            adoption: Arc::default(),
+            host,
+            metrics,
+            chain,
+        };
+        executor.host.spawn("executor", executor.clone().run());
+        executor
+    }
+
+    /// How many transfers this node could execute in the next block without falling behind.
+    pub fn budget(&self) -> u32 {
+        let chain = self.chain.snapshot();
+        let backlog = chain.unexecuted().map(|entry| entry.valid.block.weight()).sum();
+        self.pace.lock().budget(chain.epoch().rules(), backlog)
+    }
+
+    pub fn is_budget_a_guess(&self) -> bool {
+        let epoch = self.chain.epoch();
+        self.pace.lock().is_guess(epoch.rules())
+    }
+
+    /// A block's endorsement is here before the chain shows its state.
+    pub fn take_endorsements(&self) -> Vec<Endorsement> {
+        std::mem::take(&mut self.unsent.lock())
+    }
+
+    /// Since the node started.
+    pub fn adopted_blocks(&self) -> u64 {
+        self.metrics.adopted_blocks.get()
+    }
+
+    /// Notes that this thread has been checking so many signatures since `started`.
+    pub fn record_check(&self, signatures: usize, started: SystemTime) {
+        self.pace.lock().record_check(signatures, self.host.since(started));
+    }
+
+    /// Executes the transfers that `transfers` finds in `source`. An error shows `before` to be damaged.
+    pub async fn execute<S: Send + 'static>(
+        &self,
+        before: State,
+        source: S,
+        transfers: fn(&S) -> Vec<&Transfer>,
+    ) -> Result<State, Breach> {
+        let execution = self.execute_until(pending(), before, source, transfers).await;
+        execution.result.expect("nobody can abandon it")
+    }
+
+    async fn execute_until<S: Send + 'static>(
+        &self,
+        abandon: impl Future<Output = ()>,
+        before: State,
+        source: S,
+        transfers: fn(&S) -> Vec<&Transfer>,
+    ) -> Execution {
+        let rules = self.rules_after(&before);
+        let endorses = self.is_validator
+            && Adoption::is_possible(&rules)
+            && self.chain.snapshot().is_current();
+        let (host, started) = (self.host.clone(), self.host.clock());
+        let work = move |is_abandoned: &AtomicBool| {
+            let give_way = || {
+                host.give_way();
+                match is_abandoned.load(Relaxed) {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            };
+            let transfers = transfers(&source);
+            let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
+            let result = before.execute_giving_way(&rules, &transfers, &give_way);
+            let write_set = match &result {
+                Ok(Ok(after)) if endorses => Some(after.write_set(&before)),
+                _ => None,
+            };
+            let write_set = write_set.map(|bytes| (WriteSetId::of(&bytes), bytes));
+            (result, write_set, transfers.len() as u64, weight)
+        };
+        let (result, write_set, count, weight) =
+            self.host.compute_until(Priority::Execution, abandon, work).await;
+        let mut took = self.host.since(started);
+        match result {
+            Ok(Ok(_)) => {
+                self.record_speed(&rules, weight, took);
+                self.metrics.stages.observe("execute", took);
+                self.metrics.executed_transfers.inc_by(count);
+            }
+            Err(Abandoned { done }) if done > 0 => {
+                self.record_speed(&rules, done, took);
+                took = took.mul_f64(f64::from(weight) / f64::from(done));
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+        Execution { result, write_set, took }
+    }
+
+    fn record_speed(&self, rules: &Rules, weight: u32, took: Duration) {
+        self.pace.lock().record(rules, weight, took);
+        self.metrics.budget.set(self.budget().into());
+        let pace = self.pace.lock();
+        self.metrics.capacity.set(pace.budget(rules, 0).into());
+        self.metrics.below_floor.set(pace.is_below_floor(rules).into());
+    }
+
+    fn rules_after(&self, state: &State) -> Rules {
+        *self.chain.snapshot().rules_at(state.height().next())
+    }
+
+    async fn run(self) {
+        let advance = async {
+            loop {
+                let job = self.chain.find(Chain::next_to_execute).await;
+                let result = self.state_after(&job).await;
+                self.chain.apply(Event::Executed(job, result)).await;
+            }
+        };
+        join(advance, self.fetch_ahead()).await;
+    }
+
+    async fn fetch_ahead(&self) {
+        loop {
+            let (chain, fetch_time) = (self.chain.snapshot(), self.write_sets.hedge_delay());
+            let wanted = self.adoption.lock().wanted(&chain, fetch_time);
+            for block in wanted.into_iter().filter(|&block| !self.write_sets.is_wanted(block)) {
+                self.write_sets.want(block);
+            }
+            self.chain.changed(&chain).await;
+        }
+    }
+
+    /// A block gets one try at adoption. After that it is executed, which also shows up a damaged parent.
+    async fn state_after(&self, job: &Job) -> Result<State, Breach> {
+        let fetched = match self.execute_unless_outrun(job).await {
+            ControlFlow::Break(result) => return result,
+            ControlFlow::Continue(fetched) => fetched,
+        };
+        if let Some(state) = self.adopt(job, fetched).await {
+            return Ok(state);
+        }
+        self.metrics.event("write_set_refused");
+        self.execute_job(job, pending()).await.expect("nobody can abandon it")
+    }
+
+    /// Breaks with the result of executing the block, or continues with a write set to use instead.
+    async fn execute_unless_outrun(
+        &self,
+        job: &Job,
+    ) -> ControlFlow<Result<State, Breach>, Fetched> {
+        let fetched = || self.write_sets.until_fetched(job.block.hash());
+        let rules = self.rules_after(&job.before);
+        let patience = self.adoption.lock().patience(&rules, job.block.weight());
+        let early = match patience {
+            Some(patience) => self.host.timeout(patience, fetched()).await,
+            None => fetched().now_or_never(),
+        };
+        if let Some(fetched) = early {
+            return ControlFlow::Continue(fetched);
+        }
+        let mut late = None;
+        let outrun = async {
+            if patience.is_none() {
+                self.chain.until(|chain| Adoption::is_overdue(chain, job.block.height())).await;
+            }
+            late = Some(fetched().await);
+        };
+        match self.execute_job(job, outrun).await {
+            Ok(result) => ControlFlow::Break(result),
+            Err(Abandoned { .. }) => ControlFlow::Continue(late.expect("it was outrun")),
+        }
+    }
+
+    /// Executes a block of the tree, endorses the result, and notes how this node compared with the others.
+    async fn execute_job(
+        &self,
+        Job { block, before, .. }: &Job,
+        abandon: impl Future<Output = ()>,
+    ) -> Result<Result<State, Breach>, Abandoned> {
+        let started = self.host.clock();
+        let execution =
+            self.execute_until(abandon, before.clone(), block.clone(), |it| unsigned(it));
+        let mut execution = pin!(execution);
+        let (endorsed_after, Execution { result, write_set, took }) = select! {
+            execution = &mut execution => (None, execution),
+            () = self.write_sets.until_endorsed(block.hash()) => {
+                (Some(self.host.since(started)), execution.await)
+            },
+        };
+        let is_only_a_bound = matches!(result, Err(Abandoned { done: 0 }));
+        let timing = Timing { weight: block.weight(), took, is_only_a_bound, endorsed_after };
+        self.adoption.lock().on_executed(&self.rules_after(before), timing);
+        if let (Ok(Ok(after)), Some((id, bytes))) = (&result, write_set) {
+            let (block, root) = (block.hash(), after.summary().root());
+            self.write_sets.keep(block, bytes);
+            self.unsent.lock().push(Endorsement { block, root, write_set: id });
+        }
+        result
+    }
+
+    async fn adopt(&self, Job { block, before, .. }: &Job, fetched: Fetched) -> Option<State> {
+        let (host, started) = (self.host.clone(), self.host.clock());
+        let (before, Fetched { root, bytes, .. }) = (before.clone(), fetched.clone());
+        let apply = move || before.adopt(root, &bytes, &|| host.give_way());
+        let state = self.host.compute(Priority::Background, apply).await?;
+        let took = self.host.since(started);
+        self.adoption.lock().on_adopted(block.weight(), took);
+        self.write_sets.note_used(block.hash(), fetched);
+        self.metrics.stages.observe("adopt", took);
+        self.metrics.adopted_blocks.inc();
+        Some(state)
+    }
+}
