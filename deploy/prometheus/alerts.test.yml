@@ -340,3 +340,16 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The validator cannot execute blocks of the floor's size in time." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_executed_height{instance="well"}', values: 0+120x20 }
+      - { series: 'tollway_executed_height{instance="ill"}', values: 0+120x20 }
+      - { series: 'tollway_adopted_blocks_total{instance="well"}', values: 0+2x17 200+2x2 }
+      - { series: 'tollway_adopted_blocks_total{instance="ill"}', values: 0+0x9 100+100x10 }
+    alert_rule_test:
+      - alertname: AdoptingStates
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "The node is too slow to execute every block, and takes others' results." }

@@ -128,6 +128,13 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "For ten minutes, no leader has kept its place for three." }
 
+      # A node that has just returned adopts most of the blocks that it missed, for a minute or so.
+      - alert: AdoptingStates
+        expr: rate(tollway_adopted_blocks_total[3m]) > 0.1 * deriv(tollway_executed_height[3m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The node is too slow to execute every block, and takes others' results." }
+
       - alert: BelowFloor
         expr: avg_over_time(tollway_below_floor[10m]) > 0.5 and tollway_is_validator == 1
         for: 5m

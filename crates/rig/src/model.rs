@@ -22,8 +22,8 @@ const NETWORK: &str = "--validators 10 --threads 1 --pin 1 --pin-load --accounts
 const OUTAGE: &str = "--slow 2 --stall-ms 60 --slow-victims 1";
 const ATTACK: &str = "--seconds 70 --from-second 10 --liars 3 --liars-lead --lie scatter,no-votes";
 
-/// By this second, blocks have their usual size.
-const WARM_AT: usize = 5;
+/// By this second, blocks have their usual size. A too slow validator executes few after the first.
+const WARM_AT: usize = 1;
 
 /// An outage's first second, and its victims' return.
 const FAILS_AT: usize = 10;
@@ -121,9 +121,9 @@ fn steal_percent(scenario: Scenario) -> u32 {
     let is_too_slow = matches!(scenario, Scenario::CrashTooSlow | Scenario::ScatterTooSlow);
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512ifma") {
-        return if is_too_slow { 66 } else { 46 };
+        return if is_too_slow { 64 } else { 42 };
     }
-    if is_too_slow { 59 } else { 35 }
+    if is_too_slow { 57 } else { 30 }
 }
 
 impl Runs {

@@ -100,6 +100,11 @@ impl Adoption {
         }
     }
 
+    /// Whether the node has been slow more than once in a row. It then leaves signatures to others too.
+    pub fn is_slow(&self) -> bool {
+        self.slow_in_a_row > 1
+    }
+
     /// Applying the write set of a block of this weight `took` so long.
     pub fn on_adopted(&mut self, weight: u64, took: Duration) {
         self.rest = self.rest.saturating_sub(1);

@@ -101,6 +101,8 @@ pub enum Event {
     BlockDue(Duration),
     /// A block of this time has been notarized, so long after that time.
     Notarized(Timestamp, Duration),
+    /// Whether this node is too slow to execute every block.
+    Slow(bool),
     /// This validator has executed these blocks.
     Endorsed(Vec<Endorsement>),
     /// The size of block that this node can execute has changed.
@@ -184,6 +186,7 @@ pub struct Lanes {
     accounts: u32,
     own_budget: u32,
     is_budget_a_guess: bool,
+    is_slow: bool,
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
@@ -308,6 +311,7 @@ impl Lanes {
             accounts: 0,
             own_budget: 0,
             is_budget_a_guess: false,
+            is_slow: false,
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),
@@ -339,6 +343,7 @@ impl Lanes {
                 self.notarized = Notarized { time, began_at, delay };
             }
             Event::Endorsed(endorsements) => self.endorsements.extend(endorsements),
+            Event::Slow(is_slow) => self.is_slow = is_slow,
             Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
             Event::Budget(budget) => {
                 self.own_budget = budget;

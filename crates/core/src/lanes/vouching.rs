@@ -60,7 +60,8 @@ impl Lanes {
     }
 
     /// Takes a block that has just been committed, while the logs still have its batches. This node is on
-    /// duty for a lane unless enough of those before it vouched for most of what the block took.
+    /// duty for a lane unless enough of those before it vouched for most of what the block took,
+    /// or it is too slow to execute.
     ///
     /// An eighth more are on duty than are needed, so that nobody waits for the slowest.
     pub(super) fn review_duties(&mut self, block: &CompactBlock) {
@@ -71,7 +72,7 @@ impl Lanes {
             let rank = |validator: usize| (validator + count - gateway) % count;
             let own_rank = self.own_lane.map_or(count, |own| rank(own.index()));
             let before = middle.vouchers.ones().filter(|&voucher| rank(voucher) < own_rank);
-            duty.is_on = before.count() < needed + needed / 8;
+            duty.is_on = !self.is_slow && before.count() < needed + needed / 8;
         }
     }
 

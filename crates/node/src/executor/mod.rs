@@ -84,6 +84,10 @@ impl Executor {
         std::mem::take(&mut self.unsent.lock())
     }
 
+    pub fn is_slow(&self) -> bool {
+        self.adoption.lock().is_slow()
+    }
+
     /// Since the node started.
     pub fn adopted_blocks(&self) -> u64 {
         self.metrics.adopted_blocks.get()

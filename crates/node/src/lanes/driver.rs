@@ -94,6 +94,7 @@ impl Lanes {
                 self.apply(Event::Notarized(newest, host.now().since(newest)));
             }
             self.apply(Event::Endorsed(executor.take_endorsements()));
+            self.apply(Event::Slow(executor.is_slow()));
             self.apply(Event::Budget(executor.budget()));
             self.apply(Event::BudgetIsGuess(executor.is_budget_a_guess()));
         }
