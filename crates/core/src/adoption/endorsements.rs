@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{Epoch, Hash, ValidatorIndex};
+use tollway_protocol::Hash;
 
 use super::limits::ENDORSEMENTS_KEPT;
+use crate::{PeerId, Roster};
 
 /// A validator's word that it executed a block itself, and what came of that. It has no signature, so it
 /// counts only for a node that has it from the validator's own connection.
@@ -32,10 +33,10 @@ impl WriteSetId {
 
 /// Each validator's latest endorsements, the newest first.
 #[derive(Default)]
-pub struct Endorsements(BTreeMap<ValidatorIndex, VecDeque<Endorsement>>);
+pub struct Endorsements(BTreeMap<PeerId, VecDeque<Endorsement>>);
 
 impl Endorsements {
-    pub fn note(&mut self, from: ValidatorIndex, endorsements: &[Endorsement]) {
+    pub fn note(&mut self, from: PeerId, endorsements: &[Endorsement]) {
         let kept = self.0.entry(from).or_default();
         for &endorsement in endorsements {
             kept.truncate(ENDORSEMENTS_KEPT - 1);
@@ -45,13 +46,15 @@ impl Endorsements {
 
     /// What f + 1 validators say of a block, and who they are. One of them is honest, and has executed it.
     /// Where no liar is tolerated it still takes two, so that one damaged machine misleads nobody.
-    pub fn agreed(&self, epoch: &Epoch, block: Hash) -> Option<(Endorsement, Vec<ValidatorIndex>)> {
+    pub fn agreed(&self, roster: &Roster, block: Hash) -> Option<(Endorsement, Vec<PeerId>)> {
         let mut endorsers = BTreeMap::<_, Vec<_>>::new();
-        for (&validator, kept) in &self.0 {
-            if let Some(&endorsement) = kept.iter().find(|it| it.block == block) {
+        for validator in roster.validators() {
+            let mut kept = self.0.get(&validator).into_iter().flatten();
+            if let Some(&endorsement) = kept.find(|it| it.block == block) {
                 endorsers.entry(endorsement).or_default().push(validator);
             }
         }
-        endorsers.into_iter().find(|(_, validators)| validators.len() > epoch.faults().max(1))
+        let faults = roster.validators().count().saturating_sub(1) / 3;
+        endorsers.into_iter().find(|(_, validators)| validators.len() > faults.max(1))
     }
 }

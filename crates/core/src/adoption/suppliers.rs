@@ -14,9 +14,10 @@ impl Suppliers {
         Self(order.into_iter().collect())
     }
 
-    /// The next to ask, among those that `is_eligible` accepts.
-    pub fn take(&mut self, is_eligible: impl Fn(&PeerId) -> bool) -> Option<PeerId> {
-        let peer = self.0.remove(self.0.iter().position(is_eligible)?)?;
+    /// The next to ask, among `holders`. One that has only just become a validator goes first.
+    pub fn take(&mut self, holders: &[PeerId]) -> Option<PeerId> {
+        let peer = *holders.iter().min_by_key(|&peer| self.0.iter().position(|it| it == peer))?;
+        self.0.retain(|&other| other != peer);
         self.0.push_back(peer);
         Some(peer)
     }

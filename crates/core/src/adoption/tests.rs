@@ -1,7 +1,5 @@
-use tollway_protocol::{Amount, ValidatorIndex};
-
 use super::{limits::ENDORSEMENTS_KEPT, *};
-use crate::{PeerId, chain::tests::Node};
+use crate::{PeerId, Roster, chain::tests::Node};
 
 fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
@@ -31,28 +29,29 @@ fn a_state_is_agreed_only_if_over_f_validators_and_at_least_two_say_exactly_the_
     for (case, validators, said, is_agreed) in [
         ("f + 1", 7, vec![(0, same), (1, same), (2, same)], true),
         ("f, one of them twice", 7, vec![(0, same), (1, same), (1, same)], false),
+        ("f, and one that has left", 7, vec![(0, same), (1, same), (7, same)], false),
         ("another block", 7, vec![(0, same), (1, same), (2, endorsement(2, 1, 1))], false),
         ("another root", 7, vec![(0, same), (1, same), (2, endorsement(1, 2, 1))], false),
         ("another write set", 7, vec![(0, same), (1, same), (2, endorsement(1, 1, 2))], false),
         ("one, with f = 0", 3, vec![(0, same)], false),
         ("two, with f = 0", 3, vec![(0, same), (1, same)], true),
     ] {
-        let node = Node::among(validators, Rules::default(), &[Amount(1); 3]);
+        let roster = Roster::new((0..validators).map(PeerId), 8);
         let mut all = Endorsements::default();
-        said.iter().for_each(|&(from, it)| all.note(ValidatorIndex(from), &[it]));
-        let agreed = all.agreed(node.chain.epoch(), same.block).map(|(it, _)| it);
+        said.iter().for_each(|&(from, it)| all.note(PeerId(from), &[it]));
+        let agreed = all.agreed(&roster, same.block).map(|(it, _)| it);
         assert_eq!(agreed, is_agreed.then_some(same), "{case}");
     }
 }
 
 #[test]
 fn a_flood_of_endorsements_pushes_out_only_its_senders_own() {
-    let node = Node::among(4, Rules::default(), &[Amount(1); 3]);
+    let roster = Roster::new((0..4).map(PeerId), 4);
     let (mut all, same) = (Endorsements::default(), endorsement(1, 1, 1));
-    (0..3).for_each(|from| all.note(ValidatorIndex(from), &[same]));
-    all.note(ValidatorIndex(0), &[endorsement(2, 2, 2); ENDORSEMENTS_KEPT]);
-    let others = vec![ValidatorIndex(1), ValidatorIndex(2)];
-    assert_eq!(all.agreed(node.chain.epoch(), same.block), Some((same, others)));
+    (0..3).for_each(|from| all.note(PeerId(from), &[same]));
+    all.note(PeerId(0), &[endorsement(2, 2, 2); ENDORSEMENTS_KEPT]);
+    let others = vec![PeerId(1), PeerId(2)];
+    assert_eq!(all.agreed(&roster, same.block), Some((same, others)));
 }
 
 #[test]
@@ -123,9 +122,11 @@ fn only_a_committed_block_vouches_for_the_root_that_it_carries() {
 
 #[test]
 fn a_supplier_that_failed_is_asked_after_all_others_and_one_that_served_is_asked_first() {
-    let mut suppliers = Suppliers::new([1, 2, 3].map(PeerId));
-    assert_eq!(suppliers.take(|_| true), Some(PeerId(1)));
-    assert_eq!(suppliers.take(|&peer| peer != PeerId(2)), Some(PeerId(3)));
+    let all = [1, 2, 3].map(PeerId);
+    let mut suppliers = Suppliers::new(all);
+    assert_eq!(suppliers.take(&all), Some(PeerId(1)));
+    assert_eq!(suppliers.take(&[PeerId(1), PeerId(3)]), Some(PeerId(3)));
     suppliers.prefer(PeerId(3));
-    assert_eq!([(); 3].map(|()| suppliers.take(|_| true).unwrap().0), [3, 2, 1]);
+    assert_eq!([(); 3].map(|()| suppliers.take(&all).unwrap().0), [3, 2, 1]);
+    assert_eq!(suppliers.take(&[PeerId(3), PeerId(4)]), Some(PeerId(4)));
 }

@@ -38,7 +38,6 @@ pub struct Executor {
     pub write_sets: Arc<WriteSets>,
     /// This validator's endorsements, until the lanes take them for a frame.
     unsent: Arc<Mutex<Vec<Endorsement>>>,
-    is_validator: bool,
     pace: Arc<Mutex<Pace>>,
     adoption: Arc<Mutex<Adoption>>,
 }
@@ -54,7 +53,6 @@ struct Execution {
 impl Executor {
     pub fn start(host: Host, metrics: Metrics, chain: ChainHandle, peers: Peers) -> Self {
         let executor = Self {
-            is_validator: peers.is_validator(peers.me()),
             write_sets: Arc::new(WriteSets::new(host.clone(), peers, chain.clone())),
             unsent: Arc::default(),
             pace: Arc::new(Mutex::new(Pace::on(host.parallelism()))),
@@ -117,7 +115,7 @@ impl Executor {
         transfers: fn(&S) -> Vec<&Transfer>,
     ) -> Execution {
         let rules = self.rules_after(&before);
-        let endorses = self.is_validator
+        let endorses = self.write_sets.is_validator()
             && Adoption::is_possible(&rules)
             && self.chain.snapshot().is_current();
         let (host, started) = (self.host.clone(), self.host.clock());

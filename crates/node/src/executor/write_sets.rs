@@ -41,7 +41,7 @@ pub struct Fetched {
     from: PeerId,
 }
 
-/// What is known for sure of the state after a block, and who may have its write set.
+/// What is known for sure of the state after a block, and who has yet to be asked for its write set.
 struct Known {
     root: Hash,
     /// `None` if only a committed header tells the root.
@@ -60,8 +60,8 @@ impl WriteSets {
     }
 
     pub fn hear(&self, from: PeerId, endorsements: &[Endorsement]) {
-        if let Some(validator) = self.peers.index_of(from).filter(|_| !endorsements.is_empty()) {
-            self.endorsements.update(|all| all.note(validator, endorsements));
+        if !endorsements.is_empty() && self.peers.is_validator(from) {
+            self.endorsements.update(|all| all.note(from, endorsements));
         }
     }
 
@@ -70,6 +70,11 @@ impl WriteSets {
         let mut part = bytes.split_off(bytes.len().min(offset as usize));
         part.truncate(length.min(limits::WRITE_SET_PART_BYTES) as usize);
         Some(part)
+    }
+
+    /// Only validators endorse, and are asked for write sets.
+    pub(super) fn is_validator(&self) -> bool {
+        self.peers.is_validator(self.peers.me())
     }
 
     pub(super) fn keep(&self, block: Hash, write_set: Bytes) {
@@ -85,7 +90,7 @@ impl WriteSets {
 
     pub(super) fn note_used(&self, block: Hash, Fetched { bytes, from, .. }: Fetched) {
         self.suppliers.lock().prefer(from);
-        if self.peers.is_validator(self.peers.me()) {
+        if self.is_validator() {
             self.keep(block, bytes);
         }
     }
@@ -127,22 +132,21 @@ impl WriteSets {
 
     /// Waits until f + 1 validators have endorsed the block.
     pub(super) async fn until_endorsed(&self, block: Hash) {
-        self.endorsements.until(|all| all.agreed(self.peers.epoch(), block).is_some()).await;
+        self.endorsements.until(|all| all.agreed(self.peers.roster(), block).is_some()).await;
     }
 
     /// Waits until the block's root is known, and some holder has not been `asked`.
     async fn until_known(&self, block: Hash, asked: &[PeerId]) -> Known {
-        let has_unasked = |known: &Known| known.holders.iter().any(|peer| !asked.contains(peer));
+        let known = |root, id, mut holders: Vec<PeerId>| {
+            holders.retain(|&peer| peer != self.peers.me() && !asked.contains(&peer));
+            (!holders.is_empty()).then_some(Known { root, id, holders })
+        };
         let endorsed = self.endorsements.find(|all| {
-            let (Endorsement { root, write_set, .. }, by) =
-                all.agreed(self.peers.epoch(), block)?;
-            let holders = by.into_iter().map(|validator| self.peers.peer_of(validator)).collect();
-            Some(Known { root, id: Some(write_set), holders }).filter(has_unasked)
+            let (endorsement, endorsers) = all.agreed(self.peers.roster(), block)?;
+            known(endorsement.root, Some(endorsement.write_set), endorsers)
         });
         let committed = self.chain.find(|chain| {
-            let root = chain.committed_root(block)?;
-            let holders = self.peers.validators().filter(|&peer| peer != self.peers.me()).collect();
-            Some(Known { root, id: None, holders }).filter(has_unasked)
+            known(chain.committed_root(block)?, None, self.peers.validators().collect())
         });
         select! {
             known = endorsed => known,
@@ -170,15 +174,9 @@ impl WriteSets {
                 },
                 known = or_never(next) => known,
             };
-            let is_eligible = |peer: &PeerId| known.holders.contains(peer) && !asked.contains(peer);
-            match self.suppliers.lock().take(is_eligible) {
-                Some(peer) => {
-                    asked.push(peer);
-                    waiting.push(self.ask(peer, block, known.root, known.id));
-                }
-                // Only a twin of this node has not been asked.
-                None => asked.extend(known.holders),
-            }
+            let peer = self.suppliers.lock().take(&known.holders).expect("there is a holder");
+            asked.push(peer);
+            waiting.push(self.ask(peer, block, known.root, known.id));
         }
     }
 
