@@ -99,16 +99,24 @@ impl Pace {
         }
     }
 
-    /// The most transfers that this node would have in the next block, given how many it has been
-    /// handed and not finished executing.
+    /// The most transfers that this node would have in the next block, given how many it has yet to
+    /// execute.
     pub fn budget(&self, rules: &Rules, backlog_transfers: u64) -> u32 {
-        let supposed = self.supposed_speed(rules);
-        let capacity =
-            median(&self.speeds).unwrap_or(supposed) * execution_time(rules).as_secs_f64();
+        let capacity = self.speed(rules) * execution_time(rules).as_secs_f64();
         let excess = (backlog_transfers as f64 - capacity).max(0.0);
         let load = if rules.k >= 3 { LOAD_WITH_SLACK } else { LOAD };
         let budget = (load * capacity - REPAYMENT * excess).min(self.checkable(rules)) as u32;
         budget.max(self.least_budget(rules)).min(rules.block_transfers_max)
+    }
+
+    /// How much of a block of this weight is executed after so long. That part is no backlog: if it counted, a
+    /// node that is a moment late with one block would halve its budget.
+    pub fn progress(&self, rules: &Rules, weight: u64, elapsed: Duration) -> u64 {
+        weight.min((self.speed(rules) * elapsed.as_secs_f64()) as u64)
+    }
+
+    fn speed(&self, rules: &Rules) -> f64 {
+        median(&self.speeds).unwrap_or(self.supposed_speed(rules))
     }
 
     /// Whether the budget rests only on the supposed speed. On crowded cores that is several times too high.

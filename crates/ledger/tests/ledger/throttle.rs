@@ -84,6 +84,16 @@ fn a_budget_follows_speed_k_and_backlog_between_its_bounds() {
 }
 
 #[test]
+fn a_node_that_is_a_moment_late_with_a_block_hardly_lowers_its_budget() {
+    let (rules, pace) = (Rules::default(), pace(&[(100_000, 500)]));
+    let budgets = [0, 490, 5000].map(|elapsed_ms| {
+        let done = pace.progress(&rules, 100_000, Duration::from_millis(elapsed_ms));
+        pace.budget(&rules, 200_000 - done)
+    });
+    assert_eq!(budgets, [48_000, 97_000, 98_000]);
+}
+
+#[test]
 fn under_a_heavy_burn_the_budget_fits_the_threads_and_is_learned_from_small_blocks() {
     let (rules, mut pace) = (Rules { burn_us: 1998, ..Rules::default() }, Pace::on(2));
     assert_eq!(pace.budget(&rules, 0), 490);

@@ -40,6 +40,8 @@ pub struct Executor {
     unsent: Arc<Mutex<Vec<Endorsement>>>,
     pace: Arc<Mutex<Pace>>,
     adoption: Arc<Mutex<Adoption>>,
+    /// The weight of the block that is being executed, and when that began.
+    running: Arc<Mutex<Option<(u64, SystemTime)>>>,
 }
 
 /// What came of starting to execute a block.
@@ -57,6 +59,7 @@ impl Executor {
             unsent: Arc::default(),
             pace: Arc::new(Mutex::new(Pace::on(host.parallelism()))),
             adoption: Arc::default(),
+            running: Arc::default(),
             host,
             metrics,
             chain,
@@ -66,10 +69,17 @@ impl Executor {
     }
 
     /// How many transfers this node could execute in the next block without falling behind.
+    ///
+    /// A block that f + 1 have endorsed is no backlog, since it can be adopted. Only one that most validators
+    /// are late with calls for smaller blocks.
     pub fn budget(&self) -> u32 {
         let chain = self.chain.snapshot();
-        let backlog = chain.unexecuted().map(|entry| entry.valid.block.weight()).sum();
-        self.pace.lock().budget(chain.epoch().rules(), backlog)
+        let blocks = chain.unexecuted().map(|entry| &entry.valid.block);
+        let unendorsed = blocks.filter(|block| !self.write_sets.is_endorsed(block.hash()));
+        let waiting: u64 = unendorsed.map(|block| block.weight()).sum();
+        let (rules, pace) = (chain.epoch().rules(), self.pace.lock());
+        let progress = |(weight, started)| pace.progress(rules, weight, self.host.since(started));
+        pace.budget(rules, waiting.saturating_sub(self.running.lock().map_or(0, progress)))
     }
 
     pub fn is_budget_a_guess(&self) -> bool {
@@ -237,6 +247,7 @@ impl Executor {
         abandon: impl Future<Output = ()>,
     ) -> Result<Result<State, Breach>, Abandoned> {
         let started = self.host.clock();
+        *self.running.lock() = Some((block.weight(), started));
         let execution =
             self.execute_until(abandon, before.clone(), block.clone(), |it| unsigned(it));
         let mut execution = pin!(execution);
@@ -246,6 +257,7 @@ impl Executor {
                 (Some(self.host.since(started)), execution.await)
             },
         };
+        *self.running.lock() = None;
         let is_only_a_bound = matches!(result, Err(Abandoned { done: 0 }));
         let timing = Timing { weight: block.weight(), took, is_only_a_bound, endorsed_after };
         self.adoption.lock().on_executed(&self.rules_after(before), timing);

@@ -130,6 +130,10 @@ impl WriteSets {
         self.fetched.find(|fetched| fetched.get(&block)?.clone()).await
     }
 
+    pub(super) fn is_endorsed(&self, block: Hash) -> bool {
+        self.endorsements.read(|all| all.agreed(self.peers.roster(), block).is_some())
+    }
+
     /// Waits until f + 1 validators have endorsed the block.
     pub(super) async fn until_endorsed(&self, block: Hash) {
         self.endorsements.until(|all| all.agreed(self.peers.roster(), block).is_some()).await;
