@@ -209,7 +209,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let cpu_seconds = Usage::of(std::process::id())?.cpu_seconds - usage_before.cpu_seconds;
     let busy_seconds = (tally.lock().last_commit - zero).as_secs_f64().max(record.seconds as f64);
     record.load_cores = cpu_seconds / busy_seconds;
-    refusals::confirm(&client, signer.clone(), &tally).await?;
+    refusals::confirm(&client, &payments, &signer, &tally).await?;
     let out = options.out.clone();
     let write = move || write_outcomes(&script, &signer, &tally.lock(), record, &out);
     let record = spawn_blocking(write).await??;

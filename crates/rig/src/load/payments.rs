@@ -100,19 +100,25 @@ fn note(tally: &mut Tally, prospect: Prospect, delivered: Vec<Delivered>) -> Vec
             Outcome::Expired { last_refusal } => {
                 tally.expire(tag as Slot, last_refusal.unwrap_or(Code::Expired));
             }
-            // This says nothing of the transfer, which may be on its way while the chain stands still.
-            Outcome::Unknown { last_refusal: Some(Code::NotReady), .. } => {}
-            Outcome::Unknown { last_refusal: Some(code), always_refused: true }
-                if prospect != Prospect::Hopeless =>
-            {
-                tally.unconfirmed.push(Unconfirmed { slot: tag as Slot, transfer, code });
+            Outcome::Unknown { last_refusal, always_refused } => {
+                // These say nothing of the transfer, which may be on its way while the chain stands still.
+                let is_stall = |code: &Code| matches!(code, Code::NotReady | Code::Unconfirmed);
+                let refusal = last_refusal.filter(|code| always_refused && !is_stall(code));
+                let slot = tag as Slot;
+                if prospect != Prospect::Hopeless {
+                    tally.given_up[prospect as usize].push((slot, transfer));
+                    tally.unconfirmed.extend(refusal.map(|code| Unconfirmed {
+                        slot,
+                        transfer,
+                        code,
+                    }));
+                } else if let Some(code) = refusal {
+                    tally.refuse(slot, code);
+                }
             }
-            Outcome::Refused(code)
-            | Outcome::Unknown { last_refusal: Some(code), always_refused: true } => {
-                tally.refuse(tag as Slot, code);
-            }
+            Outcome::Refused(code) => tally.refuse(tag as Slot, code),
             // The holder is not the transfer whose position the audit expects.
-            Outcome::Duplicate(_) | Outcome::Unknown { .. } => {}
+            Outcome::Duplicate(_) => {}
         }
         tally.concluded += 1;
     }

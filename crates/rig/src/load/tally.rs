@@ -42,6 +42,8 @@ pub struct Tally {
     /// The rows that expired and were signed again.
     signed_again: HashSet<Slot>,
     pub unconfirmed: Vec<Unconfirmed>,
+    /// By prospect: the payments that a block could hold, and that had no outcome when the run wound down.
+    pub given_up: [Vec<(Slot, Transfer)>; 3],
     pub sent: u64,
     pub concluded: u64,
     pub certified: u64,
@@ -68,6 +70,7 @@ impl Tally {
             unrefused_repeats: HashMap::default(),
             signed_again: HashSet::default(),
             unconfirmed: Vec::new(),
+            given_up: Default::default(),
             sent: 0,
             concluded: 0,
             certified: 0,

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{OnceLock, atomic::{AtomicBool, Ordering}}, time::Instant,
 };
 
 use axum::{
@@ -19,7 +19,7 @@ use tollway_rig::{
     audit,
     folder::Folder,
     funding::Funding,
-    limits::JUNK_WAIT,
+    limits::{JUNK_WAIT, QUIET, WIND_DOWN},
     load::{Options, load},
     local::Setup,
     outcomes::{self, Outcome},
@@ -55,6 +55,20 @@ async fn liar(State(api): State<String>, headers: HeaderMap, body: Bytes) -> Res
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     http.post(format!("{api}/v1/transfers")).headers(headers).body(body).send().await.unwrap();
     (StatusCode::TOO_MANY_REQUESTS, Json(Problem::new(Code::Overloaded, 500))).into_response()
+}
+
+static FIRST_REFUSED_AT: OnceLock<Instant> = OnceLock::new();
+
+/// Refuses everything until the run has wound down, and then passes requests on to the node at `api`.
+async fn recovering(State(api): State<String>, headers: HeaderMap, body: Bytes) -> Response {
+    if FIRST_REFUSED_AT.get_or_init(Instant::now).elapsed() < QUIET + WIND_DOWN {
+        let problem = Problem::new(Code::Overloaded, 500);
+        return (StatusCode::TOO_MANY_REQUESTS, Json(problem)).into_response();
+    }
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.post(format!("{api}/v1/transfers")).headers(headers).body(body);
+    let response = request.send().await.unwrap();
+    (response.status(), response.bytes().await.unwrap()).into_response()
 }
 
 /// A copy of the network's folder whose only node is the proxy.
@@ -108,4 +122,15 @@ async fn a_row_that_a_liar_refuses_and_has_ordered_is_not_called_refused() {
     let ledger = audit::fetch(site.network.probe(0), &out, None).await.unwrap();
     let verdict = audit::audit(site.network.folder(), &out, &ledger).await.unwrap();
     assert!(verdict.is_clean() && verdict.transfers == 1, "{verdict}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_is_paid_if_the_network_recovers_while_its_refusal_awaits_proof() {
+    let site = Site::launch(&Setup::default(), &Funding::uniform(2, 1000)).await;
+    let (trace, out) = (site.trace([row(0, Pay, Terms::new(1, 0, 5, 1))]), site.path("run"));
+    let folder = folder_behind_proxy(&site, post(recovering)).await;
+    load(&folder, &trace, &Options::new(&out)).await.unwrap();
+
+    let outcome = outcomes::read(&out).unwrap().next().unwrap().unwrap().outcome;
+    assert!(matches!(outcome, Outcome::Certified { .. }), "{outcome:?}");
 }
