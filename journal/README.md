@@ -74,6 +74,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |
 | [lying-gateways.md](lying-gateways.md) | How a client tells that a gateway is late, what that costs the gateway, and how a first payment gets past 33 liars |
+| [quickest-gateways.md](quickest-gateways.md) | How the Rust client finds its near gateways, and leaves those that delay it |
 | [client-windows.md](client-windows.md) | The Rust client's one queue, a window for each gateway, and why requests and not a socket carry them |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |

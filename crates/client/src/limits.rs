@@ -81,7 +81,7 @@ pub const INTERVAL_MIN: Duration = Duration::from_millis(160);
 pub const HEDGE_DELAY_INTERVALS: f32 = 2.5;
 
 /// A request is late if one that left this much later was certified this much sooner. Honest gateways
-/// differ by a pause between frames and a few hops. A liar can add twice this to a wait, unnoticed.
+/// differ by a pause between frames and a few hops. A liar can add twice this to a wait without being late.
 pub const SLACK_INTERVALS: f32 = 0.2;
 
 /// The slack grows while most gateways are late. What it has gained decays over about this long.
@@ -126,6 +126,13 @@ pub const PROBE_ROWS: usize = 16;
 /// The rounds that a gateway sits out for each request that it spoils. So a third of the gateways
 /// can spoil one request in about 500, which stays out of the p99.
 pub const PENALTY_ROUNDS: u32 = 256;
+
+/// However light the load, new transfers go to one in so many gateways, and to at least so many.
+pub const PREFERRED_ONE_IN: usize = 5;
+pub const PREFERRED_MIN: usize = 4;
+
+/// A gateway's delay is remembered for about so many of the blocks that it serves.
+pub const DELAY_MEMORY_BLOCKS: u32 = 4;
 
 /// One stumble spoils every request that is under way. This long after the last, they count as one.
 pub const PENALTY_TIME_MAX: Duration = Duration::from_secs(25);

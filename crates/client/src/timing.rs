@@ -12,6 +12,8 @@ pub(crate) struct Timing {
     pub interval: Duration,
     pub hedge_delay: Duration,
     pub slack: Duration,
+    /// The longest that a sound gateway takes over its first answer. It asks a quorum twice an interval.
+    pub acknowledgement: Duration,
 }
 
 impl Timing {
@@ -21,6 +23,7 @@ impl Timing {
             interval,
             hedge_delay: interval.mul_f32(limits::HEDGE_DELAY_INTERVALS),
             slack: interval.mul_f32(limits::SLACK_INTERVALS),
+            acknowledgement: interval.mul_f32(0.5 + limits::SLACK_INTERVALS),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Which gateways get requests: round robin, with a circuit breaker for each. The better half are
-//! always in use.
+//! always sound enough to use, and new transfers go to those of them that [`Delays`] prefers.
 //!
-//! A gateway that loses or delays a request, which another then serves, sits out many rounds. So
+//! A gateway that loses or delays a request, which another then serves, sits out many turns. So
 //! whatever a liar does, and however seldom, it can spoil only a small part of the requests. After
 //! that it gets one transfer as a trial, until it has certified one in time.
 //!
@@ -10,13 +10,14 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::SliceRandom};
+use tollway_protocol::Epoch;
 
-use super::{Kind, RequestId, window::Window};
+use super::{Kind, RequestId, delays::Delays, window::Window};
 use crate::{
     limits::{
-        PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX,
-        QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
-        WINDOW_MEMORY,
+        PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN,
+        PREFERRED_ONE_IN, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS,
+        SLACK_MEMORY, TICK, WINDOW_MEMORY,
     },
     timing::Timing,
 };
@@ -37,7 +38,7 @@ enum Health {
 #[derive(Clone, Copy, Debug, Default)]
 struct Gateway {
     health: Health,
-    /// The rounds that it has yet to sit out, and when it last got more.
+    /// The turns that it has yet to sit out, and when it last got more.
     penalty: u32,
     penalized_at: Duration,
     /// The latest request for which it has been penalized.
@@ -59,6 +60,11 @@ struct Gateway {
 pub(super) struct Gateways {
     timing: Timing,
     gateways: Vec<Gateway>,
+    pub delays: Delays,
+    /// The turns that one spoiled request costs.
+    penalty: u32,
+    /// The transfers that each lane is sure of in a block.
+    lane_part: usize,
     /// Every gateway, from the one whose turn is next. It is shuffled, since liars may be neighbours.
     round: Vec<usize>,
     /// The median of the gateways' `queue_wait`, at the last tick.
@@ -85,7 +91,13 @@ pub(super) struct Turn {
 }
 
 impl Gateways {
-    pub fn new(count: usize, timing: Timing, rng: &mut impl Rng) -> Self {
+    pub fn new(count: usize, epoch: &Epoch, rng: &mut impl Rng) -> Self {
+        let lane_part = epoch.rules().block_transfers_floor as usize / epoch.validators().len();
+        Self::with_lanes(count, Timing::new(epoch.rules()), lane_part.max(1), rng)
+    }
+
+    fn with_lanes(count: usize, timing: Timing, lane_part: usize, rng: &mut impl Rng) -> Self {
+        let penalty = PENALTY_ROUNDS * (count - (count - 1) / 3) as u32;
         let mut round = Vec::from_iter(0..count);
         round.shuffle(rng);
         Self {
@@ -94,6 +106,9 @@ impl Gateways {
                 Gateway { windows: [Window::new(count); 2], ..Gateway::default() };
                 count
             ],
+            delays: Delays::new(count, timing, penalty),
+            penalty,
+            lane_part,
             round,
             queue_wait: Duration::ZERO,
             pace: 0,
@@ -127,10 +142,21 @@ impl Gateways {
         self.gateways.iter().flat_map(|gateway| &gateway.windows).all(Window::is_unused)
     }
 
+    /// How many gateways should share new transfers, beside so many `under_way`: enough that none gets
+    /// more than its lane is sure of. `None` if all should.
+    pub fn wanted(&self, under_way: usize) -> Option<usize> {
+        let certified: f32 = self.gateways.iter().map(|gateway| gateway.pace).sum();
+        let in_a_block = under_way.max(certified as usize / PACE_MEMORY_INTERVALS as usize);
+        let least = (self.count() / PREFERRED_ONE_IN).max(PREFERRED_MIN);
+        let wanted = in_a_block.div_ceil(self.lane_part).max(least);
+        (wanted < self.count() && !self.is_network_full()).then_some(wanted)
+    }
+
     /// `None` while no gateway that is in use has room. Any that is not silent has `room_min`.
     pub fn next_turn(
         &mut self,
         (kind, room_min): (Kind, usize),
+        wanted: Option<usize>,
         may_try: bool,
         now: Duration,
     ) -> Option<Turn> {
@@ -138,19 +164,30 @@ impl Gateways {
             window if window.is_silent() => window.room(now),
             window => window.room(now).max(room_min),
         };
-        self.turn(self.gateways.iter().map(room).collect(), may_try, now)
+        self.turn(self.gateways.iter().map(room).collect(), wanted, may_try, now)
     }
 
     pub fn next_for_scout(&mut self, now: Duration) -> Vec<usize> {
-        self.turn(vec![1; self.count()], false, now).expect("all have room").order
+        self.turn(vec![1; self.count()], None, false, now).expect("all have room").order
     }
 
-    fn turn(&mut self, room: Vec<usize>, may_try: bool, now: Duration) -> Option<Turn> {
+    fn turn(
+        &mut self,
+        room: Vec<usize>,
+        wanted: Option<usize>,
+        may_try: bool,
+        now: Duration,
+    ) -> Option<Turn> {
         // In a full network every transfer waits, so a gateway's room matters more than its record.
         let is_full = self.is_network_full();
+        // Without a block nothing shows that a request is late, so silence must keep more from following it.
+        let silence_max = self.timing.acknowledgement + self.link_patience(now);
+        let penalty = self.penalty;
         let rank = |gateway: &Gateway| {
-            let penalties = gateway.penalty.div_ceil(PENALTY_ROUNDS);
-            let record = if is_full { (0, false) } else { (penalties, now < gateway.rests_until) };
+            let is_silent = gateway.windows[Kind::Submit as usize].silence(now) > silence_max;
+            let rests = is_silent || now < gateway.rests_until;
+            let record =
+                if is_full { (0, false) } else { (gateway.penalty.div_ceil(penalty), rests) };
             (gateway.health.max(Health::Untried), record)
         };
         let usual = self.median(rank);
@@ -162,6 +199,11 @@ impl Gateways {
 
         let is_avoided = |&node: &usize| rank(&self.gateways[node]) > usual;
         let avoided = (0..self.gateways.len()).filter(is_avoided).collect();
+        if let Some(wanted) = wanted {
+            let usable = order.partition_point(|node| !is_avoided(node) && room[*node] > 0);
+            let chosen = self.delays.choose(&order[..usable], wanted);
+            order[..usable].rotate_left(chosen);
+        }
 
         let passed = self.round.iter().position(|&node| node == order[0]).expect("all are in it");
         let mut trial = None;
@@ -172,8 +214,10 @@ impl Gateways {
             if is_due_trial && may_try && trial.is_none() && room[node] > 0 {
                 (trial, gateway.rests_until) = (Some(node), now + self.timing.hedge_delay);
             }
+        }
+        for gateway in &mut self.gateways {
             if now >= gateway.penalized_at + PENALTY_TIME_MAX {
-                gateway.penalty = gateway.penalty.min(PENALTY_ROUNDS);
+                gateway.penalty = gateway.penalty.min(penalty);
             }
             gateway.penalty = gateway.penalty.saturating_sub(1);
         }
@@ -287,7 +331,7 @@ impl Gateways {
     fn penalize(&mut self, node: usize, request: RequestId, now: Duration) {
         let gateway = &mut self.gateways[node];
         if gateway.penalized_for < Some(request) {
-            gateway.penalty = gateway.penalty.saturating_add(PENALTY_ROUNDS);
+            gateway.penalty = gateway.penalty.saturating_add(self.penalty);
             (gateway.penalized_for, gateway.penalized_at) = (Some(request), now);
         }
     }
@@ -312,13 +356,18 @@ mod tests {
     const LATER: Duration = Duration::from_secs(2);
 
     fn gateways(count: usize) -> Gateways {
-        Gateways::new(count, Timing::new(&Rules::default()), &mut ChaCha8Rng::seed_from_u64(0))
+        Gateways::with_lanes(
+            count,
+            Timing::new(&Rules::default()),
+            1,
+            &mut ChaCha8Rng::seed_from_u64(0),
+        )
     }
 
     /// Those that get requests in so many turns, and the trials.
     fn used(gateways: &mut Gateways, turns: u32, now: Duration) -> (Vec<usize>, Vec<usize>) {
         let turns = Vec::from_iter(
-            (0..turns).map(|_| gateways.next_turn((Kind::Submit, 0), true, now).unwrap()),
+            (0..turns).map(|_| gateways.next_turn((Kind::Submit, 0), None, true, now).unwrap()),
         );
         let in_use = BTreeSet::from_iter(turns.iter().map(|turn| turn.order[0]));
         (Vec::from_iter(in_use), turns.iter().filter_map(|turn| turn.trial).collect())

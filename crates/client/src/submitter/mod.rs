@@ -3,11 +3,12 @@
 //! A pending transfer is either in a **request** or in the **queue**. It leaves a request when its node
 //! refuses it, or is late. In that case it is *hedged*: sent to another node as well.
 //!
-//! `queue` says which transfers go next, and `gateways` where. Each gateway has a `window` for the link,
+//! `queue` says which transfers go next, and `gateways` and `delays` where. Each gateway has a `window` for the link,
 //! and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
 //! say when a node is late. `pending` holds the rules for when an outcome is certain.
 
 mod credit;
+mod delays;
 mod events;
 mod gateways;
 mod overtaking;
@@ -82,7 +83,7 @@ impl<T: Ticket> Submitter<T> {
         let (timing, mut rng) =
             (Timing::new(spec.newest_epoch().rules()), ChaCha8Rng::seed_from_u64(seed));
         Self {
-            gateways: Gateways::new(nodes, timing, &mut rng),
+            gateways: Gateways::new(nodes, spec.newest_epoch(), &mut rng),
             overtaking: Overtaking::new(timing, spec.newest_epoch().faults()),
             policy: *policy,
             spec,
@@ -151,6 +152,7 @@ impl<T: Ticket> Submitter<T> {
         let (kind, was_heard) = (request.kind, replace(&mut request.is_heard, true));
         self.gateways.on_answer(request.node);
         if !was_heard {
+            request.heard_at = now.elapsed;
             let window = self.gateways.window(request.node, kind);
             window.on_arrival(request.size, Arrival::Acknowledged, now.elapsed);
             self.gateways.on_round_trip(request.node, request.sent_at, now.elapsed);
@@ -172,10 +174,14 @@ impl<T: Ticket> Submitter<T> {
                 if !request.is_late || self.gateways.is_network_full() {
                     self.gateways.on_certified_in_time(request.node);
                 }
+                let mut own_height = None;
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(key) = request.take(row) else { continue };
                     let Some(transfer) = self.pending.remove(key) else { continue };
                     self.queue.remove(key);
+                    if kind == Kind::Submit && transfer.submissions == 1 {
+                        own_height = Some(position.height);
+                    }
                     self.overtaking.on_certified(
                         request,
                         key,
@@ -187,6 +193,9 @@ impl<T: Ticket> Submitter<T> {
                     }
                     let certificate = certificate.clone();
                     self.actions.push(transfer.done(Outcome::Certified { position, certificate }));
+                }
+                if let Some(height) = own_height {
+                    self.gateways.delays.on_certified(request, height, now.elapsed);
                 }
             }
             Answer::Duplicate { row, holder } => {

@@ -26,6 +26,8 @@ pub(super) struct Request {
     /// Once it is late, it is kept only for any proof that it may yet bring.
     pub is_late: bool,
     pub sent_at: Duration,
+    /// When its first answer came, if it `is_heard`.
+    pub heard_at: Duration,
     /// When it last brought a certificate.
     pub served_at: Option<Duration>,
     /// The earliest of its transfers' deadlines.
@@ -89,6 +91,7 @@ impl Request {
             is_heard: false,
             is_late: false,
             sent_at: now.elapsed,
+            heard_at: now.elapsed,
             served_at: None,
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at: expiries.max().expect("it has a transfer"),

@@ -49,7 +49,12 @@ impl<T: Ticket> Submitter<T> {
         while sent < rows_max && self.queue.len_of(lines) > 0 {
             let may_try = lines == NEW || lines == BACKLOG;
             let needs = (kind, self.rows_past_windows(lines, rows_max));
-            let Some(turn) = self.gateways.next_turn(needs, may_try, now.elapsed) else { break };
+            // A retry goes round all, since the quickest may be the very ones that fail it.
+            let wanted =
+                self.gateways.wanted(self.pending.len()).filter(|_| NEW.contains(&lines[0]));
+            let Some(turn) = self.gateways.next_turn(needs, wanted, may_try, now.elapsed) else {
+                break;
+            };
             let rows = turn.room[turn.order[0]].min(REQUEST_ROWS_MAX).min(rows_max - sent);
             let rows = self.take(now, kind, lines, rows);
             match self.dispatch(now, kind, turn, &rows) {
@@ -167,7 +172,7 @@ impl<T: Ticket> Submitter<T> {
         if kind == Kind::Submit {
             self.overtaking.on_submitted(keys[0], now.elapsed);
         }
-        self.gateways.window(node, kind).on_sent(keys.len());
+        self.gateways.window(node, kind).on_sent(keys.len(), now.elapsed);
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
         let asks_again =
             kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));

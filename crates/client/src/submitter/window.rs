@@ -12,6 +12,8 @@ use crate::limits::{FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, WINDOW_MEMORY, WI
 pub(super) struct Window {
     rows_min: usize,
     unacknowledged: usize,
+    /// When it last had nothing on its way, or last acknowledged something.
+    silent_since: Duration,
     /// The rows that it had acknowledged at `acknowledged_at`. Older ones count less and less.
     acknowledged: f32,
     acknowledged_at: Duration,
@@ -49,7 +51,15 @@ impl Window {
         self.unacknowledged == 0 && !self.is_silent
     }
 
-    pub fn on_sent(&mut self, rows: usize) {
+    /// For how long it has had rows to acknowledge, and acknowledged none.
+    pub fn silence(&self, now: Duration) -> Duration {
+        if self.unacknowledged == 0 { Duration::ZERO } else { now - self.silent_since }
+    }
+
+    pub fn on_sent(&mut self, rows: usize, now: Duration) {
+        if self.unacknowledged == 0 {
+            self.silent_since = now;
+        }
         self.unacknowledged += rows;
     }
 
@@ -58,6 +68,7 @@ impl Window {
         self.is_silent = arrival == Arrival::Lost;
         if arrival == Arrival::Acknowledged {
             (self.acknowledged, self.acknowledged_at) = (self.recent(now) + rows as f32, now);
+            self.silent_since = now;
         }
     }
 

@@ -1,10 +1,11 @@
 //! One submitter among nodes whose every answer a test gives, with blocks of 500 ms.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    Absence, AccountId, Amount, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
+    Absence, AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, SignedTransfer,
+    Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -126,8 +127,13 @@ impl ByHand {
     }
 
     pub fn certify(&mut self, id: RequestId, row: Row) {
-        let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
-        let answer = Answer::Certified { rows: vec![row], positions, certificate };
+        self.certify_in(self.proof.0.height, id, row..row + 1);
+    }
+
+    pub fn certify_in(&mut self, height: Height, id: RequestId, rows: Range<Row>) {
+        let positions = vec![Position { height, ..self.proof.0 }; rows.len()];
+        let certificate = self.proof.1.clone();
+        let answer = Answer::Certified { rows: rows.collect(), positions, certificate };
         self.submitter.on_answer(self.now(), id, answer);
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    AccountId, Amount, Certificate, ChainSpec, Code, Position, SignedTransfer, Timestamp,
+    AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -77,7 +77,7 @@ pub struct Model {
     next_block: Vec<(usize, Queued)>,
     /// By when they are released: transfers on their way to a node's queue, and certificates.
     held: BTreeMap<usize, Vec<(usize, Queued)>>,
-    held_certificates: BTreeMap<usize, Vec<Queued>>,
+    held_certificates: BTreeMap<usize, Vec<(Height, Queued)>>,
     /// By node: how many submissions it has had.
     requests: Vec<usize>,
     /// When each look-up ends, with its client.
@@ -163,11 +163,14 @@ impl Model {
             for (node, queued) in take(&mut self.next_block) {
                 let ms =
                     if let Gateway::HoldCertificates(ms) = self.gateways[node] { ms } else { 0 };
-                self.held_certificates.entry(self.now_ms + ms).or_default().push(queued);
+                let height = Height(self.now_ms as u64 / 500);
+                self.held_certificates.entry(self.now_ms + ms).or_default().push((height, queued));
             }
         }
-        for (client, id, row) in self.held_certificates.remove(&self.now_ms).unwrap_or_default() {
-            let (positions, certificate) = (vec![self.proof.0], self.proof.1.clone());
+        let released = self.held_certificates.remove(&self.now_ms).unwrap_or_default();
+        for (height, (client, id, row)) in released {
+            let positions = vec![Position { height, ..self.proof.0 }];
+            let certificate = self.proof.1.clone();
             let answer = Answer::Certified { rows: vec![row], positions, certificate };
             self.clients[client].on_answer(now, id, answer);
         }

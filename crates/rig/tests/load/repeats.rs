@@ -2,7 +2,11 @@
 
 use std::{
     fs,
-    sync::{OnceLock, atomic::{AtomicBool, Ordering}}, time::Instant,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Instant,
 };
 
 use axum::{

@@ -1,0 +1,116 @@
+//! Which of the sound gateways get new transfers: the quickest, and as many as the load needs.
+//!
+//! Waits vary by a block with the moment of sending, so a gateway is compared with the others in the
+//! same block. Its *delay* has two parts. Both rest on verified certificates, which nobody can make early.
+//!
+//! - On the way in, it has *held* a request that missed a block which a later request caught.
+//! - On the way back, its *lag* is how long after a block's first certificate its own come.
+//!
+//! A slower gateway waits between its turns in proportion to its delay. So there is no limit for a liar
+//! to stay just inside, and a far gateway gets enough requests to show when it has become the better one.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tollway_protocol::Height;
+
+use super::request::Request;
+use crate::{limits::DELAY_MEMORY_BLOCKS, timing::Timing};
+
+pub(super) struct Delays {
+    timing: Timing,
+    /// The turns that a delay of the whole slack costs. A longer one makes a request late.
+    turns_a_slack: u32,
+    /// The last few that brought certificates, oldest first.
+    blocks: VecDeque<Block>,
+    gateways: Vec<Gateway>,
+    turn: u64,
+}
+
+struct Block {
+    height: Height,
+    first_certified_at: Duration,
+    /// When the last request that caught it was sent.
+    last_sent_at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Gateway {
+    last_turn: u64,
+    /// The longest that it is known to have held a request. That fades with each block that it serves.
+    /// It is no average, since only the requests that leave just before a block can show it.
+    held: Duration,
+    /// Its lag in the last block that it served, and a moving average of those before.
+    last_lag: Option<(Height, Duration)>,
+    earlier_lag: Duration,
+}
+
+impl Delays {
+    pub fn new(gateways: usize, timing: Timing, turns_a_slack: u32) -> Self {
+        let gateways = vec![Gateway::default(); gateways];
+        Self { timing, turns_a_slack, blocks: VecDeque::new(), gateways, turn: 0 }
+    }
+
+    /// Only for transfers that were submitted once. Others may have been ordered through another gateway.
+    pub fn on_certified(&mut self, request: &Request, height: Height, now: Duration) {
+        let Request { node, sent_at, heard_at, .. } = *request;
+        if self.blocks.back().is_none_or(|last| last.height < height) {
+            if self.blocks.len() == DELAY_MEMORY_BLOCKS as usize {
+                self.blocks.pop_front();
+            }
+            self.blocks.push_back(Block { height, first_certified_at: now, last_sent_at: sent_at });
+        }
+        // A request that was sent after its block had come only repeated an earlier payment.
+        let is_own = |block: &Block| block.height == height && sent_at <= block.first_certified_at;
+        let Some(index) = self.blocks.iter().position(is_own) else { return };
+        let (block, gateway) = (&mut self.blocks[index], &mut self.gateways[node]);
+        block.last_sent_at = block.last_sent_at.max(sent_at);
+
+        // A certificate waits for the acknowledgement. If that came after the block, it shows only a least lag.
+        let acknowledged_at = heard_at.min(sent_at + self.timing.acknowledgement);
+        let lag = now - acknowledged_at.max(block.first_certified_at);
+        if acknowledged_at <= block.first_certified_at || lag > gateway.lag() {
+            gateway.note_lag(height, lag.min(self.timing.slack));
+        }
+        if let Some(missed) = index.checked_sub(1) {
+            let held = self.blocks[missed].last_sent_at.saturating_sub(sent_at);
+            gateway.held = gateway.held.max(held.min(self.timing.slack));
+        }
+    }
+
+    /// The index of the first of `nodes` that is due a turn. The quickest so many `wanted` always are.
+    pub fn choose(&mut self, nodes: &[usize], wanted: usize) -> usize {
+        let mut delays = Vec::from_iter(nodes.iter().map(|&node| self.gateways[node].delay()));
+        let usual = *delays.select_nth_unstable(wanted.clamp(1, nodes.len()) - 1).1;
+        let is_due = |&node: &usize| {
+            let gateway = &self.gateways[node];
+            let slacks = gateway.delay().saturating_sub(usual).div_duration_f64(self.timing.slack);
+            self.turn - gateway.last_turn >= (f64::from(self.turns_a_slack) * slacks) as u64
+        };
+        let index = nodes.iter().position(is_due).expect("the quickest is always due");
+        self.gateways[nodes[index]].last_turn = self.turn;
+        self.turn += 1;
+        index
+    }
+}
+
+impl Gateway {
+    /// The slowest certificate of a block counts, so a liar cannot hide it among quick ones.
+    fn note_lag(&mut self, height: Height, lag: Duration) {
+        match &mut self.last_lag {
+            Some((last, slowest)) if *last >= height => return *slowest = lag.max(*slowest),
+            Some(_) => self.earlier_lag = self.lag(),
+            None => self.earlier_lag = lag,
+        }
+        self.last_lag = Some((height, lag));
+        self.held -= self.held / DELAY_MEMORY_BLOCKS;
+    }
+
+    fn lag(&self) -> Duration {
+        let (_, last) = self.last_lag.unwrap_or_default();
+        (self.earlier_lag * (DELAY_MEMORY_BLOCKS - 1) + last) / DELAY_MEMORY_BLOCKS
+    }
+
+    fn delay(&self) -> Duration {
+        self.held + self.lag()
+    }
+}

@@ -1,0 +1,195 @@
+//! One client among 100 gateways in five sites, in simulated time, with blocks of 500 ms.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use tollway_client::submitter::{End, Kind, RequestId};
+use tollway_protocol::{Height, stream::Row};
+
+use self::Conduct::*;
+use crate::by_hand::{ByHand, Sent};
+
+const GATEWAYS: usize = 100;
+const BLOCK_MS: u64 = 500;
+const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+    [0, 10, 20, 25, 30],
+    [10, 0, 15, 20, 25],
+    [20, 15, 0, 10, 20],
+    [25, 20, 10, 0, 15],
+    [30, 25, 20, 15, 0],
+];
+
+/// The client is handed so many fares every 2 ms.
+const FARES_A_TICK: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Conduct {
+    Honest,
+    Dead,
+    Paused,
+    Drop,
+    /// Holds one request in so many, for so many ms on the way in and on the way back.
+    Hold {
+        one_in: u32,
+        ms: [u64; 2],
+    },
+}
+
+enum Reply {
+    Unreachable,
+    Accepted,
+    Certified(Height, Vec<u32>),
+}
+
+struct Sites {
+    client: ByHand,
+    site: usize,
+    /// Gateways are dealt over the sites in turn.
+    conduct: [Conduct; GATEWAYS],
+    /// No block is cut in this time.
+    gap_ms: Range<u64>,
+    /// By fare: when it was offered, and certified.
+    fares: Vec<(u64, Option<u64>)>,
+    /// By gateway: the rows that it has been sent.
+    rows: [usize; GATEWAYS],
+    replies: BTreeMap<u64, Vec<(RequestId, Reply)>>,
+    rng: ChaCha8Rng,
+}
+
+impl Sites {
+    fn new(site: usize) -> Self {
+        Self {
+            client: ByHand::knowing(GATEWAYS, GATEWAYS as u16, site as u64),
+            site,
+            conduct: [Honest; GATEWAYS],
+            gap_ms: 0..0,
+            fares: Vec::new(),
+            rows: [0; GATEWAYS],
+            replies: BTreeMap::new(),
+            rng: ChaCha8Rng::seed_from_u64(site as u64),
+        }
+    }
+
+    fn run(&mut self, ms: u64, fares_a_tick: u32) {
+        for _ in 0..ms {
+            let now_ms = self.client.ms;
+            if now_ms.is_multiple_of(2) && fares_a_tick > 0 {
+                let first = self.fares.len() as u32;
+                self.client.hand_over(Kind::Submit, first..first + fares_a_tick, now_ms + 25_000);
+                self.fares.extend((0..fares_a_tick).map(|_| (now_ms, None)));
+            }
+            for (id, reply) in self.replies.remove(&now_ms).unwrap_or_default() {
+                match reply {
+                    Reply::Unreachable => self.client.end(id, End::Unreachable),
+                    Reply::Accepted => self.client.accept(id),
+                    Reply::Certified(height, fares) => {
+                        self.client.certify_in(height, id, 0..fares.len() as Row);
+                        self.client.end(id, End::Finished);
+                        for fare in fares {
+                            self.fares[fare as usize].1.get_or_insert(now_ms);
+                        }
+                    }
+                }
+            }
+            self.client.step_by(1).into_iter().for_each(|sent| self.serve(sent));
+        }
+    }
+
+    fn serve(&mut self, Sent { id, node, fares, .. }: Sent) {
+        let (now_ms, hop_ms) = (self.client.ms, ROUND_TRIPS_MS[self.site][node % 5] / 2);
+        self.rows[node] += fares.len();
+        let mut reply = |ms, reply| self.replies.entry(ms).or_default().push((id, reply));
+        // A gateway asks a quorum every 250 ms, and only then says that it has accepted anything.
+        let accepted_ms = now_ms + 2 * hop_ms + self.rng.random_range(25..275);
+        let [in_ms, back_ms] = match self.conduct[node] {
+            Dead => return reply(now_ms + 2 * hop_ms, Reply::Unreachable),
+            Paused => return,
+            Drop => return reply(accepted_ms, Reply::Accepted),
+            Hold { one_in, ms } if self.rng.random_ratio(1, one_in) => ms,
+            Hold { .. } | Honest => [0, 0],
+        };
+        let leaders_site = (now_ms / 8000 % 5) as usize;
+        let to_leader_ms =
+            self.rng.random_range(2..10) + ROUND_TRIPS_MS[node % 5][leaders_site] / 2;
+        let mut cut_ms = (now_ms + hop_ms + in_ms + to_leader_ms).next_multiple_of(BLOCK_MS);
+        if self.gap_ms.contains(&cut_ms) {
+            cut_ms = self.gap_ms.end;
+        }
+        let certified_ms = accepted_ms.max(cut_ms + commit_ms(node, cut_ms) + back_ms + hop_ms);
+        reply(accepted_ms, Reply::Accepted);
+        reply(certified_ms, Reply::Certified(Height(cut_ms / BLOCK_MS), fares));
+    }
+
+    /// The waits of the fares that were offered from `from_ms` on, in order.
+    fn waits(&mut self, from_ms: u64) -> Vec<u64> {
+        self.run(5000, 0);
+        let judged = self.fares.iter().filter(|fare| fare.0 >= from_ms);
+        let mut waits = Vec::from_iter(judged.map(|&(offered, done)| done.unwrap() - offered));
+        waits.sort_unstable();
+        waits
+    }
+}
+
+/// From a cut to its commit at a gateway. One machine in eleven is slow, and any may stumble.
+fn commit_ms(node: usize, cut_ms: u64) -> u64 {
+    let mut rng = ChaCha8Rng::seed_from_u64(cut_ms + node as u64);
+    let is_slow = node.is_multiple_of(11) || rng.random_ratio(1, 50);
+    70 + rng.random_range(0..if is_slow { 60 } else { 10 })
+}
+
+fn p99(waits: &[u64]) -> u64 {
+    waits[waits.len() * 99 / 100]
+}
+
+/// The first 33 by number, or the client's own site and then the next.
+fn third(is_nearest: bool) -> Vec<usize> {
+    let mut nodes = Vec::from_iter(0..GATEWAYS);
+    nodes.sort_by_key(|&node| if is_nearest { node % 5 } else { node });
+    nodes[..33].to_vec()
+}
+
+#[test]
+fn a_client_keeps_to_near_and_quick_gateways() {
+    for site in 0..5 {
+        let mut sites = Sites::new(site);
+        sites.run(23_000, FARES_A_TICK);
+        let near = sites.rows.iter().skip(site).step_by(5).sum::<usize>() * 100 / sites.fares.len();
+        let busiest = sites.rows.iter().max().unwrap() * 1000 / sites.fares.len();
+        let p99 = p99(&sites.waits(3000));
+        println!("site {site}: p99 {p99} ms, {near}% near, {busiest} in 1,000 to the busiest");
+        // All in turn give 601 ms or more.
+        assert!(p99 <= 595 && near >= 60 && busiest <= 50, "site {site}");
+    }
+}
+
+#[test]
+fn a_third_of_the_gateways_cost_little_from_three_seconds_after_they_turn() {
+    let holds = [[70, 70], [70, 0], [0, 70], [30, 30]].map(|ms| Hold { one_in: 1, ms });
+    let others = [Hold { one_in: 4, ms: [70, 70] }, Dead, Paused, Drop];
+    for conduct in holds.into_iter().chain(others) {
+        for is_nearest in [false, true] {
+            let mut sites = Sites::new(0);
+            sites.run(3000, FARES_A_TICK);
+            third(is_nearest).into_iter().for_each(|node| sites.conduct[node] = conduct);
+            sites.run(30_000, FARES_A_TICK);
+            let (worst, p99) = (*sites.waits(0).last().unwrap(), p99(&sites.waits(6000)));
+            println!("{conduct:?}, the nearest: {is_nearest}: p99 {p99} ms, the worst {worst} ms");
+            assert!(p99 <= 615 && worst <= 2000, "{conduct:?}, the nearest: {is_nearest}");
+        }
+    }
+}
+
+#[test]
+fn gateways_that_pause_with_the_leader_are_left_before_the_next_block() {
+    for conduct in [Honest, Dead, Paused] {
+        let mut sites = Sites::new(0);
+        sites.run(3100, FARES_A_TICK);
+        third(false).into_iter().for_each(|node| sites.conduct[node] = conduct);
+        sites.gap_ms = 3100..4500;
+        sites.run(5000, FARES_A_TICK);
+        let slow = sites.waits(0).into_iter().filter(|&wait| wait > 1000).count();
+        let slow_ms = slow as u32 * 2 / FARES_A_TICK;
+        println!("{conduct:?}: {slow_ms} ms of traffic waited over 1 s");
+        assert!(slow_ms <= 600, "{conduct:?}");
+    }
+}
