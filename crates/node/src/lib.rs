@@ -1,6 +1,7 @@
 //! A Tollway node: a validator, or a follower if its identity is not in genesis.
 
 mod chain;
+mod commit_path;
 mod consensus;
 mod disk;
 mod disk_waits;

@@ -12,7 +12,10 @@ use prometheus_client::metrics::{
 use tollway_core::chain::{Chain, Commit, Update};
 use tollway_protocol::Timestamp;
 
-use crate::Host;
+use crate::{
+    Host, Watch,
+    commit_path::{CommitPath, Step},
+};
 
 /// Alerts watch these, and see a rise only in a series that was there before it.
 const ALERTED_EVENTS: [&str; 3] = ["divergence", "conflicting_votes_seen", "lane_forged"];
@@ -31,6 +34,8 @@ impl Stages {
 
 #[derive(Clone)]
 pub struct Metrics {
+    host: Host,
+    commit_path: Watch<CommitPath>,
     pub stages: Stages,
     ordered_transfers: Counter,
     pub refused_transfers: Counter,
@@ -68,6 +73,8 @@ impl Metrics {
             events.get_or_create_owned(&[("kind", kind)]);
         }
         Self {
+            host: host.clone(),
+            commit_path: Watch::default(),
             stages: Stages(host.metric("stage_seconds", "Time spent in each stage", stages)),
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
             refused_transfers: counter(
@@ -124,6 +131,11 @@ impl Metrics {
         self.events.get_or_create(&[("kind", kind)]).inc();
     }
 
+    /// Notes that a step towards the commit of this view's block has just ended.
+    pub fn end_step(&self, view: u64, step: Step) {
+        self.commit_path.update(|path| path.note_end(view, step, self.host.clock()));
+    }
+
     /// Notes what one event changed.
     pub fn record_chain(&self, old: &Chain, new: &Chain, update: Option<&Update>, now: Timestamp) {
         let (Some(ordered), Some(executed), Some(settled)) =
@@ -142,7 +154,10 @@ impl Metrics {
         if let Some(Update { commit: Some(Commit { block, .. }), tip, .. }) = update {
             self.ordered_transfers.inc_by(block.header().transfers.into());
             if tip.is_some() {
-                self.stages.observe("block_time_to_commit", now.since(block.header().time));
+                let (view, age) = (block.header().view, now.since(block.header().time));
+                self.stages.observe("block_time_to_commit", age);
+                let steps = self.commit_path.update(|path| path.take(view, age, self.host.clock()));
+                steps.into_iter().for_each(|(stage, took)| self.stages.observe(stage, took));
             }
         }
     }

@@ -19,6 +19,7 @@ use tollway_protocol::{Block, ChainSpec, Hash, SignedChange, Timestamp, decode, 
 use crate::{
     Host, Leaders, Watch,
     chain::ChainHandle,
+    commit_path::Step,
     lanes::Lanes,
     limits,
     metrics::Metrics,
@@ -112,7 +113,7 @@ impl Deriver {
                 Verdict::Abstain(doubt) => return Err(doubt.into()),
                 Verdict::Wait(need) => need,
             };
-            let cut = ballot.cut.clone();
+            let (cut, view) = (ballot.cut.clone(), ballot.cut.view);
             match need {
                 Need::Parent | Need::Commit => self.chain.changed(&chain).await,
                 Need::Batches(parent) => {
@@ -121,6 +122,7 @@ impl Deriver {
                     ballot.named =
                         Some(self.lanes.named(self.leaders.of(cut.view), cut, parent).await);
                     metrics.stages.observe("assemble", host.since(started));
+                    metrics.end_step(view, Step::Batches);
                 }
                 Need::Execution => {
                     self.chain.changed(&chain).await;
@@ -135,6 +137,7 @@ impl Deriver {
                     };
                     ballot.derived = Some(host.compute_on_all_cores(work).await);
                     metrics.stages.observe("derive", host.since(started));
+                    metrics.end_step(view, Step::Derive);
                 }
                 Need::Insertion(valid) => self.chain.apply(Event::Insert(valid, None)).await,
                 Need::Time(early_by) => host.sleep(early_by).await,
@@ -181,6 +184,7 @@ impl Deriver {
         loop {
             let view = cut.view;
             self.metrics.stages.observe("cut_arrives", self.host.now().since(cut.time));
+            self.metrics.end_step(view, Step::Cut);
             let work = async {
                 let mut ballot = Ballot::new(cut);
                 // Whoever votes asks for the verdict again.

@@ -36,7 +36,9 @@ use super::{
     voter::view_timeout,
 };
 use crate::{
-    Runtime, Watch, disk,
+    Runtime, Watch,
+    commit_path::Step,
+    disk,
     leaders::elector,
     limits,
     misbehaviour::{Accusation, Recorder},
@@ -101,6 +103,7 @@ impl Consensus {
             self.peers.clone(),
             self.witness.clone(),
             journal.clone(),
+            self.voter.metrics.clone(),
             spec.epoch_at(ENGINE_START).quorum(),
         );
         holder.start(host);
@@ -205,8 +208,14 @@ impl Adapter {
         self.journal.note_vote_sent();
         oversight.note_vote(vote, voter.host.clock());
         match vote.kind {
-            Kind::Finalize => self.holder.hold(vote.view, bytes),
-            Kind::Notarize => peers.send(to, Channel::Votes, bytes),
+            Kind::Finalize => {
+                voter.metrics.end_step(vote.view, Step::FinalizeVote);
+                self.holder.hold(vote.view, bytes);
+            }
+            Kind::Notarize => {
+                voter.metrics.end_step(vote.view, Step::NotarizeVote);
+                peers.send(to, Channel::Votes, bytes);
+            }
             Kind::Nullify => {
                 oversight.note_nullified(vote.view, voter.host.clock());
                 peers.send(to, Channel::Votes, bytes);
@@ -231,6 +240,7 @@ impl Automaton for Adapter {
             let block = proposer.propose(view, context.parent.1.into()).await?;
             proposer.voter.standing.vouch().await;
             proposer.voter.start_saving(block);
+            proposer.voter.metrics.end_step(view, Step::Proposal);
             Some(block.into())
         })
     }
@@ -249,6 +259,7 @@ impl Automaton for Adapter {
                 Ok(()) => {
                     voter.standing.vouch().await;
                     voter.start_saving(payload.into());
+                    voter.metrics.end_step(view, Step::Proposal);
                     Some(true)
                 }
                 Err(Objection::Abstain(Doubt::Stale)) => pending().await,
@@ -307,6 +318,10 @@ impl Reporter for Adapter {
         }
         let view = activity.view().get();
         let next_view = match &activity {
+            Activity::Notarization(_) => {
+                metrics.end_step(view, Step::Notarization);
+                return Feedback::Ok;
+            }
             Activity::Certification(_) => {
                 holder.announce();
                 view + 1
@@ -316,6 +331,7 @@ impl Reporter for Adapter {
                 Term::of(view).next().first_view()
             }
             Activity::Finalization(finalization) => {
+                metrics.end_step(view, Step::Finalization);
                 finalized.learn(finalization);
                 // A validator that the quorum outran is never asked to certify.
                 let block: Hash = finalization.proposal.payload.into();

@@ -8,8 +8,10 @@ use tollway_protocol::{decode, encode};
 
 use crate::{
     Host, Watch,
+    commit_path::Step,
     disk::stop,
     limits::JOURNAL_SAVED_WITHIN,
+    metrics::Metrics,
     p2p::{Channel, Peers, To},
     sync::Witness,
     vote_store::VoteStore,
@@ -20,16 +22,24 @@ pub struct Holder {
     peers: Peers,
     witness: Witness,
     journal: VoteStore,
-    held: Watch<HeldVotes<Bytes>>,
+    metrics: Metrics,
+    held: Watch<HeldVotes<(u64, Bytes)>>,
     is_word_due: Watch<bool>,
 }
 
 impl Holder {
-    pub fn new(peers: Peers, witness: Witness, journal: VoteStore, quorum: usize) -> Self {
+    pub fn new(
+        peers: Peers,
+        witness: Witness,
+        journal: VoteStore,
+        metrics: Metrics,
+        quorum: usize,
+    ) -> Self {
         Self {
             peers,
             witness,
             journal,
+            metrics,
             is_word_due: Watch::default(),
             held: Watch::new(HeldVotes::new(quorum)),
         }
@@ -44,7 +54,7 @@ impl Holder {
     }
 
     pub fn hold(&self, view: u64, finalize_vote: Bytes) {
-        self.update(|held| held.hold(view, finalize_vote));
+        self.update(|held| held.hold(view, (view, finalize_vote)));
     }
 
     pub fn note_finalized(&self, view: u64) {
@@ -117,9 +127,10 @@ impl Holder {
         }
     }
 
-    fn update(&self, change: impl FnOnce(&mut HeldVotes<Bytes>)) {
+    fn update(&self, change: impl FnOnce(&mut HeldVotes<(u64, Bytes)>)) {
         self.held.update(change);
-        while let Some(vote) = self.held.update(HeldVotes::release) {
+        while let Some((view, vote)) = self.held.update(HeldVotes::release) {
+            self.metrics.end_step(view, Step::Guard);
             self.peers.send(To::All, Channel::Votes, vote);
         }
     }

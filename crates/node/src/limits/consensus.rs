@@ -59,3 +59,6 @@ pub const ACCUSATION_BYTES_MAX: usize = 4096;
 
 /// A validator complains of a leader that was sent a change so many blocks ago, and has recorded none.
 pub const CHANGE_WAIT_BLOCKS_MAX: u64 = 16;
+
+/// How many uncommitted views have the times of their steps kept, for the metrics.
+pub const TIMED_VIEWS_MAX: usize = 16;
