@@ -22,7 +22,10 @@ pub use self::{
     choice::Choice,
     condition::{Activity, Condition},
     conflict::Conflict,
-    fence::{BLANK_TERMS, Fence, FenceAction, FenceEvent, HeldVotes, PeerStatus, VoteGuard},
+    fence::{
+        BLANK_TERMS, Fence, FenceAction, FenceEvent, HeldVotes, PeerStatus, SealedVote, Sealer,
+        VoteGuard,
+    },
     floor::Floor,
     freshness::{Lease, Progress, ReadRound, VotedHeight},
     history::{FillRound, Refill},

@@ -17,7 +17,7 @@ use commonware_macros::select;
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
 use commonware_utils::NonZeroDuration;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 use tollway_core::{
     sync::{Kind, Signed, VoteGuard},
@@ -29,6 +29,7 @@ use tollway_protocol::{EngineFinalization, Hash, VoteScheme};
 use super::{
     ENGINE_START, Oversight, Proposer, Voter,
     holder::Holder,
+    sealing::Sealing,
     signer::{GuardedSigner, guarded, unguarded},
     transport::{channel, channel_through},
     vote_filter::VoteFilter,
@@ -72,6 +73,7 @@ pub struct Consensus {
 struct Adapter {
     consensus: Consensus,
     guard: Watch<VoteGuard>,
+    sealing: Sealing,
     journal: VoteStore,
     holder: Holder,
 }
@@ -97,6 +99,8 @@ impl Consensus {
         self.voter.store.write_ahead();
         let journal = disk::partition(context.child("votes"), Journal::PARTITION);
         let journal = VoteStore::on_disk(journal, self.voter.standing.disk_waits.clone());
+        let (sealing, opened_votes) =
+            Sealing::start(host, self.peers.clone(), self.witness.clone());
         let sum = VoteSum::new(&signer);
         let filter = VoteFilter::new(self.peers.clone());
         let holder = Holder::new(
@@ -109,6 +113,7 @@ impl Consensus {
         holder.start(host);
         let adapter = Adapter {
             consensus: self.clone(),
+            sealing,
             guard: guard.clone(),
             journal: journal.clone(),
             holder,
@@ -147,7 +152,7 @@ impl Consensus {
         let repairs = self.peers.take_inbox(Channel::Repairs);
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
         let certificates = channel(&self.peers, Channel::Certificates, certificates);
-        let votes = self.peers.take_inbox(Channel::Votes);
+        let votes = stream::select(self.peers.take_inbox(Channel::Votes), opened_votes).boxed();
         let votes = filter.screen(host, spec, lanes.view(), votes);
         let (oversight, clock) = (self.oversight.clone(), host.clone());
         let votes = votes.inspect(move |(_, vote)| {
@@ -210,6 +215,7 @@ impl Adapter {
         match vote.kind {
             Kind::Finalize => {
                 voter.metrics.end_step(vote.view, Step::FinalizeVote);
+                self.sealing.send(vote.view, &bytes);
                 self.holder.hold(vote.view, bytes);
             }
             Kind::Notarize => {

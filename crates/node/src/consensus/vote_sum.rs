@@ -39,7 +39,7 @@ impl VoteSum {
             Err(_) => return,
         };
         let bytes = attestation.signature.encode();
-        if let Ok(point) = Signature::uncompress(&bytes)
+        if let Some(point) = self.point(&attestation)
             && let Some(latest) = self.0.lock().get_mut(usize::from(attestation.signer))
         {
             latest[kind] = Some((bytes, point));

@@ -56,9 +56,11 @@ impl Inbound {
         let inbox =
             inbox.filter(move |(peer, bytes)| ready(this.admits(*peer, channel, bytes.len())));
         match channel {
-            Channel::Votes | Channel::Certificates | Channel::Repairs | Channel::Entered => {
-                self.queue(inbox.boxed())
-            }
+            Channel::Votes
+            | Channel::Certificates
+            | Channel::Repairs
+            | Channel::Entered
+            | Channel::SealedVotes => self.queue(inbox.boxed()),
             _ => inbox.boxed(),
         }
     }

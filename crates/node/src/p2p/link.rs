@@ -46,10 +46,12 @@ pub enum Channel {
     Responses,
     /// The view that a validator has entered. Votes to finalize wait for a quorum of these.
     Entered,
+    /// Votes to finalize, each a [`SealedVote`](tollway_core::sync::SealedVote).
+    SealedVotes,
 }
 
 impl Channel {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Votes,
         Self::Certificates,
         Self::Repairs,
@@ -60,15 +62,19 @@ impl Channel {
         Self::Requests,
         Self::Responses,
         Self::Entered,
+        Self::SealedVotes,
     ];
 
     /// Messages from one peer. Far above honest need: a sender drops what is over, and a receiver stops
     /// reading the whole connection until the quota allows more. The transport sizes its queues by the burst.
     pub fn quota(self) -> Quota {
         let (per_second, burst) = match self {
-            Self::Votes | Self::Certificates | Self::Repairs | Self::Cuts | Self::Entered => {
-                (512, 64)
-            }
+            Self::Votes
+            | Self::Certificates
+            | Self::Repairs
+            | Self::Cuts
+            | Self::Entered
+            | Self::SealedVotes => (512, 64),
             Self::Gaps | Self::Forwards => (1024, 64),
             Self::Frames | Self::Requests | Self::Responses => (4096, 256),
         };
@@ -79,7 +85,9 @@ impl Channel {
     /// No honest node sends a longer one.
     pub fn message_bytes_max(self) -> usize {
         match self {
-            Self::Votes | Self::Certificates | Self::Repairs => limits::ENGINE_MESSAGE_BYTES_MAX,
+            Self::Votes | Self::Certificates | Self::Repairs | Self::SealedVotes => {
+                limits::ENGINE_MESSAGE_BYTES_MAX
+            }
             Self::Entered => size_of::<u64>(),
             Self::Cuts => limits::CUT_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::Frames | Self::Forwards => limits::FRAME_BYTES_MAX,
@@ -103,7 +111,8 @@ impl Channel {
             | Self::Repairs
             | Self::Cuts
             | Self::Requests
-            | Self::Entered => true,
+            | Self::Entered
+            | Self::SealedVotes => true,
         }
     }
 }

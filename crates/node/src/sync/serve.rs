@@ -60,7 +60,7 @@ impl Server {
                     let is_voting = freshness.voted.get().get().is_some();
                     Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
                 }
-                Request::EnteredView => witness.answer_entered_view(),
+                Request::EnteredView => witness.answer_entered_view(peer),
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }

@@ -14,7 +14,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
-use tollway_core::term::Term;
+use tollway_core::{sync::SealedVote, term::Term};
 use tollway_node::p2p::{Channel, PeerId, To};
 use tollway_protocol::{Hash, VoteScheme, decode, encode};
 
@@ -87,6 +87,9 @@ impl Tactic for Collusion {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
         remember(liar, channel, &bytes);
+        if channel == Channel::SealedVotes && liar.lies.have_begun.get() {
+            return outbox.send(to, channel, with_false_shares(bytes));
+        }
         // The node counts its own vote, so a certificate from it could stand in for that vote.
         let is_withheld = match channel {
             Channel::Votes | Channel::Certificates | Channel::Entered if is_silent(liar) => true,
@@ -116,10 +119,11 @@ impl Tactic for Collusion {
 
     fn hear(layer: &Arc<Layer<Self>>, _: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         // Otherwise its node would make a finalization of these votes and its own.
-        if channel == Channel::Votes
-            && layer.liar.lies.contains(&Lie::NoFinalize)
-            && matches!(Vote::decode(bytes.clone()), Ok(Vote::Finalize(_)))
-        {
+        let is_finalize = match channel {
+            Channel::Votes => matches!(Vote::decode(bytes.clone()), Ok(Vote::Finalize(_))),
+            other => other == Channel::SealedVotes,
+        };
+        if is_finalize && layer.liar.lies.contains(&Lie::NoFinalize) {
             return false;
         }
         let Some(Ok(whisper)) = bytes.strip_prefix(PASSWORD).map(decode::<Whisper>) else {
@@ -130,6 +134,13 @@ impl Tactic for Collusion {
         whisper.obey(&layer.liar);
         false
     }
+}
+
+/// Every liar does this, whatever its lies. No vote opens in a quorum that counts it, not even its own.
+fn with_false_shares(bytes: Bytes) -> Bytes {
+    let Ok((key, mut sealed)) = decode::<(Hash, SealedVote)>(&bytes) else { return bytes };
+    sealed.shares.fill([0; 2]);
+    encode(&(key, sealed)).into()
 }
 
 /// Liars that lie as leaders do not vote to end one another's terms, so that takes every honest vote.

@@ -150,7 +150,7 @@ impl Wires {
         }
     }
 
-    fn post(&self, from: usize, to: usize, kinds: [Traffic; 3], channel: Channel, bytes: &Bytes) {
+    fn post(&self, from: usize, to: usize, kinds: [Traffic; 4], channel: Channel, bytes: &Bytes) {
         let State { rng, obstacles, bans, sockets, under_way, last_arrivals, downlinks, sent } =
             &mut *self.state.lock();
         let (now, sender) = (self.clock.current(), self.identities[from]);
@@ -195,8 +195,11 @@ impl Outbox for Plug {
         let kind = match vote {
             Some(Act::Notarize { .. }) => Traffic::NotarizeVotes,
             Some(Act::Finalize { .. }) => Traffic::FinalizeVotes,
+            _ if channel == Channel::SealedVotes => Traffic::FinalizeVotes,
             _ => Traffic::All,
         };
+        // Whatever stops votes stops the sealed ones too.
+        let alike = if channel == Channel::SealedVotes { Channel::Votes } else { channel };
         let (from, identities) = (self.process.machine, &self.wires.identities);
         for (machine, peer) in identities.iter().enumerate() {
             let is_addressed = match &to {
@@ -205,7 +208,7 @@ impl Outbox for Plug {
                 To::Some(peers) => peers.contains(peer),
             };
             if is_addressed && *peer != identities[from] {
-                let kinds = [Traffic::All, Traffic::On(channel), kind];
+                let kinds = [Traffic::All, Traffic::On(channel), Traffic::On(alike), kind];
                 self.wires.post(from, machine, kinds, channel, &bytes);
             }
         }

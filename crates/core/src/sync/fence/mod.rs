@@ -8,12 +8,17 @@
 
 mod guard;
 mod held;
+mod sealed;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 
-pub use self::{guard::VoteGuard, held::HeldVotes};
+pub use self::{
+    guard::VoteGuard,
+    held::HeldVotes,
+    sealed::{SealedVote, Sealer},
+};
 use super::{Floor, Signed, VoteLog, limits};
 use crate::{PeerId, term::TermLength};
 

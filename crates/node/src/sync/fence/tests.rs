@@ -394,7 +394,7 @@ fn a_witness_has_entered_the_view_after_a_notarization_only_once_its_block_is_sa
             witness.observe(&Activity::Notarization(bed.notarization(OTHERS, 7001)));
             assert_eq!(witness.entered_view(), expected, "{entries} entries");
             witness.observe(&Activity::Certification(bed.notarization(OTHERS, 7001)));
-            assert!(matches!(witness.answer_entered_view(), Response::EnteredView(7002)));
+            assert!(matches!(witness.answer_entered_view(PeerId(1)), Response::EnteredView(7002)));
         }
     });
 }
@@ -405,7 +405,7 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.saw(&(&bed.finalization(5041, block_in(5041))).into());
         assert!(witness.report(PeerId(1)).has_lost_votes);
-        assert!(matches!(witness.answer_entered_view(), Response::Nothing));
+        assert!(matches!(witness.answer_entered_view(PeerId(1)), Response::Nothing));
         witness.set_floor(Floor::above(5040, TermLength::NODE));
         assert!(witness.report(PeerId(1)).has_lost_votes);
         witness.saw(&(&bed.finalization(5042, block_in(5042))).into());

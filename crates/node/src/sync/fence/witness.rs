@@ -1,6 +1,6 @@
 //! Keeps the certificates that this node sees, and reports them to starting validators.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use commonware_consensus::Viewable;
 use tollway_core::{
@@ -24,6 +24,7 @@ pub struct Witness {
     pub(super) spec: Arc<ChainSpec>,
     seen: Watch<SeenVotes<Arc<Evidence>>>,
     entered_view: Watch<u64>,
+    answers_given: Watch<BTreeMap<PeerId, u64>>,
 }
 
 impl Witness {
@@ -33,7 +34,8 @@ impl Witness {
         let floor = if is_lost { Floor::UNKNOWN } else { Floor::GENESIS };
         let seen =
             Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor));
-        let witness = Self { spec, seen, entered_view: Watch::new(1) };
+        let witness =
+            Self { spec, seen, entered_view: Watch::new(1), answers_given: Watch::default() };
         witness.recall(journal);
         witness
     }
@@ -75,11 +77,18 @@ impl Witness {
     }
 
     /// One that knows that it has lost votes gives no answer, since it may once have said more.
-    pub fn answer_entered_view(&self) -> Response {
+    pub fn answer_entered_view(&self, asker: PeerId) -> Response {
+        // First, so that the answer covers every share that was revealed under the asker's old key.
+        self.answers_given.update(|counts| *counts.entry(asker).or_default() += 1);
         if self.has_lost_votes() {
             return Response::Nothing;
         }
         Response::EnteredView(self.entered_view())
+    }
+
+    /// Each answer gives the asker a new key for its [sealed votes](tollway_core::sync::Sealer).
+    pub fn answers_given(&self, asker: PeerId) -> u64 {
+        self.answers_given.read(|counts| counts.get(&asker).copied().unwrap_or(0))
     }
 
     /// Whether this node may have cast votes that it no longer has, in views still open.

@@ -14,6 +14,7 @@ mod one_fault;
 mod power_cut;
 mod restarts;
 mod scene;
+mod sealed_votes;
 mod shares;
 mod slow_execution;
 mod slow_validators;

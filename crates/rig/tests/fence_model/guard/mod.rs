@@ -13,7 +13,7 @@ use crate::{assert_broken, assert_sound, engine::Engine};
 /// Four validators, of which one loses its disk once.
 fn four(term_length: u64, views: u64) -> Network {
     let engine = Engine { views, term_length, blank_terms: 0 };
-    Network { engine, faults: 1, liars: 0, losses: 1, weakening: None }
+    Network { engine, faults: 1, liars: 0, losses: 1, seals: false, weakening: None }
 }
 
 fn seven(term_length: u64, views: u64) -> Network {
@@ -26,6 +26,13 @@ mod sound {
     #[test]
     fn with_terms_of_one_two_and_three_views() {
         [four(1, 4), four(2, 5), four(3, 5)].into_iter().for_each(assert_sound);
+    }
+
+    #[test]
+    fn when_a_sealed_vote_is_opened_after_its_sender_has_started_again() {
+        assert_sound(Network { seals: true, ..four(2, 4) });
+        assert_sound(Network { seals: true, losses: 2, ..four(2, 3) });
+        assert_sound(Network { seals: true, liars: 1, ..seven(2, 3) });
     }
 
     #[test]
@@ -65,6 +72,11 @@ mod broken {
             assert_caught(NO_CONFLICT, weakening, four(2, 4));
             assert_caught(NO_CONFLICT, weakening, Network { liars: 1, ..seven(2, 3) });
         }
+    }
+
+    #[test]
+    fn by_keeping_the_key_to_a_restarted_validators_sealed_votes() {
+        assert_caught(NO_CONFLICT, KeysKept, Network { seals: true, ..four(2, 4) });
     }
 
     #[test]

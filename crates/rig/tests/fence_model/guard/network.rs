@@ -27,6 +27,8 @@ pub struct Network {
     pub liars: usize,
     /// How many times in all a validator is put back on an old disk, with at most f faulty at a time.
     pub losses: usize,
+    /// Whether the tracked vote may leave sealed, and be opened only after its sender has started again.
+    pub seals: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -49,6 +51,8 @@ pub enum Weakening {
     FirstAnswersCount,
     /// A validator says that it has entered the view after a notarization whose block it lacks.
     EnteredWithoutBlock,
+    /// A validator keeps the key of one whose guard it answers.
+    KeysKept,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,6 +75,8 @@ pub struct Validator {
     pub guard: Option<VoteGuard>,
     /// With [`Weakening::RoundsMixed`], the lowest answer that the sender of that vote has had from it.
     pub answered: Option<u64>,
+    /// It will reveal its share of that vote at some later time. So it cannot have answered the sender.
+    pub reveals_later: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,14 +104,16 @@ pub enum Step {
         vote: Signed,
         signers: u8,
     },
-    /// The validators in `words` have said that they are past the vote's view.
+    /// The validators in `words` have said that they are past the vote's view, or revealed their
+    /// shares of it. Those that are also in `later` have yet to.
     Send {
         who: usize,
         vote: Signed,
         words: u8,
+        later: u8,
     },
     LoseDisk(usize),
-    /// One round of questions, which everyone answers.
+    /// One round of questions, which everyone answers who can.
     Ask(usize),
     /// It enters the first view in which it may notarize, and no longer counts among the f.
     Recover(usize),
@@ -116,8 +124,14 @@ impl Model for Network {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let sound =
-            Validator { health: Health::Sound, view: 1, sent: None, guard: None, answered: None };
+        let sound = Validator {
+            health: Health::Sound,
+            view: 1,
+            sent: None,
+            guard: None,
+            answered: None,
+            reveals_later: false,
+        };
         let mut validators = vec![sound.clone(); self.size() - self.liars];
         validators.resize(self.size(), Validator { health: Health::Lying, view: 0, ..sound });
         vec![State { formed: Certificates::default(), validators, losses: 0, has_just_sent: false }]
@@ -157,11 +171,13 @@ impl Model for Network {
                 members(signers).for_each(|who| self.cast(&mut state.validators[who], vote));
                 state.formed.add(vote.view, vote.kind);
             }
-            Step::Send { who, vote, words } => {
+            Step::Send { who, vote, words, later } => {
                 if vote.kind == Kind::Finalize && !self.is_released(last, vote, words) {
                     return None;
                 }
-                members(words).for_each(|other| self.cast(&mut state.validators[other], vote));
+                members(words & !later)
+                    .for_each(|other| self.cast(&mut state.validators[other], vote));
+                members(later).for_each(|other| state.validators[other].reveals_later = true);
                 let me = &mut state.validators[who];
                 self.cast(me, vote);
                 (me.sent, me.guard) = (Some(vote), None);
@@ -227,9 +243,13 @@ impl Network {
             .iter()
             .filter(|&set| set >> who & 1 == 0 && sizes.contains(&(set.count_ones() as usize)));
         for vote in self.castable(state) {
-            steps.push(Step::Send { who, vote, words: 0 });
+            steps.push(Step::Send { who, vote, words: 0, later: 0 });
             if vote.kind == Kind::Finalize {
-                steps.extend(others.clone().map(|&words| Step::Send { who, vote, words }));
+                for &words in others.clone() {
+                    let may_be_later = if self.seals { words } else { 0 };
+                    let subsets = (0..=may_be_later).filter(|later| later & !words == 0);
+                    steps.extend(subsets.map(|later| Step::Send { who, vote, words, later }));
+                }
             }
         }
     }
@@ -266,8 +286,12 @@ impl Network {
 
     fn ask(&self, state: &mut State, who: usize) {
         let mixes = self.is(Weakening::RoundsMixed) && state.validators[who].sent.is_some();
+        let replaces_keys = !self.is(Weakening::KeysKept) && state.validators[who].sent.is_some();
         let mut answers = Vec::new();
         for (_, other) in state.validators.iter_mut().enumerate().filter(|&(it, _)| it != who) {
+            if replaces_keys && other.reveals_later && other.health != Health::Lying {
+                continue;
+            }
             if mixes {
                 other.answered = Some(other.view.min(other.answered.unwrap_or(u64::MAX)));
             }

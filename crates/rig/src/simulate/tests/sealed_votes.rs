@@ -1,0 +1,70 @@
+//! Votes to finalize that leave sealed, without waiting for the others' word.
+
+use std::time::Duration;
+
+use tollway_node::p2p::Channel;
+use tollway_protocol::Rules;
+
+use super::{calm_network, scene::Scene};
+use crate::{
+    check::Act,
+    simulate::wires::{Group, Obstacle, Traffic},
+};
+
+#[test]
+fn every_block_commits_by_sealed_votes_alone_and_by_held_votes_alone() {
+    for lost in [Channel::Entered, Channel::SealedVotes] {
+        Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+            let turns @ [leader, ..] = scene.by_turn();
+            scene.lose(0, turns, turns, Traffic::On(lost));
+            let goal = scene.height(leader) + 10;
+            assert!(scene.within(11 * world.interval(), || scene.height(leader) >= goal).await);
+            assert_eq!(scene.by_turn(), turns, "without {lost:?}");
+        });
+    }
+}
+
+/// The leader alone sees its block notarized, seals its vote, and is put back on an old disk. It nullifies
+/// that view, and only then do the others cast their votes to finalize.
+#[test]
+fn a_sealed_vote_that_its_sender_has_forgotten_and_voted_against_is_never_opened() {
+    // With k = 0 the others wait long enough for the block.
+    let plan = calm_network(0, Rules { k: 0, ..Rules::default() });
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let [leader, others @ ..] = scene.by_turn();
+        let delay = |from: Group, traffic, ms| {
+            let (to, delay) = (others.into(), Duration::from_millis(ms)..=Duration::from_millis(ms));
+            let obstacle = Obstacle { from, to, traffic, loss: 0.0, delay, keeps_order: false };
+            world.wires.obstruct(0, obstacle);
+        };
+        let (machine, height) = (&world.machines[leader], scene.height(leader) + 1);
+        assert!(scene.within(Duration::from_secs(1), || scene.height(leader) == height).await);
+        world.sleep(Duration::from_millis(50)).await;
+        let copy = machine.process().expect("it runs").disk.lock().image();
+        delay(others.into(), Traffic::NotarizeVotes, 600);
+        scene.lose(0, [leader], others, Traffic::On(Channel::Certificates));
+        world.sleep(world.interval()).await;
+
+        let last_vote = || {
+            let acts = world.record.lock().history.vote_logs[leader].acts.clone();
+            let is_vote = |act: &Act| matches!(act, Act::Notarize { .. } | Act::Nullify { .. });
+            acts.into_iter().map(|(_, act)| act).rfind(is_vote)
+        };
+        let Some(Act::Notarize { view, .. }) = last_vote() else { panic!("it has proposed") };
+        delay([leader].into(), Traffic::On(Channel::Votes), 700);
+        // Its frames would say that it has restarted, and so end its term.
+        scene.lose(0, [leader], others, Traffic::On(Channel::Frames));
+        machine.stop(world, false);
+        machine.start(world, copy);
+        let has_nullified = || last_vote() == Some(Act::Nullify { view });
+        assert!(scene.within(Duration::from_millis(500), has_nullified).await);
+        assert_eq!(scene.height(others[0]), height);
+        assert!(scene.within(Duration::from_secs(1), || scene.height(others[0]) > height).await);
+
+        world.sleep(Duration::from_secs(2)).await;
+        for other in others {
+            let metrics = scene.gateway(other).node.host.metrics_text();
+            assert!(metrics.contains(r#"{kind="conflicting_votes_seen"} 0"#), "it signed twice");
+        }
+    });
+}

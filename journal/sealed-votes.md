@@ -1,0 +1,23 @@
+# Sealed votes
+
+**Problem.** [The vote guard](vote-guard.md) holds each *finalize* until a quorum has entered the next view. That is a fourth message delay in every commit, and with a third down it is one more wait for the slowest voter.
+[Recovery](../docs/recovery.md#sealed-votes) has the rule that was built.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Let the *notarize* vote, or a word sent with it, stand for the word "entered" | Not live. A restarted validator that hears of one such word cannot tell whether it sent *finalize*, so it may not nullify. After a power cut with f down, the view may need that very vote |
+| Send at once after a larger quorum of *notarize* votes | The same, if a lying leader has split the rest. It would also never work with a third down |
+| Send at once, and have receivers hold the vote | A lying receiver keeps the signature, and can later prove a double vote |
+| Encrypt to a threshold key of the committee | It needs a key ceremony at every change of validators, and a pairing for each vote |
+| Each voter deals shares of a key, a view ahead | One more round of n² messages |
+| Shares that come from a key that each pair derives from their identities | **Not safe.** The voter forgets its sealed vote, is told that nobody has passed the view, and nullifies. The others then get the notarization, and their shares open the old vote |
+| **Shares from a key that the holder picks, and replaces when it answers the voter's guard** | Built. The key rides on every sealed vote, so there is no other message and nothing on disk |
+
+The unsafe row was our first design. The model keeps it as the weakening `KeysKept`, and `simulate::tests::sealed_votes` plays it.
+
+**Liars can turn it off.** Shares are not verified, so one false share among the first q spoils the view. Verifying them would take a hash of each share in each vote, which doubles the message.
+It was left out, since liars can already add more than a message delay by withholding votes. Every liar in the rig sends false shares.
+
+**Cost.** A sealed vote has 16 bytes for each of n shares and f extra points, so 2.3 kB among 100. Each validator sends 230 kB a block, which is 1.8 ms of a 1 Gbit/s link. That grows as n², so it is off above 150 validators.
