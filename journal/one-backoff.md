@@ -37,3 +37,26 @@ At a8575f6, before capacity went only to validators that vote, one run each.
 - **The small model's crash** of the leader and the next two, with round trips of 50 ms: the longest commit gap was 1,420 ms, and no other term ended. An earlier version, without the rule for a first block's date, had 1,310 ms and lost two more.
 - **5 liars of 16 that lead first,** at half of capacity: no commit gap was over 2.8 s in nine attacks. The machine had four times as many busy threads as cores, and five attacks missed a p99 of 1 s.
   Two of those missed it by about 50 ms, and gave 608 and 622 ms on quiet cores, with only the liars evicted. The three in which liars cast no votes gave 2.9, 16 and 85 s, and at e9c0747 on quiet cores 712, 617 and 645 ms, with only the liars evicted. `just-in-time` then gave 938 ms.
+
+## One factor
+
+**Problem.** Late fixes had given the long bounds three rules of their own: a second rate of growth, a count of late terms, and restoring a bound that had fallen too far. And among 100, liars that vote only to end terms
+could pause payments for minutes beside one very slow disk, since it took 34 terms to pass 2 s and 34 more to quadruple that.
+
+**Choice.** Every strike multiplies the bound by one factor, which shrinks as f grows. No rule can be quick for a slow disk and cheap for a row of liars, since they look alike. These times are worked out for 100 validators,
+with each term lasting its bound. They were not run.
+
+| | Two rates | One factor, 1.17 |
+|---|---|---|
+| Until the bound is 2 s | 5 s | 12 s |
+| Until it is 8 s | About 210 s | **48 s** |
+| 10 liars in a row | 8 s | **3 s** |
+| All 33 in a row | 67 s | 147 s |
+
+Liars that are drawn at random almost never make a row of ten. Up to 39 validators, the first nine strikes are as they were.
+
+**What failed.** Without skipping steps, three scenes of slow disks failed. Skipping on one slow term, by at most 4, 8 or 16 times, always left one of them failing. So two slow terms in a row still skip.
+
+**A leader was evicted long after a network had slowed.** With syncs of 250 ms, the ninth leader lost its term after 11 to 16 s, in every seed. A term's first block needs about five syncs. A batch that just misses a cut
+needs eight or nine, since it also waits for the next view, and the deadline allowed only an interval for that wait. So some bounds fitted nearly every block. The deadline now allows a raised bound twice.
+We also thought of letting slow commits raise the bound, but a lying leader can make its own commits slow.

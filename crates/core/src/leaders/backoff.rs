@@ -1,120 +1,103 @@
-//! How late a leader may be. The bound grows while terms fail, whatever makes them slow, and falls on a timer.
+//! How late a leader may be. Each failed term is a *strike*, which multiplies the bound by a fixed factor.
+//! Strikes are forgiven one by one, on a timer.
 //!
-//! Each failed term is a *strike*. The first few are free, and the next few raise the bound to about two
-//! seconds. Beyond that it takes f + 1 strikes to quadruple it, so a row of liars cannot buy exponential time.
-//! Steps are skipped only when the honest validators are slow even to end a term.
+//! A failed term may be a liar's, or a sign of a slow network, and no validator can tell which. So the factor is
+//! the compromise: the more liars there can be in a row, the smaller it is.
 
 use std::time::{Duration, SystemTime};
 
 use tollway_protocol::Rules;
 
 use super::limits::{
-    ALLOWANCE, DOUBLINGS_MAX, OVERRUNS_ALLOWED, ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS,
-    STRIKE_LASTS_MAX, STRIKES_FREE, STRIKES_QUICK,
+    ALLOWANCE, GROWTH_MAX, GROWTH_SHORT, OVERRUNS_ALLOWED, ROUND_TRIPS_ALLOWED, STRIKE_FACTOR_MAX,
+    STRIKE_FACTOR_MIN, STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE,
 };
 
 /// How a term failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Failure {
-    /// Votes were still coming after its deadline, so a longer bound might have saved it.
-    Late,
+    /// Votes were still coming after its deadline, so a longer bound might have saved it. It then
+    /// took this `overrun` to end, if that was longer than liars could have made it.
+    Late { overrun: Duration },
     /// Its leader was silent, only others complained, or the votes that it lacked never came.
     Other,
 }
 
 pub(super) struct Backoff {
     allowance: Duration,
-    faults: usize,
-    strikes: Strikes,
+    factor: f64,
+    /// The count after the last strike, and when that was.
+    strikes: u32,
+    struck_at: SystemTime,
     /// How many terms have ended early since a block last committed quickly, if one ever has.
     failed_terms: Option<u32>,
-    /// How many of those were late.
-    late_terms: usize,
-    /// See [`Self::note_overrun`].
+    /// That of the last late term.
     last_overrun: Duration,
-}
-
-#[derive(Clone, Copy)]
-struct Strikes {
-    count: u32,
-    /// How many of those beyond [`STRIKES_QUICK`] double the bound.
-    doubling: u32,
-    /// When the count next falls, and how long after a strike that is.
-    falls_at: SystemTime,
-    lasts: Duration,
-    /// What it last fell from, unless there has been a strike since.
-    fell_from: Option<u32>,
-}
-
-impl Strikes {
-    fn at(mut self, now: SystemTime) -> Self {
-        while self.count > 0 && now >= self.falls_at {
-            if self.fell_from.replace(self.count).is_some() {
-                self.lasts = STRIKE_LASTS;
-            }
-            let halved = self.count.saturating_sub(self.doubling).max(STRIKES_QUICK);
-            self.count = halved.min(self.count - 1);
-            self.falls_at += STRIKE_LASTS;
-        }
-        self
-    }
 }
 
 impl Backoff {
     pub fn new(rules: &Rules, faults: usize, now: SystemTime) -> Self {
         // With k = 0 the leader executes its block before sending it, and then the voters do.
         let execution = if rules.k == 0 { rules.block_interval() } else { Duration::ZERO };
-        let doubling = (faults as u32 + 1).div_ceil(2);
-        let strikes =
-            Strikes { count: 0, doubling, falls_at: now, lasts: STRIKE_LASTS, fell_from: None };
+        // Within its limits, it takes f strikes to reach the longest bound.
+        let factor =
+            GROWTH_MAX.powf(1.0 / faults.max(1) as f64).clamp(STRIKE_FACTOR_MIN, STRIKE_FACTOR_MAX);
+        let allowance = ALLOWANCE + execution;
         Self {
-            allowance: ALLOWANCE + execution,
-            faults,
-            strikes,
+            allowance,
+            factor,
+            strikes: 0,
+            struck_at: now,
             failed_terms: None,
-            late_terms: 0,
             last_overrun: Duration::ZERO,
         }
     }
 
     /// The bound at so many `strikes`, where a quorum answers within `round_trip`.
     pub fn bound(&self, strikes: u32, round_trip: Duration) -> Duration {
-        let quick = strikes.clamp(STRIKES_FREE, STRIKES_QUICK) - STRIKES_FREE;
-        let slow = strikes.min(self.strikes_max()).saturating_sub(STRIKES_QUICK);
-        let doublings = f64::from(slow) / f64::from(self.strikes.doubling);
-        let growth = STRIKE_FACTOR.powi(quick as i32) * doublings.exp2();
-        (self.allowance + round_trip * ROUND_TRIPS_ALLOWED).mul_f64(growth)
+        (self.allowance + round_trip * ROUND_TRIPS_ALLOWED).mul_f64(self.growth(strikes))
+    }
+
+    /// About two seconds. Only late terms on a slow chain raise the bound further.
+    pub fn short_bound(&self, round_trip: Duration) -> Duration {
+        self.bound(0, round_trip).mul_f64(GROWTH_SHORT)
     }
 
     pub fn strikes(&self, now: SystemTime) -> u32 {
-        self.strikes.at(now).count
+        let mut forgiven_at = self.struck_at;
+        let unforgiven = (1..=self.strikes).rfind(|&strike| {
+            forgiven_at += self.lifetime(strike);
+            now < forgiven_at
+        });
+        unforgiven.unwrap_or(0)
     }
 
-    pub fn strike(&mut self, failure: Failure, now: SystemTime) {
-        let mut strikes = self.strikes.at(now);
-        if failure == Failure::Late {
-            self.late_terms += 1;
-        }
-        // Up to f late terms may all be liars'.
-        let is_slow = failure == Failure::Late && self.late_terms > self.faults;
-        if strikes.count >= STRIKES_QUICK && !is_slow {
-            return;
-        }
-        match strikes.fell_from.take() {
-            // The lower bound was too low, so it is tried less often.
-            Some(higher) if higher > STRIKES_FREE && failure == Failure::Late => {
-                (strikes.count, strikes.lasts) = (higher, STRIKE_LASTS_MAX.min(2 * strikes.lasts));
+    /// If two late terms in a row were slow even to end, a view is slower still. The bounds that are too short
+    /// for one are then skipped.
+    pub fn strike(&mut self, failure: Failure, round_trip: Duration, now: SystemTime) {
+        let (mut ceiling, mut needed) = (GROWTH_SHORT, Duration::ZERO);
+        if let Failure::Late { overrun } = failure {
+            needed =
+                overrun.min(std::mem::replace(&mut self.last_overrun, overrun)) * OVERRUNS_ALLOWED;
+            if !self.is_chain_quick() || !needed.is_zero() {
+                (ceiling, self.failed_terms) = (GROWTH_MAX, None);
             }
-            _ => strikes.count = self.strikes_max().min(strikes.count + 1),
         }
-        self.strikes = Strikes { falls_at: now + strikes.lasts, ..strikes };
+        let mut strikes = self.strikes(now);
+        while self.growth(strikes) < ceiling {
+            strikes += 1;
+            (self.strikes, self.struck_at) = (strikes, now);
+            if self.bound(strikes, round_trip) >= needed {
+                break;
+            }
+        }
     }
 
     /// A block has committed so long after its date. If a short bound would do for that, the bound stops growing.
     /// It does not fall, or liars could bring that about by voting once.
     pub fn note_commit(&mut self, age: Duration, round_trip: Duration) {
-        if age < self.bound(STRIKES_QUICK, round_trip) / 2 {
-            (self.failed_terms, self.late_terms) = (Some(0), 0);
+        if age < self.short_bound(round_trip) / 2 {
+            self.failed_terms = Some(0);
         }
     }
 
@@ -127,25 +110,14 @@ impl Backoff {
         self.failed_terms.is_some_and(|terms| terms < STRIKES_FREE)
     }
 
-    /// A term ended so long after its first deadline and a grace, with nothing committed. Zero if it did commit.
-    ///
-    /// Every honest validator complains of such a term, so liars cannot put off its end. If two in a row were slow
-    /// to end, a view is slower still, and the bounds that are too short for one need not be tried.
-    pub fn note_overrun(&mut self, overrun: Duration, round_trip: Duration, now: SystemTime) {
-        let needed =
-            overrun.min(std::mem::replace(&mut self.last_overrun, overrun)) * OVERRUNS_ALLOWED;
-        self.strikes = self.strikes.at(now);
-        while self.strikes.count < self.strikes_max()
-            && self.bound(self.strikes.count, round_trip) < needed
-        {
-            self.strikes.count += 1;
-            self.strikes.falls_at = now + self.strikes.lasts;
-            (self.failed_terms, self.late_terms) = (None, self.faults + 1);
-        }
+    fn growth(&self, strikes: u32) -> f64 {
+        self.factor.powf(strikes.saturating_sub(STRIKES_FREE).into()).min(GROWTH_MAX)
     }
 
-    fn strikes_max(&self) -> u32 {
-        STRIKES_QUICK + DOUBLINGS_MAX * self.strikes.doubling
+    /// The bound falls equally fast whatever the factor.
+    fn lifetime(&self, strike: u32) -> Duration {
+        let usual = STRIKE_LASTS.mul_f64(self.factor.log(STRIKE_FACTOR_MAX));
+        usual.max(self.bound(strike, Duration::ZERO) * STRIKE_LASTS_BOUNDS)
     }
 }
 
@@ -153,65 +125,116 @@ impl Backoff {
 mod tests {
     use super::*;
 
-    fn at(minutes: u32) -> SystemTime {
-        SystemTime::UNIX_EPOCH + STRIKE_LASTS * minutes
+    const LATE: Failure = Failure::Late { overrun: Duration::ZERO };
+    const START: SystemTime = SystemTime::UNIX_EPOCH;
+    const ROUND_TRIP: Duration = Duration::from_millis(25);
+
+    /// Terms that each last their bound, and then fail.
+    struct Terms {
+        backoff: Backoff,
+        elapsed: Duration,
     }
 
-    fn after(terms: u32, failure: Failure, faults: usize) -> Backoff {
-        let mut backoff = Backoff::new(&Rules::default(), faults, at(0));
-        (0..terms).for_each(|_| backoff.strike(failure, at(0)));
-        backoff
+    impl Terms {
+        fn new(faults: usize) -> Self {
+            Self {
+                backoff: Backoff::new(&Rules::default(), faults, START),
+                elapsed: Duration::ZERO,
+            }
+        }
+
+        fn bound(&self) -> Duration {
+            self.backoff.bound(self.backoff.strikes(START + self.elapsed), ROUND_TRIP)
+        }
+
+        fn fail(&mut self, count: usize, failure: Failure) {
+            for _ in 0..count {
+                self.elapsed += self.bound();
+                self.backoff.strike(failure, ROUND_TRIP, START + self.elapsed);
+                self.backoff.note_early_end();
+            }
+        }
+    }
+
+    /// Liars that vote only to end terms make each end promptly, however slow the disk that a commit needs.
+    #[test]
+    fn the_bound_comes_to_fit_a_slow_view_within_eight_such_views() {
+        for (faults, view_seconds) in [(1, 8), (10, 8), (33, 2), (33, 8), (33, 25)] {
+            let (mut terms, view) = (Terms::new(faults), Duration::from_secs(view_seconds));
+            while terms.bound() < view {
+                terms.fail(1, LATE);
+                assert!(terms.elapsed < 8 * view, "f = {faults}, views of {view:?}");
+            }
+        }
     }
 
     #[test]
-    fn beyond_two_seconds_it_takes_over_f_late_terms_to_quadruple_the_bound() {
-        for (terms, failure, faults, bound_ms) in [
-            (3, Failure::Late, 1, 150),
-            (9, Failure::Late, 1, 1708),
-            (11, Failure::Late, 1, 6834),
-            (33 + 34, Failure::Late, 33, 6834),
-            (1000, Failure::Late, 33, 27_337),
-            (1000, Failure::Other, 1, 1708),
-        ] {
-            let backoff = after(terms, failure, faults);
-            let bound = backoff.bound(backoff.strikes(at(0)), Duration::ZERO);
-            assert_eq!(bound.as_millis(), bound_ms, "{terms} terms, {failure:?}, f = {faults}");
+    fn among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes() {
+        for (liars, seconds) in [(10, 3), (33, 147)] {
+            let mut terms = Terms::new(33);
+            terms.fail(liars, LATE);
+            assert_eq!(terms.elapsed.as_secs(), seconds);
         }
     }
 
     #[test]
     fn steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end() {
-        let mut backoff = after(1, Failure::Late, 33);
+        let mut terms = Terms::new(33);
         let strikes = [60_000, 0, 60_000, 30, 1700, 1700].map(|overrun_ms| {
-            backoff.note_overrun(Duration::from_millis(overrun_ms), Duration::ZERO, at(0));
-            backoff.strikes(at(0))
+            terms.fail(1, Failure::Late { overrun: Duration::from_millis(overrun_ms) });
+            terms.backoff.strikes
         });
-        assert_eq!(strikes, [1, 1, 1, 1, 1, 43]);
+        assert_eq!((&strikes[..5], terms.bound().as_millis()), (&[1, 2, 3, 4, 5][..], 7172));
+    }
+
+    #[test]
+    fn only_late_terms_raise_the_bound_beyond_a_few_seconds() {
+        for (failure, faults, bound_ms) in [
+            (Failure::Other, 1, 2562),
+            (Failure::Other, 33, 2790),
+            (LATE, 1, 40_500),
+            (LATE, 33, 40_500),
+        ] {
+            let mut backoff = Backoff::new(&Rules::default(), faults, START);
+            (0..1000).for_each(|_| backoff.strike(failure, ROUND_TRIP, START));
+            let bound = backoff.bound(backoff.strikes(START), ROUND_TRIP);
+            assert_eq!(bound.as_millis(), bound_ms, "{failure:?}, f = {faults}");
+        }
     }
 
     #[test]
     fn liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick() {
-        let mut backoff = after(0, Failure::Late, 3);
+        let mut terms = Terms::new(3);
         for _ in 0..20 {
-            (0..3).for_each(|_| backoff.strike(Failure::Late, at(0)));
-            backoff.note_commit(Duration::from_millis(100), Duration::ZERO);
+            terms.fail(3, LATE);
+            terms.backoff.note_commit(Duration::from_millis(100), ROUND_TRIP);
+            assert!(terms.backoff.strikes <= 9);
         }
-        assert_eq!(backoff.strikes(at(0)), STRIKES_QUICK);
     }
 
     #[test]
-    fn a_long_bound_halves_each_minute() {
-        let backoff = after(33 + 34, Failure::Late, 33);
-        assert_eq!([0, 1, 2, 3, 11].map(|minute| backoff.strikes(at(minute))), [43, 26, 9, 8, 0]);
+    fn a_network_that_stays_slow_loses_under_a_sixth_of_its_time_to_trying_a_lower_bound() {
+        for (faults, view_seconds) in [(1, 2), (1, 12), (33, 2), (33, 12)] {
+            let (mut terms, mut working) = (Terms::new(faults), Duration::ZERO);
+            let view = Duration::from_secs(view_seconds);
+            while terms.elapsed < Duration::from_hours(1) {
+                if terms.bound() < view {
+                    terms.fail(1, LATE);
+                } else {
+                    (terms.elapsed, working) = (terms.elapsed + view, working + view);
+                }
+            }
+            assert!(working > terms.elapsed * 5 / 6, "f = {faults}, views of {view:?}");
+        }
     }
 
     #[test]
-    fn a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long() {
-        let (mut backoff, mut minute) = (after(33 + 34, Failure::Late, 33), 0);
-        for kept_minutes in [1, 2, 4, 8, 8] {
-            minute += kept_minutes;
-            assert_eq!([minute - 1, minute].map(|it| backoff.strikes(at(it))), [43, 26]);
-            backoff.strike(Failure::Late, at(minute));
+    fn a_short_bound_is_back_to_normal_within_seven_minutes() {
+        for faults in [1, 33] {
+            let mut terms = Terms::new(faults);
+            terms.fail(25, Failure::Other);
+            terms.elapsed += Duration::from_mins(7);
+            assert_eq!(terms.bound(), Terms::new(faults).bound());
         }
     }
 }

@@ -26,19 +26,24 @@ pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
 /// So many evictions leave the bound as it is: a short row of liars says nothing about the network.
 pub const STRIKES_FREE: u32 = 3;
 
-/// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all.
-pub const STRIKES_QUICK: u32 = 9;
-pub const STRIKE_FACTOR: f64 = 1.5;
+/// Each further one multiplies the bound: by the most among up to 39 validators, and by the least among over 114.
+pub const STRIKE_FACTOR_MAX: f64 = 1.5;
+pub const STRIKE_FACTOR_MIN: f64 = 1.15;
 
-/// Further strikes double it so many times at most, to about half a minute. No transfer would outlive longer views.
-pub const DOUBLINGS_MAX: u32 = 4;
+/// Any failure raises the bound until it has grown so many times, to about two seconds.
+pub const GROWTH_SHORT: f64 = 11.39;
+
+/// That is about half a minute. No transfer would outlive longer views.
+pub const GROWTH_MAX: f64 = 180.0;
 
 /// Ending a term takes one sync and one round of votes. A commit takes about so many times that.
 pub const OVERRUNS_ALLOWED: u32 = 4;
 
-/// The bound falls by a step after each such span without a strike. The span grows while those steps fail.
+/// The bound falls by a third in each such span without a strike.
 pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
-pub const STRIKE_LASTS_MAX: Duration = Duration::from_secs(8 * 60);
+
+/// A strike also lasts at least so many bounds, since a network that stays slow loses a term when it is forgiven.
+pub const STRIKE_LASTS_BOUNDS: u32 = 16;
 
 /// How many of the terms that ended early are remembered for operators.
 pub const ENDINGS_KEPT: usize = 16;

@@ -36,7 +36,7 @@ use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use self::{
     backoff::{Backoff, Failure},
-    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR, STRIKES_QUICK},
+    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR},
 };
 pub use self::{delay::Delay, rest::Rest};
 use crate::{
@@ -217,10 +217,10 @@ impl Watchdog {
         self.keep_beat(facts, bound, now);
         let since = facts.owed.since.min(self.beat.at);
         self.waits.retain(|wait| wait.end > since);
-        let deadline = self.deadline(since, bound, now);
+        let deadline = self.deadline(since, facts, now);
         let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
         // No frame waits for a disk, so however slow views are, a dead leader is soon passed over.
-        let frames_bound = bound.min(self.backoff.bound(STRIKES_QUICK, facts.round_trip));
+        let frames_bound = bound.min(self.backoff.short_bound(facts.round_trip));
         let silent_at = heard_at + HEARTBEAT + frames_bound;
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
@@ -279,14 +279,18 @@ impl Watchdog {
     }
 
     /// When work that is owed `since` has to be committed.
-    fn deadline(&self, since: SystemTime, bound: Duration, now: SystemTime) -> SystemTime {
+    fn deadline(&self, since: SystemTime, facts: &Facts, now: SystemTime) -> SystemTime {
+        // A batch that just misses a cut waits a whole view for the next. Unless a raised bound allows for that
+        // too, it can fit most blocks, and still cost a leader its term now and then.
+        let bound = self.bound(facts, now);
+        let view = self.interval.max(bound - self.backoff.bound(0, facts.round_trip));
         // A term's first cut is made before its block's date, and the second only an interval after that date.
         let since = match self.tenure.first_dated {
             Some(date) if since >= self.tenure.leads_from => since.max(date),
             _ => since,
         };
         let after = |start, allowed| start + allowed + self.waited(start, now);
-        after(since, self.interval + bound).max(after(self.tenure.leads_from, bound))
+        after(since, view + bound).max(after(self.tenure.leads_from, bound))
     }
 
     /// How much of the time from `start` this node has waited for its own execution.
@@ -353,29 +357,29 @@ impl Watchdog {
         } else {
             Cause::Abandoned
         };
-        let bound = self.bound(facts, now);
-        self.backoff.note_early_end();
         let was_silent = matches!(old.complaint, Some((Grievance::Silent, _)));
         let missed_by_votes = old.missed_deadline.filter(|_| !was_silent).filter(|&deadline| {
             votes_heard.in_term >= Some(deadline) || votes_heard.after_term >= Some(old.entered_at)
         });
-        match cause {
-            _ if missed_by_votes.is_some() => self.backoff.strike(Failure::Late, now),
+        let failure = match cause {
+            _ if let Some(deadline) = missed_by_votes => {
+                // Liars decide whether there is a grace, and can have others' deadlines be an interval later.
+                let bound = self.bound(facts, now);
+                let overrun = now.duration_since(deadline + bound).unwrap_or_default();
+                let is_slow =
+                    committed_view < old.term.first_view() && overrun > self.interval.max(bound);
+                Some(Failure::Late { overrun: if is_slow { overrun } else { Duration::ZERO } })
+            }
             // A lane that is overdue before any deadline was passed over. A lying gateway can arrange that
             // under a long bound, and must not keep the bound long by it.
-            Cause::Evicted(Some(Grievance::Overdue(_))) if old.missed_deadline.is_none() => {}
-            Cause::Evicted(_) => self.backoff.strike(Failure::Other, now),
-            Cause::Abandoned => {}
+            Cause::Evicted(Some(Grievance::Overdue(_))) if old.missed_deadline.is_none() => None,
+            Cause::Evicted(_) => Some(Failure::Other),
+            Cause::Abandoned => None,
+        };
+        if let Some(failure) = failure {
+            self.backoff.strike(failure, facts.round_trip, now);
         }
-        if committed_view >= old.term.first_view() {
-            self.backoff.note_overrun(Duration::ZERO, facts.round_trip, now);
-        } else if let Some(deadline) = missed_by_votes {
-            // Liars decide whether there is a grace, and can have others' deadlines be an interval later.
-            let overrun = now.duration_since(deadline + bound).unwrap_or_default();
-            let is_slow = overrun > self.interval.max(bound);
-            let overrun = if is_slow { overrun } else { Duration::ZERO };
-            self.backoff.note_overrun(overrun, facts.round_trip, now);
-        }
+        self.backoff.note_early_end();
         if self.endings.len() == ENDINGS_KEPT {
             self.endings.pop_front();
         }

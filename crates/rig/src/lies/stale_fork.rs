@@ -7,10 +7,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_core::{
-    lanes::{Repair, limits::CLOSED_INTERVALS},
-    leaders::limits::STRIKES_QUICK,
-};
+use tollway_core::lanes::{Repair, limits::CLOSED_INTERVALS};
 use tollway_node::{
     Node,
     p2p::{Channel, To},
@@ -18,6 +15,9 @@ use tollway_node::{
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, Timestamp, encode};
 
 use super::{Liar, Lie};
+
+/// How many honest leaders in a row are aimed at.
+const VICTIMS_MAX: usize = 9;
 
 /// A proof that comes too late costs nothing, so each is sent this much sooner until one is passed on.
 const STEP: Duration = Duration::from_millis(2);
@@ -59,7 +59,7 @@ fn send_proof(liar: &Liar, time: Timestamp) {
         header.sign(&liar.spec, &liar.identity)
     };
     // The lane has to stay open for a quorum, so each liar keeps to one of the first leaders.
-    let victims = liar.liars().min(STRIKES_QUICK as usize);
+    let victims = liar.liars().min(VICTIMS_MAX);
     let first_view = super::first_term().first_view();
     let mut leaders = liar.leaders_from(first_view).filter(|it| liar.honest.contains(it));
     let victim = leaders.nth(liar.rank() % victims).expect("every validator leads");

@@ -33,7 +33,8 @@ fn a_sealed_vote_that_its_sender_has_forgotten_and_voted_against_is_never_opened
     Scene::play(plan, async |scene @ Scene(world)| {
         let [leader, others @ ..] = scene.by_turn();
         let delay = |from: Group, traffic, ms| {
-            let (to, delay) = (others.into(), Duration::from_millis(ms)..=Duration::from_millis(ms));
+            let (to, delay) =
+                (others.into(), Duration::from_millis(ms)..=Duration::from_millis(ms));
             let obstacle = Obstacle { from, to, traffic, loss: 0.0, delay, keeps_order: false };
             world.wires.obstruct(0, obstacle);
         };
