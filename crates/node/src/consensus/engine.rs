@@ -29,6 +29,7 @@ use tollway_protocol::{EngineFinalization, Hash, VoteScheme};
 use super::{
     ENGINE_START, Oversight, Proposer, Voter,
     holder::Holder,
+    relay::certificate_receivers,
     sealing::Sealing,
     signer::{GuardedSigner, guarded, unguarded},
     transport::{channel, channel_through},
@@ -151,7 +152,10 @@ impl Consensus {
         };
         let repairs = self.peers.take_inbox(Channel::Repairs);
         let repairs = channel(&self.peers, Channel::Repairs, repairs);
-        let certificates = channel(&self.peers, Channel::Certificates, certificates);
+        let sender = adapter.clone();
+        let send_certificate = move |_, bytes| sender.send_certificate(bytes);
+        let certificates =
+            channel_through(&self.peers, Channel::Certificates, certificates, send_certificate);
         let votes = stream::select(self.peers.take_inbox(Channel::Votes), opened_votes).boxed();
         let votes = filter.screen(host, spec, lanes.view(), votes);
         let (oversight, clock) = (self.oversight.clone(), host.clone());
@@ -205,6 +209,17 @@ impl Consensus {
 }
 
 impl Adapter {
+    /// When a view fails, no number of broken links may keep a validator from learning how it began or ended.
+    fn send_certificate(&self, bytes: Bytes) {
+        let Consensus { peers, oversight, .. } = &self.consensus;
+        let to = if oversight.has_nullified() {
+            To::All
+        } else {
+            To::Some(certificate_receivers(peers))
+        };
+        peers.send(to, Channel::Certificates, bytes);
+    }
+
     fn send_vote(&self, to: To, bytes: Bytes) {
         let vote = Evidence::leading_vote(bytes.clone()).expect("the engine sends votes").signed;
         let Consensus { voter, peers, oversight, .. } = &self.consensus;

@@ -17,6 +17,7 @@ mod deriver;
 mod engine;
 mod holder;
 mod proposer;
+mod relay;
 mod sealing;
 mod signer;
 mod standing;

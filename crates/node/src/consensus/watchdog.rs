@@ -63,6 +63,11 @@ impl Oversight {
         self.alarm.update(|alarm| alarm.nullified = Some((view, now)));
     }
 
+    /// Whether the engine has voted to nullify the view that it is in.
+    pub fn has_nullified(&self) -> bool {
+        self.alarm.read(|alarm| alarm.nullified.is_some_and(|(view, _)| view == alarm.view))
+    }
+
     /// Returns once the engine's timer may fire. The engine sets it anew in each view.
     pub async fn until_may_nullify(self, guard: Watch<VoteGuard>) {
         let view = self.view();

@@ -62,3 +62,6 @@ pub const CHANGE_WAIT_BLOCKS_MAX: u64 = 16;
 
 /// How many uncommitted views have the times of their steps kept, for the metrics.
 pub const TIMED_VIEWS_MAX: usize = 16;
+
+/// A validator sends each certificate to at least so many others. Sending to fewer would save too little.
+pub const CERTIFICATE_RECEIVERS_MIN: usize = 16;
