@@ -8,7 +8,7 @@ use tollway_protocol::{LaneTip, ValidatorIndex};
 use super::{
     Action, Capacity, Claim, Frame, Heard, Lane, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
     claims::Mismatch,
-    limits::{FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
+    limits::{FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
     log::{Slot, Stage},
 };
 use crate::PeerId;
@@ -161,10 +161,10 @@ impl Lanes {
     /// would only get in the votes' way.
     pub(super) fn frame_pause(&self, now: SystemTime) -> Duration {
         let spare = match self.next_block_in(now) {
-            Duration::ZERO => self.limits.interval / 16,
+            Duration::ZERO => self.limits.report_pause().max(self.limits.interval / 16),
             left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
         };
-        (self.limits.tick() + spare).min(FRAME_PAUSE_MAX)
+        (self.limits.tick() + spare).min(self.limits.frame_pause_max())
     }
 
     /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.

@@ -15,7 +15,7 @@ pub const TICK_MAX: Duration = Duration::from_millis(10);
 /// For this long before a block is due, frames go every tick.
 pub const FRAME_RUSH: Duration = Duration::from_millis(65);
 
-/// The longest that a validator holds back news, and the longest that it is silent without any.
+/// The longest that a validator of a small committee holds back news, and the longest that it is silent without any.
 pub const FRAME_PAUSE_MAX: Duration = Duration::from_millis(40);
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
@@ -154,10 +154,15 @@ impl LaneLimits {
         (9 * TICK_A_VALIDATOR * self.lanes as u32).min(self.interval / 4)
     }
 
+    /// The longest pause between frames that have news. Each costs the network n² messages.
+    pub fn frame_pause_max(&self) -> Duration {
+        FRAME_PAUSE_MAX.max(self.report_pause())
+    }
+
     /// How long a node waits for others to vouch for a batch that it has opened. They have to verify it,
     /// wait for a frame, and send that.
     pub fn vouch_patience(&self) -> Duration {
-        self.report_pause() + 3 * FRAME_PAUSE_MAX
+        self.report_pause() + self.frame_pause_max() * 3 / 2 + FRAME_PAUSE_MAX * 3 / 2
     }
 
     /// For this long before its cut, a leader waits for no vouch.
