@@ -111,8 +111,8 @@ impl Lanes {
             lane.log.between(checked, held).find(|slot| matches!(slot.stage, Stage::Opened(_)));
         let unopened = lane.log.next_unchecked(self.accounts);
         // What an honest validator calls ready may be owed, so a leader has to be able to cut it.
-        let is_due = |Slot { tip, .. }: &Slot| match depth {
-            Depth::Reachable(load) if is_on_duty => {
+        let is_due = |Slot { tip, arrived_at, .. }: &Slot| match depth {
+            Depth::Reachable(load) if is_on_duty || self.is_too_late_for_vouches(*arrived_at) => {
                 tip.number <= lane.reach(load)
                     || tip.number <= lane.claims.called_ready(self.epoch.faults() + 1)
             }

@@ -96,6 +96,13 @@ impl Lanes {
         self.is_leading && !left.is_zero() && left <= self.limits.leader_rush()
     }
 
+    /// Whether the next cut may name a batch that arrives at this time, before its vouches can come. Voters would
+    /// then verify it while the commit waits, so they do that at once.
+    pub(super) fn is_too_late_for_vouches(&self, arrived_at: SystemTime) -> bool {
+        let (tick, due) = (self.limits.tick(), self.notarized.began_at + self.limits.interval);
+        self.is_validator() && (due - 4 * tick..due + tick).contains(&arrived_at)
+    }
+
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins
     /// two ticks before the block. Those vouches reach the voters about when the cut does.
     pub(super) fn take_vouches(&mut self, now: SystemTime) -> Vec<Vouch> {
