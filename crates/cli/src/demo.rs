@@ -79,7 +79,7 @@ impl Demo {
                 Payee::Account(rider) => {
                     Some(self.pay(rider, account, amount.saturating_add(rules.fee)))
                 }
-                Payee::New(_) => None,
+                Payee::New(_) | Payee::Terms(_) => None,
             };
             let fares: Vec<_> =
                 self.submit(node, top_ups).await.into_iter().filter_map(fare).collect();

@@ -1,4 +1,4 @@
-//! `tollway export`: one node's ledger as three CSV files.
+//! `tollway export`: one node's ledger as CSV files.
 //!
 //! The balances come first, in one answer from one height. Committed blocks never change, so those
 //! up to that height agree with them however far the chain has moved on.
@@ -11,15 +11,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tollway_client::{Error, Node};
 use tollway_node::process::durable::{NewFile, Readers};
 use tollway_protocol::{
-    Code, Height, Payee, SignedTransfer,
+    Action, Code, Height, HoldId, Payee, Position, Posting, SignedTransfer, Terms,
     api::{Block, Problem},
+    encode,
 };
 
 use crate::{
@@ -36,6 +36,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 const BLOCKS_FILE: &str = "blocks.csv";
 const TRANSFERS_FILE: &str = "transfers.csv";
+const ACTIONS_FILE: &str = "actions.csv";
+const POSTINGS_FILE: &str = "postings.csv";
 const BALANCES_FILE: &str = "balances.csv";
 
 const LAST_RESORT: &str = "If its chain cannot go on, stop it and use `tollway export-state`";
@@ -45,7 +47,8 @@ pub struct Options {
     /// The node's API.
     #[arg(long, value_name = "URL")]
     node: String,
-    /// The folder for blocks.csv, transfers.csv and balances.csv. It must have none of them yet.
+    /// The folder for blocks.csv, transfers.csv, actions.csv, postings.csv and balances.csv. It
+    /// must have none of them yet.
     #[arg(long)]
     out: PathBuf,
     /// The first block.
@@ -71,7 +74,7 @@ pub struct Exported {
 
 #[tokio::main]
 pub async fn run(options: Options) -> Result<Exported> {
-    for name in [BLOCKS_FILE, TRANSFERS_FILE, BALANCES_FILE] {
+    for name in [BLOCKS_FILE, TRANSFERS_FILE, ACTIONS_FILE, POSTINGS_FILE, BALANCES_FILE] {
         let path = options.out.join(name);
         ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
     }
@@ -140,6 +143,10 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
         Table::create(out, BLOCKS_FILE, "height,hash,time_ms,transfers,carried_root,state_root")?;
     let mut transfers_file =
         Table::create(out, TRANSFERS_FILE, "height,index,id,from,to,amount,fee_limit,fee")?;
+    let columns =
+        "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
+    let mut actions_file = Table::create(out, ACTIONS_FILE, columns)?;
+    let mut postings_file = Table::create(out, POSTINGS_FILE, "height,index,from,to,amount")?;
 
     let bar = progress("exporting blocks", last_height.0 + 1 - from);
     let fetch = |height| tokio::spawn(fetch_block(node.clone(), Height(height)));
@@ -159,11 +166,13 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
         let root = root.map(|root| root.to_string()).unwrap_or_default();
         ensure!(is_one_chain, "the node contradicts itself at block {height}");
         writeln!(blocks_file.rows, "{height},{hash},{time_ms},{transfers},{carried_root},{root}")?;
-        transfers_file.rows.write_all(&rows)?;
+        transfers_file.rows.write_all(&rows.transfers)?;
+        actions_file.rows.write_all(&rows.actions)?;
+        postings_file.rows.write_all(&rows.postings)?;
         (previous, total) = (Some(hash), total + u64::from(transfers));
         bar.inc(1);
     }
-    let mut tables = vec![blocks_file, transfers_file];
+    let mut tables = vec![blocks_file, transfers_file, actions_file, postings_file];
     if let Some((_, balances)) = &latest {
         let mut balances_file = Table::create(out, BALANCES_FILE, "account,balance")?;
         for (account, balance) in balances.iter().enumerate() {
@@ -181,11 +190,18 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
     })
 }
 
-/// A block, and its lines of `transfers.csv`.
-async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
+/// One block's lines of each file. A transfer is in `transfers` if it is plain, and otherwise in `actions`.
+#[derive(Default)]
+struct Rows {
+    transfers: Vec<u8>,
+    actions: Vec<u8>,
+    postings: Vec<u8>,
+}
+
+async fn fetch_block(node: Node, height: Height) -> Result<(Block, Rows)> {
     let block = with_retries(|| node.block(height)).await?;
     if block.transfers == 0 {
-        return Ok((block, Bytes::new()));
+        return Ok((block, Rows::default()));
     }
     let transfers = with_retries(|| node.block_transfers(height)).await?;
     ensure!(transfers.len() == block.transfers as usize, "block {height} is cut short");
@@ -196,22 +212,43 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Bytes)> {
             before..before + openings
         }
     };
-    let mut rows = Vec::new();
-    for (index, SignedTransfer { transfer, .. }) in transfers.iter().enumerate() {
-        let to = match transfer.to {
-            Payee::Account(account) => account.0,
-            Payee::New(_) => opened.next().context("more accounts were opened than exist")?,
+    let mut rows = Rows::default();
+    for (index, signed @ SignedTransfer { transfer, .. }) in (0..).zip(&transfers) {
+        let (id, fee_limit) = (transfer.id, transfer.fee_limit);
+        let fee = transfer.fee(node.spec().epoch_at(height).rules());
+        for Posting { from, to, amount } in transfer.payments() {
+            let to = to.map(|to| to.0).or_else(|| opened.next());
+            let to = to.context("more accounts were opened than exist")?;
+            match transfer.action() {
+                None => writeln!(
+                    rows.transfers,
+                    "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}"
+                )?,
+                Some(_) => writeln!(rows.postings, "{height},{index},{from},{to},{amount}")?,
+            }
+        }
+        let Payee::Terms(Terms { reference, action, .. }) = transfer.to else { continue };
+        let (from, signer, amount) = (transfer.from, transfer.signer(), transfer.amount);
+        let hold = match action {
+            Action::Capture { payer, hold, .. } => {
+                Some(HoldId { payer, payee: from, position: hold })
+            }
+            _ => HoldId::of(transfer, Position { height, index }),
         };
-        let (id, from, amount) = (transfer.id, transfer.from, transfer.amount);
-        let (fee_limit, fee) =
-            (transfer.fee_limit, transfer.fee(node.spec().epoch_at(height).rules()));
-        writeln!(rows, "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}")?;
+        let hold = hold.map(String::from).unwrap_or_default();
+        let subject = transfer.subject().map(|account| account.to_string()).unwrap_or_default();
+        let (kind, signed) = (action.kind(), hex::encode(encode(signed)));
+        writeln!(
+            rows.actions,
+            "{height},{index},{id},{from},{kind},{signer},{subject},{amount},{fee_limit},{fee},\
+             {reference},{hold},{signed}"
+        )?;
     }
-    Ok((block, rows.into()))
+    Ok((block, rows))
 }
 
 fn openings(transfers: &[SignedTransfer]) -> u32 {
-    transfers.iter().filter(|signed| matches!(signed.transfer.to, Payee::New(_))).count() as u32
+    transfers.iter().filter(|signed| signed.transfer.opens_account()).count() as u32
 }
 
 /// How many accounts there were before `block`, which opened `opened` more.

@@ -12,7 +12,7 @@ use crate::{
     export::Table,
     output::progress,
     setup::{accounts::EXPORTED_BALANCE, create_folder, is_vacant, write_json},
-    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof},
+    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof, heir},
 };
 
 #[derive(Args)]
@@ -67,9 +67,14 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     let header = format!("key,{EXPORTED_BALANCE},account");
     let mut accounts = Table::create(&out, ACCOUNTS_FILE, &header)?;
     let bar = progress("writing accounts", state.accounts().into());
+    let mut first_keys = Vec::new();
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
-        let row = state.key(account)?.zip(state.balance(account));
-        let (key, balance) = row.expect("every account has a key and a balance");
+        let key = state.key(heir(account, |account| Ok(state.profile(account)?))?)?;
+        let row = key.zip(state.first_key(account)?).zip(state.balance(account));
+        let ((key, first_key), balance) = row.expect("every account has a key and a balance");
+        if key != first_key {
+            first_keys.push((account, first_key));
+        }
         writeln!(accounts.rows, "{key},{balance},{account}")?;
     }
     let (carrier, block) = (carrier.map(Hex), block.map(Hex));
@@ -82,8 +87,17 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     let (network, summary, rules) =
         (spec.id(), *state.summary(), Some(*spec.epoch_at(state.height()).rules()));
     let epochs = spec.boundaries().cloned().map(Hex).collect();
-    let proof =
-        Proof { network, state: summary, carrier, block, leaves_out_transfers, rules, epochs };
+    let proof = Proof {
+        network,
+        state: summary,
+        carrier,
+        block,
+        leaves_out_transfers,
+        rules,
+        epochs,
+        first_keys,
+        profiles: state.prove_profiles().map(Hex),
+    };
     write_json(&out.join(PROOF_FILE), &proof)?;
     accounts.finish()?;
 

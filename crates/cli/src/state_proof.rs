@@ -1,12 +1,14 @@
 //! `proof.json`, which ties exported accounts to the chain that they came from.
 
-use std::{fmt, path::Path};
+use std::{collections::BTreeSet, fmt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tollway_ledger::{Profile, ProvedProfiles};
 use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
-    Boundary, ChainSpec, Finality, Hash, Height, Rules, StateSummary, api::Hex,
+    AccountId, Boundary, ChainSpec, Finality, Hash, Height, PublicKey, Rules, StateSummary,
+    Version, api::Hex,
 };
 
 use crate::{exit::Exit, payments::ended::Included, setup::accounts::Accounts};
@@ -45,6 +47,29 @@ pub struct Proof {
     /// The changes that lead from genesis to those rules.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub epochs: Vec<Hex<Boundary>>,
+    /// The keys that accounts began with, where the list has others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_keys: Vec<(AccountId, PublicKey)>,
+    /// From version 2: what shows which keys those others must be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profiles: Option<Hex<Vec<u8>>>,
+}
+
+/// The account whose present key `account` gets on the next network.
+///
+/// A genesis has no freezes, and a frozen key may be a thief's. So a frozen account goes to its controller.
+pub fn heir(
+    mut account: AccountId,
+    profile: impl Fn(AccountId) -> Result<Profile>,
+) -> Result<AccountId> {
+    let mut passed = BTreeSet::new();
+    while let frozen @ Profile { is_frozen: true, .. } = profile(account)? {
+        if !passed.insert(account) {
+            return Ok(AccountId::FEE_COLLECTOR);
+        }
+        account = frozen.unfreezer();
+    }
+    Ok(account)
 }
 
 #[derive(Serialize)]
@@ -125,8 +150,25 @@ impl Proof {
         self.included(spec)?;
         let in_force = Rules { genesis_fees: None, ..*spec.epoch_at(self.state.height).rules() };
         ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
-        let are_same = accounts.are_those_of(&self.state, spec.genesis());
+        let at_first = accounts.with_keys(&self.first_keys).context("it names unknown accounts")?;
+        let are_same = at_first.are_those_of(&self.state, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
+        let height = self.state.height;
+        if height == Height::GENESIS || spec.version_at(height) < Version::FARES {
+            ensure!(self.first_keys.is_empty(), "no key can have been replaced");
+            return Ok(());
+        }
+        let profiles =
+            self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
+        let profiles = profiles.context("it does not prove the accounts' profiles")?;
+        for account in (0..self.state.accounts).map(AccountId) {
+            let heir = heir(account, |account| Ok(profiles.get(account)))?;
+            let key = profiles.get(heir).key.or(at_first.key(heir));
+            ensure!(
+                accounts.key(account) == key,
+                "{ACCOUNTS_FILE} has another key for account {account}"
+            );
+        }
         Ok(())
     }
 }

@@ -57,7 +57,7 @@ impl Client {
     ) -> Vec<Option<AccountId>> {
         let mut certified = Vec::new();
         for payment in outcomes.iter().filter_map(OrderOutcome::payment) {
-            if matches!(payment.signed.transfer.to, Payee::New(_)) {
+            if payment.signed.transfer.opens_account() {
                 certified.push((payment.position, &payment.certificate));
             }
         }

@@ -140,7 +140,7 @@ impl Client {
         Handle::start(self, policy).open(Kind::Submit, Timeout::PerTransfer(policy.timeout))
     }
 
-    /// A settled balance, verified against genesis. `key` and `spendable` are the node's word.
+    /// A settled balance, verified against genesis. `key`, `spendable` and `profile` are the node's word.
     ///
     /// It is at most k blocks behind any certificate that was held when the call began. Give a
     /// certificate's height as `min_height` to wait for a balance that takes that transfer in.
@@ -200,6 +200,16 @@ impl Client {
         timeout: Duration,
     ) -> Result<api::Account, Error> {
         attested::balance(&self.spec, &self.nodes, account, min_height, timeout).await
+    }
+
+    /// The account after the latest executed block, with its key and its profile, on one node's word.
+    pub async fn account(
+        &self,
+        account: AccountId,
+        timeout: Duration,
+    ) -> Result<api::Account, Error> {
+        let read = |node: Node| async move { node.account(account, Default::default()).await };
+        self.reader.any(timeout, Some(Code::UnknownAccount), read).await
     }
 
     /// How far a transfer has come, verified as [`Node::transfer`] says. It has a receipt only once

@@ -42,6 +42,7 @@ mod bulk;
 mod client;
 mod connections;
 mod error;
+mod fares;
 mod feed;
 mod limits;
 mod node;

@@ -57,7 +57,8 @@ fn execute(criterion: &mut Criterion, genesis: State) {
         "execute",
         |size| block(0, size),
         |block| {
-            let next = states[3].execute(&Rules::default(), &block.iter().collect::<Vec<_>>());
+            let next =
+                states[3].execute(&Rules::default(), time(0), &block.iter().collect::<Vec<_>>());
             states.push_back(next.expect("every account is funded"));
             states.pop_front();
         },
@@ -66,7 +67,8 @@ fn execute(criterion: &mut Criterion, genesis: State) {
 
 fn write_sets(criterion: &mut Criterion, mut state: State) {
     let mut next_pair = |size| {
-        let child = state.execute(&Rules::default(), &block(0, size).iter().collect::<Vec<_>>());
+        let child =
+            state.execute(&Rules::default(), time(0), &block(0, size).iter().collect::<Vec<_>>());
         let parent = std::mem::replace(&mut state, child.expect("every account is funded"));
         (parent, state.clone())
     };
@@ -78,7 +80,9 @@ fn write_sets(criterion: &mut Criterion, mut state: State) {
         (child.write_set(&parent), child.summary().root(), parent)
     };
     by_size(criterion, "adopt", fetched, |(write_set, root, parent)| {
-        parent.adopt(*root, write_set, &|| {}).expect("it is the true one");
+        parent
+            .adopt(Rules::default().version, *root, write_set, &|| {})
+            .expect("it is the true one");
     });
 }
 

@@ -1,26 +1,65 @@
 //! The admission rule. Gateways, proposers and voters all decide by this one function.
+//!
+//! What grants counts only from the base, which is the state after block n - k. What takes away counts at once.
 
-use tollway_protocol::{Amount, Code, Effect, Rules, Timestamp, Transfer, limits::ACCOUNTS_MAX};
+use tollway_protocol::{
+    Action, Amount, Code, Rules, Timestamp, Transfer, Version,
+    limits::{ACCOUNTS_MAX, HOLDS_MAX, TAP_LIFETIME_MAX},
+};
+
+use crate::Profile;
 
 /// What the chain before a transfer in block n says about it. "Before" takes in the block's own
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Facts {
     /// Its own [`Transfer::worst_case_debit`]. That is slow for an opening, so it is found along
     /// with the lookups, on all cores even if one sender fills the block.
     pub debit: Result<Amount, Code>,
     /// How many accounts exist after block n - k.
     pub accounts: u32,
-    /// The sender's balance after block n - k.
-    pub balance: Amount,
-    /// The sender's worst-case debits since block n - k. Credits since then never count.
-    pub reserved: Amount,
     /// The latest expiry of any earlier transfer with this sender and id.
     pub id_taken_until: Option<Timestamp>,
+    pub signer: Party,
+    pub subject: Option<Box<Subject>>,
 }
 
-/// The transfer's worst-case debit if a block of this `time` may hold it, or else the first reason
-/// why not. Only the signature is checked elsewhere.
+/// An account that has signed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Party {
+    /// After block n - k.
+    pub balance: Amount,
+    /// What it had on hold then, and its worst-case debits since. Credits since then never count.
+    pub reserved: Amount,
+    /// How many holds it had open then, and has made since.
+    pub holds: u32,
+    /// Whether it was frozen then, or has been since.
+    pub is_frozen: bool,
+    pub key: KeyStatus,
+}
+
+/// Of the key that a signature is by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum KeyStatus {
+    Current,
+    Replaced,
+    /// For all that is known, it is a stranger's.
+    Unknown,
+}
+
+/// The account that a transfer acts on: the payer of a hold or a tap, the sender of what is declined, or the
+/// one that is controlled.
+#[derive(Clone, Debug)]
+pub(crate) struct Subject {
+    pub party: Party,
+    /// After block n - k.
+    pub profile: Profile,
+    /// Whether a transfer since then has made the same [`Claim`](crate::summary::Claim).
+    pub is_claimed: bool,
+}
+
+/// The signer's worst-case debit if a block of this `time` may hold the transfer, or else the first reason
+/// why not. Only the signatures are checked elsewhere.
 #[inline]
 pub(crate) fn decide(
     rules: &Rules,
@@ -35,29 +74,99 @@ pub(crate) fn decide(
     if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
         return Err(Code::ExpiryTooFar);
     }
-    if transfer.signer().0 >= facts.accounts {
+    if transfer.action().is_some() && rules.version < Version::FARES {
+        return Err(Code::NotEnabled);
+    }
+    if transfer.last_account().0 >= facts.accounts {
         return Err(Code::UnknownAccount);
     }
-    for effect in transfer.effects() {
-        match effect {
-            Effect::Credit { account, .. } if account.0 >= facts.accounts => {
-                return Err(Code::UnknownAccount);
-            }
-            Effect::Open { .. } if facts.accounts >= ACCOUNTS_MAX => {
-                return Err(Code::AccountsFull);
-            }
-            Effect::Debit { .. } | Effect::Credit { .. } | Effect::Open { .. } => {}
-        }
+    if transfer.opens_account() && facts.accounts >= ACCOUNTS_MAX {
+        return Err(Code::AccountsFull);
+    }
+    // Anyone can sign with a key that they name, so this comes before all that tells of an account.
+    let cosigner = facts.subject.as_ref().filter(|_| transfer.cosignatory().is_some());
+    if facts.signer.key == KeyStatus::Unknown
+        || cosigner.is_some_and(|cosigner| cosigner.party.key == KeyStatus::Unknown)
+    {
+        return Err(Code::WrongKey);
     }
     if facts.id_taken_until.is_some_and(|expiry| transfer.overlaps(expiry, rules.lifetime_max())) {
         return Err(Code::Duplicate);
     }
-    // After `Duplicate`, since the same bytes may have been ordered before the fee rose.
+    // The rest is after `Duplicate`, since the same bytes may have been ordered before it came to be so.
     if transfer.fee_limit < transfer.fee(rules) {
         return Err(Code::FeeRaised);
     }
-    match facts.balance.checked_sub(facts.reserved) {
-        Some(available) if debit <= available => Ok(debit),
-        _ => Err(Code::InsufficientReserve),
+    facts.signer.may_sign()?;
+    if let Some(action) = transfer.action() {
+        decide_action(time, transfer, action, facts)?;
     }
+    facts.signer.can_pay(debit).map(|()| debit)
+}
+
+/// What each kind needs besides.
+fn decide_action(
+    time: Timestamp,
+    transfer: &Transfer,
+    action: &Action,
+    facts: &Facts,
+) -> Result<(), Code> {
+    let Some(Subject { party, profile, is_claimed }) = facts.subject.as_deref() else {
+        let is_hold = matches!(action, Action::Hold { .. });
+        return require(!is_hold || (facts.signer.holds as usize) < HOLDS_MAX, Code::TooManyHolds);
+    };
+    let signer = transfer.signer();
+    let is_controller = profile.controller == Some(signer);
+    let control = |is_allowed| {
+        require(is_allowed, Code::NotController)?;
+        require(!is_claimed, Code::ControlPending)
+    };
+    match *action {
+        Action::Capture { hold, .. } => {
+            let hold = profile.holds.iter().find(|open| open.position == hold);
+            let hold =
+                hold.filter(|hold| hold.payee == signer && hold.until >= time && !is_claimed);
+            require(transfer.amount <= hold.ok_or(Code::UnknownHold)?.amount, Code::OverHold)
+        }
+        Action::Tap { counter, valid_until, .. } => {
+            require(!is_claimed && !profile.taps.is_used(counter), Code::TapUsed)?;
+            require(valid_until >= time, Code::TapExpired)?;
+            require(valid_until.since(time) <= TAP_LIFETIME_MAX, Code::TapTooEarly)?;
+            require(profile.taps.is_within_reach(counter), Code::TapTooEarly)?;
+            party.may_sign()?;
+            party.can_pay(transfer.amount)
+        }
+        Action::Decline { .. } => require(party.key == KeyStatus::Current, Code::WrongKey),
+        Action::Freeze { account } => {
+            control(is_controller || (signer == account && profile.unfreezer() != account))
+        }
+        Action::Unfreeze { .. } => control(is_controller),
+        Action::ReplaceKey { account, .. } => control(is_controller || signer == account),
+        Action::SetController { account, .. } => {
+            control(signer == profile.controller.unwrap_or(account))
+        }
+        Action::Pay { .. }
+        | Action::Open { .. }
+        | Action::Split { .. }
+        | Action::Hold { .. }
+        | Action::Cancel => unreachable!("it has no subject"),
+    }
+}
+
+impl Party {
+    #[inline]
+    fn may_sign(&self) -> Result<(), Code> {
+        require(self.key == KeyStatus::Current, Code::WrongKey)?;
+        require(!self.is_frozen, Code::Frozen)
+    }
+
+    #[inline]
+    fn can_pay(&self, debit: Amount) -> Result<(), Code> {
+        require(self.balance.checked_sub(self.reserved) >= Some(debit), Code::InsufficientReserve)
+    }
+}
+
+#[inline]
+fn require(condition: bool, otherwise: Code) -> Result<(), Code> {
+    if condition { Ok(()) } else { Err(otherwise) }
 }

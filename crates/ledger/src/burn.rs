@@ -60,6 +60,7 @@ fn seed(start: u64, transfer: &Transfer) -> u64 {
     let start = match to {
         Payee::Account(to) => mix(start, to.0.into()),
         Payee::New(key) => absorb(start, &key.0),
+        Payee::Terms(_) => mix(start, transfer.last_account().0.into()),
     };
     [from.0.into(), amount.0, fee_limit.0, expires_at.0].into_iter().fold(absorb(start, &id.0), mix)
 }

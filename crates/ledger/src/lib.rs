@@ -2,7 +2,7 @@
 //!
 //! - [`Reserve`] says which transfers a block may hold. The rule itself is in `admission.rs`.
 //! - [`Summary`] and [`LiveIds`] are what the rule needs to know of earlier blocks.
-//! - [`State`] is the balances after a block, and [`State::execute`] gives the next.
+//! - [`State`] is the balances and each [`Profile`] after a block, and [`State::execute`] gives the next.
 //! - [`throttle`] says how large a block the executors can keep up with.
 //!
 //! Large blocks are spread over the caller's rayon pool. No result depends on how.
@@ -12,6 +12,7 @@ pub mod burn;
 mod limits;
 mod live_ids;
 mod prefetch;
+mod profile;
 mod reserve;
 mod state;
 mod summary;
@@ -21,9 +22,11 @@ mod verified;
 
 pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
+pub use profile::{Hold, Profile, Taps};
 pub use reserve::{Admission, Reserve};
 pub use state::{
-    BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, Restore, State,
+    BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, ProvedProfiles,
+    Restore, State,
 };
 pub use summary::Summary;
 pub use throttle::Pace;

@@ -3,13 +3,13 @@
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Code, Effect, Height, Rules, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Signatory, Timestamp, Transfer};
 
 use crate::{
-    LiveIds, Ordered, State, Summary,
-    admission::{Facts, decide},
+    LiveIds, Ordered, Profile, State, Summary,
+    admission::{Facts, KeyStatus, Party, Subject, decide},
     limits::TASK_ITEMS_MIN,
-    summary::{LiveId, Shard, by_sender},
+    summary::{Claim, LiveId, Note, Shard, add_spanning, by_sender, second_account, shard_in},
 };
 
 /// Judges transfers for the block at one height of one chain. It is derived and never mutated: a
@@ -93,10 +93,15 @@ impl Reserve {
 
     /// What the account can spend in this block, if it exists yet.
     pub fn available(&self, account: AccountId) -> Option<Amount> {
-        let unexecuted = self.ancestors.iter().filter(|block| self.is_above_base(block));
-        let debits = unexecuted.filter_map(|block| block.shard(account).debits(account));
-        let reserved = debits.fold(Amount::ZERO, Amount::saturating_add);
-        Some(self.base.balance(account)?.checked_sub(reserved).unwrap_or_default())
+        let (balance, profile) =
+            (self.base.balance(account)?, self.base.unconfirmed_profile(account));
+        let mut party = self.party(Signatory { account, key: None }, balance, profile.as_ref());
+        for block in self.ancestors.iter().filter(|block| self.is_above_base(block)) {
+            let shard = block.shard(account);
+            party.include(shard.debits(account), shard.note(account));
+        }
+        let available = party.balance.checked_sub(party.reserved).filter(|_| !party.is_frozen);
+        Some(available.unwrap_or_default())
     }
 
     /// The transfer's worst-case debit, if a block of this `time` may hold it after its sender has
@@ -123,30 +128,48 @@ impl Reserve {
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
         let mut facts = self.facts(transfer);
-        facts.reserved = facts.reserved.saturating_add(spent_earlier);
+        facts.signer.reserved = facts.signer.reserved.saturating_add(spent_earlier);
         self.decide(time, transfer, &facts)
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
     /// refused.
+    ///
+    /// Senders are judged in parallel. So the transfers that take from a second account come after all others.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
         let mut ids = LiveId::of_each(transfers);
-        let (shards, refused) = by_sender(transfers, &ids, |earlier, indexes, transfers| {
+        let (mut shards, judged) = by_sender(transfers, &ids, |earlier, indexes, transfers| {
             // The lookups are the slow part, and need no order. So they are spread over the cores even
             // when one sender fills the block.
             let tasks = transfers.par_chunks(2 * TASK_ITEMS_MIN);
             let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
-            let mut refused = Vec::new();
-            for ((&index, transfer), facts) in
+            let (mut refused, mut spanning) = (Vec::new(), Vec::new());
+            for ((&index, transfer), mut facts) in
                 indexes.iter().zip(transfers).zip(all_facts.into_iter().flatten())
             {
-                if let Err(code) = self.admit_next(time, transfer, facts, earlier) {
-                    refused.push((index as usize, code));
+                let is_spanning = second_account(transfer).is_some();
+                if !is_spanning {
+                    facts.include(|_| earlier, transfer, true);
+                }
+                match self.decide(time, transfer, &facts) {
+                    Ok(_) if is_spanning => spanning.push((index as usize, facts)),
+                    Ok(_) => earlier.add(transfer),
+                    Err(code) => refused.push((index as usize, code)),
                 }
             }
-            refused
+            (refused, spanning)
         });
+        let (refused, spanning): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
         let mut refused = refused.concat();
+        let mut spanning = Vec::from_iter(spanning.into_iter().flatten());
+        spanning.sort_unstable_by_key(|&(index, _)| index);
+        for (index, mut facts) in spanning {
+            facts.include(|account| shard_in(&shards, account), transfers[index], true);
+            match self.decide(time, transfers[index], &facts) {
+                Ok(_) => add_spanning(&mut shards, transfers[index]),
+                Err(code) => refused.push((index, code)),
+            }
+        }
         refused.sort_unstable();
 
         let mut refused_indexes = refused.iter().map(|&(index, _)| index).peekable();
@@ -159,28 +182,17 @@ impl Reserve {
         Admission { summary: Summary::new(self.height, shards, ids), refused }
     }
 
-    /// Judges a transfer after the `earlier` ones of its block, and adds it to them if it passes.
-    fn admit_next(
-        &self,
-        time: Timestamp,
-        transfer: &Transfer,
-        mut facts: Facts,
-        earlier: &mut Shard,
-    ) -> Result<(), Code> {
-        facts.include(earlier, transfer, true);
-        self.decide(time, transfer, &facts).map(|_| earlier.add(transfer))
-    }
-
     /// What the chain up to the parent says about `transfer`, if a new account's key is sound.
     fn facts(&self, transfer: &Transfer) -> Facts {
-        let debit = transfer.debit_if_key_is_sound(&self.rules);
-        let balance = self.base.balance(transfer.signer()).unwrap_or_default();
-        let committed =
-            self.live.find_below(transfer.signer(), transfer.id, self.lowest_ancestor());
-        let mut facts = self.at_base(debit, balance, committed);
+        let in_base = |account| {
+            (self.base.balance(account).unwrap_or_default(), self.base.unconfirmed_profile(account))
+        };
+        let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
+        let (signer, subject) = (in_base(transfer.signer()), transfer.subject().map(in_base));
+        let mut facts = self.at_base(transfer, committed, signer, subject);
         for ancestor in self.ancestors.iter() {
             facts.include(
-                ancestor.shard(transfer.signer()),
+                |account| ancestor.shard(account),
                 transfer,
                 self.is_above_base(ancestor),
             );
@@ -193,39 +205,64 @@ impl Reserve {
     /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
     /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
     fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
-        let senders: Vec<AccountId> = transfers.iter().map(|transfer| transfer.signer()).collect();
-        let balances = self.base.each_balance(&senders).into_iter();
-        let found = balances.zip(self.live.find_each(transfers, self.lowest_ancestor()));
-        let at_base = |((balance, committed), transfer): (_, &&Transfer)| {
-            self.at_base(transfer.debit_if_key_is_sound(&self.rules), balance, committed)
+        let signers = Vec::from_iter(transfers.iter().map(|transfer| transfer.signer()));
+        let subjects = Vec::from_iter(transfers.iter().filter_map(|transfer| transfer.subject()));
+        let mut subjects = self.base.each_account(&subjects);
+        let committed = self.live.find_each(transfers, self.lowest_ancestor());
+        let found = self.base.each_account(&signers).zip(committed);
+        let at_base = |((signer, committed), transfer): (_, &&Transfer)| {
+            self.at_base(
+                transfer,
+                committed,
+                signer,
+                transfer.subject().and_then(|_| subjects.next()),
+            )
         };
         let mut all_facts: Vec<Facts> = found.zip(transfers).map(at_base).collect();
         for ancestor in self.ancestors.iter() {
             let is_above_base = self.is_above_base(ancestor);
             for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-                facts.include(ancestor.shard(transfer.signer()), transfer, is_above_base);
+                facts.include(|account| ancestor.shard(account), transfer, is_above_base);
             }
         }
         for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-            if opens_account(transfer) && self.decide(time, transfer, facts).is_ok() {
+            if transfer.new_key().is_some() && self.decide(time, transfer, facts).is_ok() {
                 facts.debit = transfer.worst_case_debit(&self.rules);
             }
         }
         all_facts
     }
 
+    #[inline]
     fn at_base(
         &self,
-        debit: Result<Amount, Code>,
-        balance: Amount,
+        transfer: &Transfer,
         committed: Option<Ordered>,
+        (balance, profile): (Amount, Option<Profile>),
+        subject: Option<(Amount, Option<Profile>)>,
     ) -> Facts {
+        let subject = transfer.subject().zip(subject).map(|(account, (balance, profile))| {
+            let signatory = transfer.cosignatory().unwrap_or(Signatory { account, key: None });
+            let party = self.party(signatory, balance, profile.as_ref());
+            Box::new(Subject { party, profile: profile.unwrap_or_default(), is_claimed: false })
+        });
         Facts {
-            debit,
+            debit: transfer.debit_if_key_is_sound(&self.rules),
             accounts: self.base.accounts(),
-            balance,
-            reserved: Amount::ZERO,
             id_taken_until: committed.map(|ordered| ordered.expires_at),
+            signer: self.party(transfer.signatory(), balance, profile.as_ref()),
+            subject,
+        }
+    }
+
+    #[inline]
+    fn party(&self, signatory: Signatory, balance: Amount, profile: Option<&Profile>) -> Party {
+        Party {
+            balance,
+            reserved: profile.map_or(Amount::ZERO, Profile::held),
+            holds: profile.map_or(0, |profile| profile.holds.len() as u32),
+            is_frozen: profile.is_some_and(|profile| profile.is_frozen),
+            key: self.base.key_status(signatory, profile),
         }
     }
 
@@ -248,18 +285,52 @@ impl Reserve {
     }
 }
 
-fn opens_account(transfer: &Transfer) -> bool {
-    transfer.effects().iter().any(|effect| matches!(effect, Effect::Open { .. }))
-}
-
 impl Facts {
     /// Takes in what one more block says about `transfer`.
-    fn include(&mut self, block: &Shard, transfer: &Transfer, is_above_base: bool) {
-        let Some(debits) = block.debits(transfer.signer()) else { return };
-        if is_above_base {
-            self.reserved = self.reserved.saturating_add(debits);
+    #[inline]
+    fn include<'a>(
+        &mut self,
+        shard_of: impl Fn(AccountId) -> &'a Shard,
+        transfer: &Transfer,
+        is_above_base: bool,
+    ) {
+        let (from, signer) = (transfer.from, transfer.signer());
+        let mut shard = shard_of(from);
+        let mut debits = shard.debits(from);
+        if debits.is_some() {
+            self.id_taken_until = self.id_taken_until.max(shard.expiry(from, transfer.id));
         }
-        self.id_taken_until = self.id_taken_until.max(block.expiry(transfer.signer(), transfer.id));
+        if !is_above_base {
+            return;
+        }
+        if signer != from {
+            shard = shard_of(signer);
+            debits = shard.debits(signer);
+        }
+        self.signer.include(debits, shard.note(signer));
+        if let Some(subject) = &mut self.subject
+            && let Some(account) = transfer.subject()
+        {
+            let shard = shard_of(account);
+            subject.party.include(shard.debits(account), shard.note(account));
+            subject.is_claimed |=
+                Claim::of(transfer).is_some_and(|claim| shard_of(claim.home()).has(claim));
+        }
+    }
+}
+
+impl Party {
+    /// Takes in a block above the base: the debits of what the account sent in it, and the rest.
+    #[inline]
+    fn include(&mut self, debits: Option<Amount>, note: Option<&Note>) {
+        self.reserved = self.reserved.saturating_add(debits.unwrap_or_default());
+        let Some(note) = note else { return };
+        self.reserved = self.reserved.saturating_add(note.debits);
+        self.holds += note.holds;
+        self.is_frozen |= note.is_frozen;
+        if note.is_key_replaced {
+            self.key = self.key.max(KeyStatus::Replaced);
+        }
     }
 }
 

@@ -2,16 +2,18 @@
 
 use std::{fmt, sync::Arc};
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Effect, Height, Timestamp, Transfer, TransferId};
+use tollway_protocol::{
+    AccountId, Action, Amount, Height, Position, Timestamp, Transfer, TransferId,
+};
 
 use crate::{
     limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN},
     prefetch::prefetch,
 };
 
-/// A block's worst-case debits by sender, and the ids that it takes.
+/// A block's worst-case debits by account, and all else that it takes away.
 pub struct Summary {
     height: Height,
     shards: Vec<Shard>,
@@ -35,6 +37,55 @@ pub(crate) struct Shard {
     senders: Vec<Sender>,
     /// Of each sender's transfers after its first. Most senders have none.
     later_expiries: HashMap<(AccountId, TransferId), Timestamp>,
+    notes: HashMap<AccountId, Note>,
+    claims: HashSet<Claim>,
+}
+
+/// What a block does to an account that plain transfers never do.
+#[derive(Default)]
+pub(crate) struct Note {
+    /// By transfers that are not from it.
+    pub debits: Amount,
+    pub holds: u32,
+    pub is_frozen: bool,
+    pub is_key_replaced: bool,
+}
+
+/// What only one transfer may do among the blocks above a base.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Claim {
+    Capture { payee: AccountId, hold: Position },
+    Tap { card: AccountId, counter: u64 },
+    Control { account: AccountId, signer: AccountId },
+}
+
+impl Claim {
+    pub fn of(transfer: &Transfer) -> Option<Self> {
+        Some(match *transfer.action()? {
+            Action::Capture { hold, .. } => Self::Capture { payee: transfer.from, hold },
+            Action::Tap { card, counter, .. } => Self::Tap { card, counter },
+            ref other => Self::Control { account: other.controlled()?, signer: transfer.from },
+        })
+    }
+
+    /// The account whose shard has it.
+    pub fn home(self) -> AccountId {
+        let (Self::Capture { payee: account, .. }
+        | Self::Tap { card: account, .. }
+        | Self::Control { account, .. }) = self;
+        account
+    }
+}
+
+/// The account beside `from` that a transfer takes something from. Such a transfer spans two shards.
+///
+/// A capture has none: its money was set aside already, and only its signer could capture it again.
+#[inline]
+pub(crate) fn second_account(transfer: &Transfer) -> Option<AccountId> {
+    match transfer.action()? {
+        Action::Tap { card: account, .. } | Action::Decline { by: account, .. } => Some(*account),
+        other => other.controlled(),
+    }
 }
 
 struct Sender {
@@ -47,9 +98,19 @@ impl Summary {
     /// The summary of a block that is known to be valid.
     pub fn of(height: Height, transfers: &[&Transfer]) -> Self {
         let ids = LiveId::of_each(transfers);
-        let (shards, _) = by_sender(transfers, &ids, |shard, _, transfers| {
-            transfers.iter().for_each(|transfer| shard.add(transfer));
+        let (mut shards, spanning) = by_sender(transfers, &ids, |shard, indexes, transfers| {
+            let mut spanning = Vec::new();
+            for (&index, transfer) in indexes.iter().zip(transfers) {
+                match second_account(transfer) {
+                    None => shard.add(transfer),
+                    Some(_) => spanning.push(index as usize),
+                }
+            }
+            spanning
         });
+        for index in spanning.into_iter().flatten() {
+            add_spanning(&mut shards, transfers[index]);
+        }
         Self::new(height, shards, ids)
     }
 
@@ -71,7 +132,7 @@ impl Summary {
     }
 
     pub(crate) fn shard(&self, sender: AccountId) -> &Shard {
-        &self.shards[shard_of(sender, self.shards.len())]
+        shard_in(&self.shards, sender)
     }
 }
 
@@ -84,7 +145,7 @@ impl fmt::Debug for Summary {
 impl LiveId {
     pub fn of_each(transfers: &[&Transfer]) -> Vec<Self> {
         let of = |transfer: &&Transfer| Self {
-            from: transfer.signer(),
+            from: transfer.from,
             id: transfer.id,
             expires_at: transfer.expires_at,
         };
@@ -98,13 +159,15 @@ impl Shard {
             places: HashMap::with_capacity(transfers),
             senders: Vec::with_capacity(transfers),
             later_expiries: HashMap::new(),
+            notes: HashMap::new(),
+            claims: HashSet::default(),
         }
     }
 
-    /// No block holds an id twice.
+    /// For the shard of `from`. No block holds an id twice.
     pub fn add(&mut self, transfer: &Transfer) {
-        let (signer, Transfer { id, expires_at, .. }) = (transfer.signer(), *transfer);
-        let place = *self.places.entry(signer).or_insert(self.senders.len() as u32) as usize;
+        let Transfer { from, id, expires_at, .. } = *transfer;
+        let place = *self.places.entry(from).or_insert(self.senders.len() as u32) as usize;
         if place == self.senders.len() {
             self.senders.push(Sender {
                 debits: Amount::ZERO,
@@ -112,17 +175,27 @@ impl Shard {
                 first_expiry: expires_at,
             });
         } else {
-            self.later_expiries.insert((signer, id), expires_at);
+            self.later_expiries.insert((from, id), expires_at);
         }
-        let total = &mut self.senders[place].debits;
-        for effect in transfer.effects() {
-            match effect {
-                Effect::Debit { amount, fee_limit } => {
-                    *total = total.saturating_add(amount).saturating_add(fee_limit)
-                }
-                Effect::Credit { .. } | Effect::Open { .. } => {}
-            }
+        if transfer.signer() == from {
+            let total = &mut self.senders[place].debits;
+            *total =
+                total.saturating_add(transfer.signers_amount()).saturating_add(transfer.fee_limit);
         }
+        match transfer.action() {
+            Some(Action::Hold { .. }) => self.notes.entry(from).or_default().holds += 1,
+            Some(Action::Capture { .. }) => self.claims.extend(Claim::of(transfer)),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    pub fn note(&self, account: AccountId) -> Option<&Note> {
+        self.notes.get(&account)
+    }
+
+    pub fn has(&self, claim: Claim) -> bool {
+        self.claims.contains(&claim)
     }
 
     /// `None` if the account sends nothing in this block.
@@ -140,6 +213,29 @@ impl Shard {
     fn sender(&self, account: AccountId) -> Option<&Sender> {
         self.places.get(&account).map(|&place| &self.senders[place as usize])
     }
+}
+
+/// Adds a transfer that has a [`second_account`].
+pub(crate) fn add_spanning(shards: &mut [Shard], transfer: &Transfer) {
+    let account = second_account(transfer).expect("it spans two shards");
+    shards[shard_of(transfer.from, shards.len())].add(transfer);
+    let shard = &mut shards[shard_of(account, shards.len())];
+    shard.claims.extend(Claim::of(transfer));
+    let note = shard.notes.entry(account).or_default();
+    match transfer.action() {
+        Some(Action::Tap { .. }) => note.debits = note.debits.saturating_add(transfer.amount),
+        Some(Action::Decline { .. }) => {
+            note.debits = note.debits.saturating_add(transfer.fee_limit)
+        }
+        Some(Action::Freeze { .. }) => note.is_frozen = true,
+        Some(Action::ReplaceKey { .. }) => note.is_key_replaced = true,
+        _ => {}
+    }
+}
+
+#[inline]
+pub(crate) fn shard_in(shards: &[Shard], account: AccountId) -> &Shard {
+    &shards[shard_of(account, shards.len())]
 }
 
 /// Has `fill` make each shard from its senders' transfers, in order, and their indexes. `ids` are those

@@ -1,7 +1,7 @@
 //! The transfers whose signatures this node has lately verified, so that a copy costs no second check.
 //!
-//! Each is known by the hash of all its bytes, the signature among them. An account's key never changes,
-//! so a verdict holds for good.
+//! Each is known by the hash of all its bytes, the signature among them. Those bytes say which key to
+//! check, so a verdict holds for good.
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
@@ -45,7 +45,7 @@ impl Verified {
             let hashed = batch.tree().leaves().iter().zip(batch.transfers());
             new.extend(hashed.filter(|&(hash, _)| distinct.insert(hash)));
         }
-        assert!(new.iter().all(|(_, signed)| signed.transfer.signer().0 < keys.accounts()));
+        assert!(new.iter().all(|(_, signed)| signed.transfer.last_signer().0 < keys.accounts()));
         let known = self.0.lock();
         new.retain(|(hash, _)| !known.newer.contains(hash) && !known.older.contains(hash));
         drop(known);

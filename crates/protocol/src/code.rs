@@ -52,6 +52,18 @@ codes! {
     Unconfirmed "unconfirmed" "the node may have sent the transfers on, but cannot be sure that it is up to date"
     FeeRaised "fee_raised" "the fee has been raised above the fee limit"
     BadChange "bad_change" "the change cannot be recorded"
+    BadTerms "bad_terms" "the terms contradict each other or the amount"
+    NotEnabled "not_enabled" "this kind of transfer needs version 2 of the protocol, which is not in force"
+    WrongKey "wrong_key" "the key is not the one that the account has now"
+    Frozen "frozen" "the account is frozen"
+    TooManyHolds "too_many_holds" "the account has as many holds open as it may"
+    UnknownHold "unknown_hold" "no such hold is open for this payee: it is too new, captured or over"
+    OverHold "over_hold" "the amount is more than is held"
+    NotController "not_controller" "only the account's controller may do this"
+    ControlPending "control_pending" "the signer's last change to this account has yet to settle"
+    TapUsed "tap_used" "the card's counter is used, or has been left too far behind"
+    TapTooEarly "tap_too_early" "the tap's counter or validity is too far ahead"
+    TapExpired "tap_expired" "the tap is no longer valid"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -77,6 +89,7 @@ impl Code {
                 | Self::FeeLimitTooLow
                 | Self::Overflow
                 | Self::BadSignature
+                | Self::BadTerms
         )
     }
 
@@ -91,7 +104,20 @@ impl Code {
     pub fn is_about_sender(self) -> bool {
         matches!(
             self,
-            Self::Duplicate | Self::InsufficientReserve | Self::IdPending | Self::SenderThrottled
+            Self::Duplicate
+                | Self::InsufficientReserve
+                | Self::IdPending
+                | Self::SenderThrottled
+                | Self::WrongKey
+                | Self::Frozen
+                | Self::TooManyHolds
+                | Self::UnknownHold
+                | Self::OverHold
+                | Self::NotController
+                | Self::ControlPending
+                | Self::TapUsed
+                | Self::TapTooEarly
+                | Self::TapExpired
         )
     }
 
@@ -113,6 +139,14 @@ impl Code {
                 | Self::Unconfirmed
                 | Self::IdPending
                 | Self::SenderThrottled
+                | Self::WrongKey
+                | Self::Frozen
+                | Self::TooManyHolds
+                | Self::UnknownHold
+                | Self::NotController
+                | Self::ControlPending
+                | Self::TapTooEarly
+                | Self::NotEnabled
         )
     }
 }

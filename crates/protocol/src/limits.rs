@@ -10,8 +10,26 @@ pub const PROTOCOL_VERSION: u16 = 2;
 /// The shortest encoding of a signed transfer: a payment to an existing account.
 pub const TRANSFER_BYTES_MIN: usize = 113;
 
-/// The longest encoding of a signed transfer: one that opens an account.
+/// The longest encoding of a signed transfer, for each unit of its weight. A plain opening is that long.
 pub const TRANSFER_BYTES_MAX: usize = 141;
+
+/// The weight of the longest transfer.
+pub const TRANSFER_WEIGHT_MAX: usize = 3;
+
+/// Bytes in a transfer's reference.
+pub const REFERENCE_BYTES_MAX: usize = 32;
+
+/// Legs of one split or capture.
+pub const LEGS_MAX: usize = 8;
+
+/// Holds that one account has open as the payer.
+pub const HOLDS_MAX: usize = 16;
+
+/// How far past a block's time a tap in it may be valid.
+pub const TAP_LIFETIME_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// A tap's counter is at most this far above the highest that its card has paid, and less far below.
+pub const TAP_WINDOW: u64 = u128::BITS as u64;
 
 /// Transfers in one batch.
 pub const BATCH_TRANSFERS_MAX: usize = 1024;

@@ -1,7 +1,7 @@
 //! An order: one payment, however many programs make it and however often.
 
 use crate::{
-    AccountId, Amount, ChainSpec, Hash, Payee, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Hash, Payee, PublicKey, Timestamp, Transfer, TransferId,
     limits::{ORDER_ATTEMPTS, ORDER_TIMES_MS},
 };
 
@@ -58,6 +58,11 @@ impl Order {
         Ok(Self { transfer_id, placed_at, from, to, amount })
     }
 
+    /// The same order, for a payer that has to [name its key](Payee::with_key).
+    pub fn with_key(self, key: impl Into<Option<PublicKey>>) -> Self {
+        Self { to: self.to.with_key(key), ..self }
+    }
+
     /// The id of every attempt, and so of the payment in the ledger.
     pub fn transfer_id(&self) -> TransferId {
         self.transfer_id
@@ -81,9 +86,11 @@ impl Order {
         self.expiry(spec, ORDER_ATTEMPTS)
     }
 
-    /// Whether `transfer` pays this order on its terms. The fee limit is no term, since fees may change.
+    /// Whether `transfer` pays this order on its terms. The fee limit and the key are no terms, since both may change.
     pub fn is_paid_by(&self, transfer: &Transfer) -> bool {
-        self.has_attempt(transfer) && (transfer.to, transfer.amount) == (self.to, self.amount)
+        self.has_attempt(transfer)
+            && (transfer.to.with_key(None), transfer.amount)
+                == (self.to.with_key(None), self.amount)
     }
 
     /// Whether `transfer` is for this order, on any terms.

@@ -58,10 +58,7 @@ pub struct Fees {
 impl Fees {
     /// The fee for a transfer to this payee.
     pub fn of(self, payee: &Payee) -> Amount {
-        match payee {
-            Payee::Account(_) => self.fee,
-            Payee::New(_) => self.opening_fee,
-        }
+        if payee.opened_key().is_some() { self.opening_fee } else { self.fee }
     }
 }
 

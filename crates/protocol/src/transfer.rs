@@ -1,12 +1,13 @@
 //! A transfer: what a sender signs.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, ChainSpec, Code, Effect, PublicKey, Rules, SecretKey, Signature, Timestamp,
-    Verifier, encode, hash::hex_bytes, keys::system_random,
+    AccountId, Action, Amount, ChainSpec, Code, Legs, PublicKey, Rules, SecretKey, Signature,
+    Terms, Timestamp, Verifier, encode, hash::hex_bytes, keys::system_random,
+    limits::TRANSFER_BYTES_MAX,
 };
 
 hex_bytes! {
@@ -20,23 +21,67 @@ impl TransferId {
     }
 }
 
-/// Who receives a transfer's amount.
+/// Who receives a transfer's amount, or what else the transfer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+// The tag comes first, so that a plain transfer is read without touching the room for terms.
+#[repr(u8)]
 pub enum Payee {
     Account(AccountId),
     /// An account that this transfer opens for the key's owner. The sender is its sponsor.
     New(PublicKey),
+    /// Any other kind. Make it from an [`Action`], which picks the right form.
+    Terms(Terms),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+// In this order, all of a plain payment is in the first 56 bytes.
+#[repr(C)]
 pub struct Transfer {
     pub from: AccountId,
-    pub to: Payee,
+    pub id: TransferId,
     pub amount: Amount,
     pub fee_limit: Amount,
-    pub id: TransferId,
     /// The latest block time at which the transfer may be ordered.
     pub expires_at: Timestamp,
+    pub to: Payee,
+}
+
+impl BorshSerialize for Transfer {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { from, to, amount, fee_limit, id, expires_at } = self;
+        (from, to, amount, fee_limit, id, expires_at).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Transfer {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self {
+            from: AccountId::deserialize_reader(reader)?,
+            to: Payee::deserialize_reader(reader)?,
+            amount: Amount::deserialize_reader(reader)?,
+            fee_limit: Amount::deserialize_reader(reader)?,
+            id: TransferId::deserialize_reader(reader)?,
+            expires_at: Timestamp::deserialize_reader(reader)?,
+        })
+    }
+}
+
+/// Money that a transfer moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Posting {
+    pub from: AccountId,
+    /// `None` for the account that the transfer opens.
+    pub to: Option<AccountId>,
+    pub amount: Amount,
+}
+
+/// An account that has signed, and the key that it names: see [`Terms::key`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signatory<'a> {
+    pub account: AccountId,
+    pub key: Option<&'a PublicKey>,
 }
 
 impl Transfer {
@@ -52,29 +97,147 @@ impl Transfer {
         expiry >= self.expires_at.minus(longest_lifetime)
     }
 
-    /// The account whose key signs it, and in whose name its id is taken.
+    /// `None` for a plain payment or opening.
+    #[inline]
+    pub fn action(&self) -> Option<&Action> {
+        match &self.to {
+            Payee::Terms(terms) => Some(&terms.action),
+            Payee::Account(_) | Payee::New(_) => None,
+        }
+    }
+
+    /// The account that signs it and pays its fee. Only in a decline is that not `from`, whose id it takes.
     #[inline]
     pub fn signer(&self) -> AccountId {
-        self.from
+        match self.action() {
+            Some(Action::Decline { by, .. }) => *by,
+            _ => self.from,
+        }
     }
 
     #[inline]
-    pub fn effects(&self) -> [Effect<'_>; 2] {
-        let Self { amount, fee_limit, .. } = *self;
-        let credit = match &self.to {
-            Payee::Account(account) => Effect::Credit { account: *account, amount },
-            Payee::New(key) => Effect::Open { key, amount },
+    pub fn signatory(&self) -> Signatory<'_> {
+        let key = match &self.to {
+            Payee::Terms(terms) => terms.key.as_ref(),
+            Payee::Account(_) | Payee::New(_) => None,
         };
-        [Effect::Debit { amount, fee_limit }, credit]
+        Signatory { account: self.signer(), key }
+    }
+
+    /// Who signed the tap that it presents, or the transfer that it declines.
+    #[inline]
+    pub fn cosignatory(&self) -> Option<Signatory<'_>> {
+        let (account, key) = match self.action()? {
+            Action::Tap { card, card_key, .. } => (*card, card_key),
+            Action::Decline { sender_key, .. } => (self.from, sender_key),
+            _ => return None,
+        };
+        Some(Signatory { account, key: key.as_ref() })
+    }
+
+    /// The highest account among those whose signatures it bears.
+    #[inline]
+    pub fn last_signer(&self) -> AccountId {
+        self.cosignatory().map_or(self.signer(), |other| other.account.max(self.signer()))
+    }
+
+    /// The account that it acts on, beside its signer: the payer of a hold or a tap, the sender of what
+    /// it declines, or the one that it controls.
+    #[inline]
+    pub fn subject(&self) -> Option<AccountId> {
+        match self.action()? {
+            Action::Capture { .. } | Action::Tap { .. } | Action::Decline { .. } => {
+                Some(self.payer())
+            }
+            other => other.controlled(),
+        }
+    }
+
+    /// The accounts whose statements show it, but for one that it opens. Some may come twice.
+    pub fn concerned(&self) -> impl Iterator<Item = AccountId> {
+        let other = match self.action() {
+            Some(Action::Hold { to, .. }) => Some(*to),
+            _ => self.subject(),
+        };
+        self.payments().filter_map(|posting| posting.to).chain([self.signer()]).chain(other)
+    }
+
+    /// The highest account that it names.
+    #[inline]
+    pub fn last_account(&self) -> AccountId {
+        let last_leg = |legs: &Legs| legs.iter().map(|leg| leg.to).max().unwrap_or_default();
+        self.from.max(match &self.to {
+            Payee::Account(to) => *to,
+            Payee::New(_) => self.from,
+            Payee::Terms(terms) => match &terms.action {
+                Action::Open { controller, .. } => controller.unwrap_or_default(),
+                Action::Split { legs } => last_leg(legs),
+                Action::Capture { payer, legs, .. } => last_leg(legs).max(*payer),
+                Action::SetController { account, controller } => *account.max(controller),
+                Action::Cancel => self.from,
+                Action::Pay { to: account }
+                | Action::Hold { to: account, .. }
+                | Action::Freeze { account }
+                | Action::Unfreeze { account }
+                | Action::ReplaceKey { account, .. }
+                | Action::Decline { by: account, .. }
+                | Action::Tap { card: account, .. } => *account,
+            },
+        })
+    }
+
+    #[inline]
+    pub fn opens_account(&self) -> bool {
+        self.to.opened_key().is_some()
+    }
+
+    /// The account that its amount comes from.
+    #[inline]
+    pub fn payer(&self) -> AccountId {
+        match self.action() {
+            Some(Action::Capture { payer, .. } | Action::Tap { card: payer, .. }) => *payer,
+            _ => self.from,
+        }
+    }
+
+    /// Every change that it makes to balances, but for the fee. No state is needed to tell.
+    #[inline]
+    pub fn payments(&self) -> impl Iterator<Item = Posting> {
+        let (from, amount) = (self.payer(), self.amount);
+        let whole = |to| (Some(Posting { from, to, amount }), &Legs::NONE);
+        let (whole, legs) = match &self.to {
+            Payee::Account(to) => whole(Some(*to)),
+            Payee::New(_) => whole(None),
+            Payee::Terms(terms) => match &terms.action {
+                Action::Pay { to } => whole(Some(*to)),
+                Action::Open { .. } => whole(None),
+                Action::Tap { .. } => whole(Some(self.from)),
+                Action::Capture { legs, .. } if legs.is_empty() && amount > Amount::ZERO => {
+                    whole(Some(self.from))
+                }
+                Action::Split { legs } | Action::Capture { legs, .. } => (None, legs),
+                _ => (None, &Legs::NONE),
+            },
+        };
+        let legs =
+            legs.iter().map(move |leg| Posting { from, to: Some(leg.to), amount: leg.amount });
+        whole.into_iter().chain(legs)
+    }
+
+    /// What it pays or holds of its signer's money, the fee aside.
+    #[inline]
+    pub fn signers_amount(&self) -> Amount {
+        if self.payer() == self.signer() { self.amount } else { Amount::ZERO }
     }
 
     /// What it counts for in a lane, a budget and the burn. A plain transfer is the unit.
     ///
-    /// Lanes bound a batch's bytes by its weight, so no transaction may be longer than
-    /// [`TRANSFER_BYTES_MAX`](crate::limits::TRANSFER_BYTES_MAX) for each unit.
+    /// Lanes bound a batch's bytes by its weight, so there is a unit for each [`TRANSFER_BYTES_MAX`].
     #[inline]
     pub fn weight(&self) -> u32 {
-        1
+        let Payee::Terms(_) = self.to else { return 1 };
+        let bytes = borsh::object_length(self).expect("counting cannot fail");
+        (bytes + size_of::<Signature>()).div_ceil(TRANSFER_BYTES_MAX) as u32
     }
 
     /// The fee that execution charges.
@@ -82,25 +245,35 @@ impl Transfer {
         rules.fees().of(&self.to)
     }
 
-    /// The most that the transfer can take from its sender, or why no block may ever hold it.
+    /// The most that the transfer can take from its signer, or why no block may ever hold it.
     pub fn worst_case_debit(&self, rules: &Rules) -> Result<Amount, Code> {
-        match self.to {
-            Payee::New(key) if key.is_weak() => Err(Code::WeakKey),
+        match self.new_key() {
+            Some(key) if key.is_weak() => Err(Code::WeakKey),
             _ => self.debit_if_key_is_sound(rules),
         }
     }
 
-    /// The same without checking a new account's key, which takes as long as a signature does.
+    /// The key that it gives to an account, new or old.
+    #[inline]
+    pub fn new_key(&self) -> Option<&PublicKey> {
+        match self.action() {
+            Some(Action::ReplaceKey { owner, .. }) => Some(owner),
+            _ => self.to.opened_key(),
+        }
+    }
+
+    /// The same without checking a new key, which takes as long as a signature does.
     pub fn debit_if_key_is_sound(&self, rules: &Rules) -> Result<Amount, Code> {
         match self.to {
             Payee::Account(to) if to == self.from => return Err(Code::SelfTransfer),
             Payee::Account(_) if self.amount == Amount::ZERO => return Err(Code::ZeroAmount),
+            Payee::Terms(ref terms) => terms.check(self.from, self.amount)?,
             _ => {}
         }
         if self.fee_limit < rules.least_fee_limits().of(&self.to) {
             return Err(Code::FeeLimitTooLow);
         }
-        self.amount.checked_add(self.fee_limit).ok_or(Code::Overflow)
+        self.signers_amount().checked_add(self.fee_limit).ok_or(Code::Overflow)
     }
 }
 
@@ -129,26 +302,31 @@ impl SignedTransfer {
     }
 }
 
-/// A transfer's encoding, kept off the heap because one is made for every signature checked.
-struct EncodedTransfer {
-    bytes: [u8; Self::CAPACITY],
-    length: usize,
+/// A transfer's encoding. One is made for every signature checked, so most are kept off the heap.
+enum EncodedTransfer {
+    Short { bytes: [u8; Self::SHORT_MAX], length: u8 },
+    Long(Vec<u8>),
 }
 
 impl EncodedTransfer {
-    const CAPACITY: usize = crate::limits::TRANSFER_BYTES_MAX - size_of::<Signature>();
+    const SHORT_MAX: usize = TRANSFER_BYTES_MAX - size_of::<Signature>();
 
     fn of(transfer: &Transfer) -> Self {
-        let mut bytes = [0; Self::CAPACITY];
+        let mut bytes = [0; Self::SHORT_MAX];
         let mut rest = bytes.as_mut_slice();
-        transfer.serialize(&mut rest).expect("every transfer fits");
-        let length = Self::CAPACITY - rest.len();
-        Self { bytes, length }
+        if transfer.serialize(&mut rest).is_err() {
+            return Self::Long(encode(transfer));
+        }
+        let length = (Self::SHORT_MAX - rest.len()) as u8;
+        Self::Short { bytes, length }
     }
 }
 
 impl AsRef<[u8]> for EncodedTransfer {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes[..self.length]
+        match self {
+            Self::Short { bytes, length } => &bytes[..usize::from(*length)],
+            Self::Long(bytes) => bytes,
+        }
     }
 }

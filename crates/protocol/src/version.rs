@@ -31,6 +31,9 @@ pub struct Version(pub u16);
 impl Version {
     /// That of Tollway 0.1.0.
     pub const FIRST: Self = Self(1);
+
+    /// Transfers may have [`Terms`](crate::Terms), and the state has profiles.
+    pub const FARES: Self = Self(2);
     /// The last that this program has. New networks begin with it.
     pub const NEWEST: Self = Self(2);
 

@@ -3,6 +3,7 @@
 pub mod audit;
 pub mod bench;
 pub mod check;
+pub mod fares;
 pub mod faults;
 pub mod folder;
 pub mod funding;

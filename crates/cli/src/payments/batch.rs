@@ -89,7 +89,20 @@ pub async fn pay(
     let client = connection.client()?;
     let (names, orders) = csv_file::read(file, |file| read(file))?;
     let keys = keys(&orders, key, connection, client.spec())?;
-    let orders = orders.into_iter().map(|order| (order, keys[&order.payer()].clone())).collect();
+    let mut named = HashMap::new();
+    if key.is_some() {
+        let name = async |(&payer, key): (&AccountId, &Arc<SecretKey>)| {
+            Some((
+                payer,
+                super::signing::key_to_name(&client, payer, (**key).clone(), connection).await?,
+            ))
+        };
+        named.extend(futures::future::join_all(keys.iter().map(name)).await.into_iter().flatten());
+    }
+    let with_key = |order: Order| {
+        (order.with_key(named.get(&order.payer()).copied()), keys[&order.payer()].clone())
+    };
+    let orders = orders.into_iter().map(with_key).collect();
     let outcomes = pay_showing_progress(&client, orders, connection).await;
     let opened = client.opened_accounts(&outcomes, *connection.timeout).await;
 

@@ -7,11 +7,11 @@ use clap::Args;
 use serde::Serialize;
 use tollway_client::Error;
 use tollway_protocol::{
-    AccountId, Code, Height, Position, Timestamp, TransferId,
+    AccountId, Code, Height, Position, SignedTransfer, Timestamp, TransferId,
     api::{self, Stage},
 };
 
-use super::Connection;
+use super::{Connection, describe::describe};
 use crate::{credentials, exit::Exit};
 
 #[derive(Args)]
@@ -92,7 +92,23 @@ impl fmt::Display for Balance {
             formatter,
             "Account {account} holds {balance} after block {height} (verified against genesis).\n\
              The node says that it can spend {spendable} now."
-        )
+        )?;
+        let Some(profile) = &self.0.profile else { return Ok(()) };
+        if profile.frozen {
+            write!(
+                formatter,
+                "\n  frozen      until its controller unfreezes it or replaces its key"
+            )?;
+        }
+        if let Some(controller) = profile.controller {
+            write!(formatter, "\n  controller  account {controller}")?;
+        }
+        if profile.tap_counter > 0 {
+            write!(formatter, "\n  last tap    {}", profile.tap_counter)?;
+        }
+        profile.holds.iter().try_for_each(|api::Hold { hold, amount, .. }| {
+            write!(formatter, "\n  held        {amount} in hold {hold}")
+        })
     }
 }
 
@@ -106,7 +122,12 @@ impl fmt::Display for Report {
             }
             Stage::Settled => "Settled (position and receipt verified against genesis).",
         })?;
-        if let Some(Position { height, index }) = self.0.position {
+        if let Some(position @ Position { height, index }) = self.0.position {
+            // A cancel has the id of the payment that it cancels, and must not be taken for that.
+            let transfer = self.0.transfer.map(|it| SignedTransfer::from(it).transfer);
+            if let Some(transfer) = transfer.filter(|it| it.action().is_some()) {
+                write!(formatter, "\n{}", describe(&transfer, position, None))?;
+            }
             write!(formatter, "\n  position  block {height}, index {index}")?;
         }
         if let Some(receipt) = self.0.receipt {

@@ -1,11 +1,16 @@
 //! The commands of someone who has an account.
 
 mod batch;
+mod cancel;
+mod describe;
 pub mod ended;
+mod fares;
 mod look;
 mod order;
 mod pay;
 mod record;
+mod signing;
+mod tap;
 mod unfinished;
 
 use std::{
@@ -22,7 +27,7 @@ use tollway_node::{
     misbehaviour::Accusation,
     process::{EPOCHS_FILE, Folder, add_saved_epochs, read_json, secret_file},
 };
-use tollway_protocol::{AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey};
+use tollway_protocol::{AccountId, Action, Amount, ChainSpec, Leg, PublicKey, SecretKey};
 
 use crate::{
     conviction,
@@ -36,15 +41,24 @@ pub enum Command {
     /// Pay an account, wait for the certificate, and save it.
     #[command(after_help = pay::HELP)]
     Pay {
-        /// The account to pay.
+        /// The account that pays.
         #[arg(long, value_name = "ACCOUNT", required_unless_present = "batch")]
+        from: Option<AccountId>,
+        /// The account to pay.
+        #[arg(long, value_name = "ACCOUNT", required_unless_present_any = ["legs", "batch"])]
         to: Option<AccountId>,
         /// How much, in minor units. The fee comes on top.
-        #[arg(long, required_unless_present = "batch")]
+        #[arg(long, required_unless_present_any = ["legs", "batch"])]
         amount: Option<Amount>,
+        /// In place of those two: one of up to 8 payments, of which all are made or none.
+        #[arg(long = "leg", value_name = "ACCOUNT:AMOUNT", value_parser = fares::leg)]
+        #[arg(conflicts_with_all = ["to", "amount"])]
+        legs: Vec<Leg>,
+        #[command(flatten)]
+        reference: fares::ReferenceOption,
         /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
         /// can be run again. A public key in `to` opens an account.
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "order", "placed_at", "in_export", "save"])]
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save"])]
         batch: Option<PathBuf>,
         #[command(flatten)]
         options: pay::Options,
@@ -60,15 +74,25 @@ pub enum Command {
     /// Open an account for a public key, at a sponsor's expense, and show its number.
     #[command(after_help = pay::HELP)]
     Open {
+        /// The account that pays.
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
         /// The public key that will spend from the account, as `new-key` shows it.
         #[arg(long, value_name = "PUBLIC_KEY")]
         owner: PublicKey,
         /// What the sponsor puts in it. The opening fee comes on top.
         #[arg(long, default_value_t = Amount::ZERO)]
         amount: Amount,
+        /// An account that may freeze it and replace its key, such as the card's issuer.
+        #[arg(long, value_name = "ACCOUNT")]
+        controller: Option<AccountId>,
+        #[command(flatten)]
+        reference: fares::ReferenceOption,
         #[command(flatten)]
         options: pay::Options,
     },
+    #[command(flatten)]
+    Fares(fares::Command),
     /// Show how far a transfer has come, and its receipt.
     Transfer(look::TransferOptions),
     /// Find out for certain whether a saved payment happened, without sending it.
@@ -90,13 +114,19 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Pay { batch: Some(file), options, .. } => {
             batch::pay(&file, options.key.as_ref(), &options.connection, output).await
         }
-        Command::Pay { to, amount, options, .. } => {
-            let (to, amount) = to.zip(amount).context("give --to and --amount")?;
-            pay::pay(Payee::Account(to), amount, options, output).await
+        Command::Pay { from, to, amount, legs, reference, options, .. } => {
+            let from = from.context("give --from")?;
+            let (action, amount) = match to.zip(amount) {
+                Some((to, amount)) => (Action::Pay { to }, amount),
+                None => fares::total(legs).map(|(legs, total)| (Action::Split { legs }, total))?,
+            };
+            pay::pay(reference.on(action), amount, options.signed_by(from), output).await
         }
-        Command::Open { owner, amount, options } => {
-            pay::pay(Payee::New(owner), amount, options, output).await
+        Command::Open { from, owner, amount, controller, reference, options } => {
+            let to = reference.on(Action::Open { owner, controller });
+            pay::pay(to, amount, options.signed_by(from), output).await
         }
+        Command::Fares(command) => fares::run(command, output).await,
         Command::Resolve(options) => pay::resolve(options, output).await,
         Command::Verify { file, trust } => verify(file, &trust.spec()?, output),
         Command::Balance(options) => output.print(&look::balance(options).await?),

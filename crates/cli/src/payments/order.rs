@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, OrderOutcome, Payment};
 use tollway_node::process::read_json;
-use tollway_protocol::{ChainSpec, Order, Payee, api::Hex};
+use tollway_protocol::{ChainSpec, Order, api::Hex};
 
 use super::{
     ended::{self, Sought},
@@ -38,6 +38,11 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     };
     match outcome {
         OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
+        OrderOutcome::Conflict(cancel) if cancel.signed.transfer.is_cancel() => {
+            let (by, height) = (cancel.signed.transfer.signer(), cancel.position.height);
+            Err(anyhow!("account {by} cancelled the order in block {height}")
+                .context(Exit::Refused))
+        }
         OrderOutcome::Conflict(payment) => {
             let paid = conclude(&client, payment, options).await?;
             let conflict = anyhow!("conflict: the order was paid on other terms. {paid}");
@@ -78,7 +83,7 @@ async fn conclude(client: &Client, payment: Payment, options: &Options) -> Resul
     let Payment { signed, position, certificate } = payment;
     let mut record = Record::new(client.spec(), signed, None);
     record.certificate = Some(Hex((*certificate).clone()));
-    if matches!(signed.transfer.to, Payee::New(_)) && options.in_export.is_none() {
+    if signed.transfer.opens_account() && options.in_export.is_none() {
         let advice = "it is open, but for its number run the same command again";
         let receipt = client.receipt(&signed, *options.connection.timeout).await;
         record.set_opened(receipt.context(advice).context(Exit::Unknown)?.opened);

@@ -1,6 +1,7 @@
 //! Paying exactly once: sign, save, send, and save the certificate.
 
 use std::{
+    cell::OnceCell,
     fmt,
     io::IsTerminal,
     path::{Path, PathBuf},
@@ -8,10 +9,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use clap::{Args, builder::ArgPredicate};
+use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Holder, Node, Outcome};
-use tollway_node::process::{durable, read_json, secret_file};
+use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Order, Payee, Position, SecretKey, SignedTransfer,
     Timestamp, Transfer, TransferId,
@@ -20,9 +21,11 @@ use tollway_protocol::{
 
 use super::{
     Connection,
+    describe::{Described, describe},
     ended::{self, Sought},
     order,
     record::Record,
+    signing,
     unfinished::Claim,
 };
 use crate::{
@@ -70,13 +73,15 @@ const SEARCH_HEAD_START: Duration = Duration::from_secs(1);
 #[derive(Args)]
 #[group(skip)]
 pub struct Options {
-    /// The account that pays.
-    // A batch names its payers itself, and does not read this.
-    #[arg(long, value_name = "ACCOUNT", default_value_if("batch", ArgPredicate::IsPresent, "0"))]
+    /// Each command has its own way to name the account that signs.
+    #[arg(skip)]
     from: AccountId,
-    /// The file with that account's secret key. A test network's folder has every first account's.
+    /// The file with the signing account's secret key. A test network's folder has every first account's.
     #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
     pub(super) key: Option<PathBuf>,
+    /// That file may be a pipe, so it is read once.
+    #[arg(skip)]
+    secret: OnceCell<SecretKey>,
     /// Your own name for this payment. With the payer and --placed-at, it says which order this is.
     #[arg(long, value_name = "ID", requires = "placed_at")]
     order: Option<String>,
@@ -97,15 +102,26 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn signed_by(self, from: AccountId) -> Self {
+        Self { from, ..self }
+    }
+
     pub fn secret_key(&self, spec: &ChainSpec) -> Result<SecretKey> {
-        if let Some(file) = &self.key {
-            return Ok(SecretKey::from_seed(secret_file::read(file)?));
+        if let Some(secret) = self.secret.get() {
+            return Ok(secret.clone());
         }
-        let is_first = self.from.0 < spec.genesis().state.accounts;
-        let folder = self.connection.trust.folder().filter(|_| is_first);
-        let seed = folder.and_then(|folder| folder.test_seed().ok());
-        let seed = seed.with_context(|| format!("give --key for account {}", self.from))?;
-        Ok(seed.account_key(self.from))
+        let secret =
+            signing::secret_key(self.key.as_deref(), self.from, &self.connection.trust, spec)?;
+        Ok(self.secret.get_or_init(|| secret).clone())
+    }
+
+    /// With the signer's key in it, if the account needs that.
+    async fn naming_key(&self, client: &Client, to: Payee) -> Result<Payee> {
+        if self.key.is_none() {
+            return Ok(to);
+        }
+        let key = self.secret_key(client.spec())?;
+        Ok(to.with_key(signing::key_to_name(client, self.from, key, &self.connection).await))
     }
 
     pub fn default_file(&self, id: TransferId) -> PathBuf {
@@ -143,8 +159,12 @@ pub struct Paid {
 
 pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
     if let (Some(order_id), Some(placed_at)) = (&options.order, options.placed_at) {
-        let order = Order::new(order_id, placed_at, options.from, to, amount)?;
-        return output.print_done(&order::pay(&order, &options).await?);
+        let mut order = Order::new(order_id, placed_at, options.from, to, amount)?;
+        if options.key.is_some() && options.in_export.is_none() {
+            let to = options.naming_key(&options.connection.client()?, to).await?;
+            order = Order::new(order_id, placed_at, options.from, to, amount)?;
+        }
+        return output.print_done(&Described::from(order::pay(&order, &options).await?));
     }
     let mut claim = None;
     let outcome = match &options.save {
@@ -162,7 +182,7 @@ pub async fn resolve(options: ResolveOptions, output: Output) -> Result<()> {
 
 /// The claim goes last: a run that is killed before it has said that it paid is unfinished too.
 fn report(outcome: Result<Paid>, claim: Option<Claim>, output: Output) -> Result<()> {
-    let outcome = outcome.and_then(|paid| output.print_done(&paid));
+    let outcome = outcome.and_then(|paid| output.print_done(&Described::from(paid)));
     let exit = outcome.as_ref().err().map(Exit::of);
     if let (Some(claim), None | Some(Exit::Refused | Exit::Duplicate)) = (claim, exit) {
         claim.release_or_warn();
@@ -201,7 +221,8 @@ async fn send(
         Record::read_to_send(file, client.spec())?
     } else {
         learn_fees(&client, options).await;
-        sign(&client, to, amount, options)?.create_or_read(file, client.spec())?
+        sign(&client, options.naming_key(&client, to).await?, amount, options)?
+            .create_or_read(file, client.spec())?
     };
     *claim = Claim::on(options.connection.trust.dir.as_deref(), client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
@@ -216,6 +237,7 @@ async fn send_unnamed(
 ) -> Result<Paid> {
     let (client, dir) = (options.connection.client()?, options.connection.trust.dir.as_deref());
     learn_fees(&client, options).await;
+    let to = options.naming_key(&client, to).await?;
     // It comes round again only after it has removed a claim that another run left.
     loop {
         let new = sign(&client, to, amount, options)?;
@@ -256,7 +278,9 @@ async fn deliver(
     options: &Options,
 ) -> Result<Paid> {
     let saved = record.signed().transfer;
-    if (saved.from, saved.to, saved.amount) != (options.from, to, amount) {
+    if (saved.from, saved.to.with_key(None), saved.amount)
+        != (options.from, to.with_key(None), amount)
+    {
         let another = anyhow!("{} holds another payment", file.display());
         let is_intact = record.is_intact(client.spec());
         return Err(if is_intact {
@@ -357,6 +381,10 @@ async fn finish(
                 file = record.update(&file).context(Exit::Unknown)?;
                 position
             }
+            Outcome::Duplicate(holder) if holder.signed.transfer.cancels(&signed.transfer) => {
+                let (by, height) = (holder.signed.transfer.signer(), holder.position.height);
+                return Err(unpaid(&file, anyhow!("account {by} cancelled it in block {height}")));
+            }
             Outcome::Duplicate(holder) => return Err(duplicate(&file, &holder, client.spec())),
             Outcome::Refused(code) if record.is_intact(client.spec()) => {
                 return Err(unpaid(&file, anyhow!(code)));
@@ -391,7 +419,7 @@ async fn finish(
             }
         },
     };
-    if matches!(signed.transfer.to, Payee::New(_)) && record.opened().is_none() {
+    if signed.transfer.opens_account() && record.opened().is_none() {
         let advice = || format!("it is open, but for its number `resolve {}`", file.display());
         let receipt = client.receipt(&signed, timeout).await;
         record.set_opened(receipt.with_context(advice).context(Exit::Unknown)?.opened);
@@ -500,17 +528,13 @@ pub fn because(refusal: Option<Code>) -> String {
 
 impl fmt::Display for Paid {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let api::Transfer { from, to, amount, id, .. } = self.transfer;
-        let payee = match (to, self.opened) {
-            (api::Payee::Account(account), _) => format!("account {account}"),
-            (_, Some(account)) => format!("the new account {account}"),
-            (api::Payee::New { new }, None) => format!("a new account for {new}"),
-        };
+        let (transfer, id) = (SignedTransfer::from(self.transfer).transfer, self.transfer.id);
+        let done = describe(&transfer, self.position, self.opened);
         let Position { height, index } = self.position;
         let file = self.file.as_deref().map_or("not saved".into(), Path::to_string_lossy);
         write!(
             formatter,
-            "Account {from} paid {amount} to {payee}.\n\
+            "{done}\n\
              \x20 id           {id}\n\
              \x20 position     block {height}, index {index}\n\
              \x20 certificate  {file} (verified against genesis)"

@@ -103,7 +103,7 @@ fn folders(dir: Option<&Path>) -> Vec<PathBuf> {
 /// The key counts, so that an attempt with the wrong one does not hold up the corrected command.
 fn name(spec: &ChainSpec, record: &Record) -> String {
     let Transfer { from, to, amount, .. } = record.signed().transfer;
-    let terms = (spec.id(), from, to, amount, record.signer());
+    let terms = (spec.id(), from, to.with_key(None), amount, record.signer());
     format!("{}.json", Hash::tagged("tollway/unfinished", &terms))
 }
 

@@ -90,6 +90,15 @@ impl Accounts {
         self.keys.as_chunks().0.get(account.0 as usize).copied().map(PublicKey)
     }
 
+    /// The same but for these keys. `None` if one is of an account that does not exist.
+    pub fn with_keys(&self, others: &[(AccountId, PublicKey)]) -> Option<Self> {
+        let mut keys = self.keys.to_vec();
+        for (account, key) in others {
+            *keys.as_chunks_mut().0.get_mut(account.index())? = key.0;
+        }
+        Some(Self { keys: keys.into(), balances: self.balances.clone(), is_export: self.is_export })
+    }
+
     /// The `account_keys` and the `state` of a genesis that has these accounts.
     pub fn as_genesis(&self) -> (Hash, StateSummary) {
         rayon::join(

@@ -51,6 +51,7 @@ async fn exported_transfers_add_up_to_the_exported_balances_while_the_chain_move
     for (row, (position, signed)) in transfers.iter().zip(&certified) {
         let to = match signed.transfer.to {
             Payee::Account(account) => account.0,
+            Payee::Terms(_) => unreachable!("only plain transfers are sent"),
             Payee::New(_) => opened.next().unwrap(),
         };
         let (id, from) = (signed.transfer.id, signed.transfer.from);

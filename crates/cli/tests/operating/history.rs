@@ -86,6 +86,7 @@ async fn a_followers_statements_add_up_to_the_balances_and_outlast_damage() {
         let opening = if account.0 < ACCOUNTS { BALANCE } else { 0 };
         let apply = |balance, line: &StatementLine| match line.movement {
             Movement::Debit { amount, fee, .. } => balance - amount.0 - fee.0,
+            Movement::Terms { paid, received, fee, .. } => balance + received.0 - paid.0 - fee.0,
             Movement::Credit { amount, .. } | Movement::Fees { amount } => balance + amount.0,
         };
         let closing = statement(follower, account, last).await.iter().fold(opening, apply);

@@ -9,6 +9,7 @@ mod deploy;
 mod devnet;
 mod durability;
 mod export;
+mod fares;
 mod foreign_folders;
 mod gaps;
 mod history;

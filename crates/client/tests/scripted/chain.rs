@@ -97,7 +97,8 @@ impl Chain {
         let block = Block::seal(&parent, parent.view + 100, time, *state.summary(), admitted, tips);
         let header = block.header().clone();
         let transfers: Vec<_> = block.transfers().map(|signed| &signed.transfer).collect();
-        self.states.push(state.execute(self.spec.newest_epoch().rules(), &transfers).unwrap());
+        self.states
+            .push(state.execute(self.spec.newest_epoch().rules(), time, &transfers).unwrap());
         for (index, signed) in (0..).zip(block.transfers()) {
             let earlier = self.positions.insert(*signed, Position { height: header.height, index });
             assert_eq!(earlier, None);

@@ -336,8 +336,16 @@ fn proved_account(chain: &Chain, account: AccountId, script: Script) -> Response
     let proven = proof.leaf[account.index() % proof.leaf.len()];
     let balance = Amount(proven.0 + u64::from(matches!(script, Script::Inflate)));
     let (key, proof) = (SEED.account_key(account).public(), Some(Hex(proof)));
-    let account =
-        api::Account { account, key, balance, height, settled: true, spendable: balance, proof };
+    let account = api::Account {
+        account,
+        key,
+        balance,
+        height,
+        settled: true,
+        spendable: balance,
+        proof,
+        profile: None,
+    };
     Json(account).into_response()
 }
 

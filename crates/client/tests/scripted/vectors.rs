@@ -5,9 +5,10 @@
 use serde_json::{Value, json};
 use tollway_client::{Client, Signer};
 use tollway_protocol::{
-    AccountId, Amount, Attestation, BalanceProof, Batch, BatchHeader, Certificate, Code,
-    Finalization, ForkProof, FreshnessProof, Height, Nonce, Order, Payee, PublicKey, ReceiptProof,
-    SignedTransfer, Timestamp, Transfer, TransferId, ValidatorSecret,
+    AccountId, Action, Amount, Attestation, BalanceProof, Batch, BatchHeader, Certificate, Code,
+    Finalization, ForkProof, FreshnessProof, Height, HoldId, Leg, Legs, Nonce, Order, Payee,
+    Position, PublicKey, ReceiptProof, Reference, SignedTransfer, Tap, Timestamp, Transfer,
+    TransferId, ValidatorSecret,
     access::{Credential, Grant},
     api::{self, Hex},
     encode,
@@ -70,6 +71,7 @@ fn vectors() -> Value {
         "codes": Code::ALL,
         "transfers": rows[1..3].iter().map(transfer).collect::<Value>(),
         "terms": unsigned(&chain, rows[0]),
+        "kinds": kinds(&chain, rows[0]),
         "orders": orders(&chain),
         "submission": Hex(Submission { network: spec.id(), transfers: rows[1..3].to_vec() }),
         "stream": stream(&chain, &rows),
@@ -107,6 +109,64 @@ fn unsigned(chain: &Chain, signed: SignedTransfer) -> Value {
         json!({ "encoding": Hex(SignedTransfer { transfer, ..signed }), "refusal": refusal })
     };
     unsigned.into_iter().map(case).collect()
+}
+
+/// Each kind of transfer with terms, signed by the test seed's key for `key_of`, and some that are never valid.
+fn kinds(chain: &Chain, fare: SignedTransfer) -> Value {
+    let (spec, [account, other, third]) = (&chain.spec, [1, 2, 3].map(AccountId));
+    let (owner, reference) = (SEED.account_key(third).public(), Reference::new("gate 7").unwrap());
+    let legs = [(other, 200), (third, 50)].map(|(to, amount)| Leg { to, amount: Amount(amount) });
+    let legs = Legs::new(legs).unwrap();
+    let position = Position { height: Height(70_000), index: 9 };
+    let hold = HoldId { payer: AccountId(4), payee: account, position };
+    let valid_until = Timestamp(TIME.0 + 86_400_000);
+    let tap = Tap {
+        card: other,
+        to: account,
+        amount: Amount(250),
+        counter: 5,
+        valid_until,
+        key: None,
+        reference,
+    };
+    let with = |to: Payee, amount| Transfer { to, amount: Amount(amount), ..fare.transfer };
+    let cases = [
+        ("a reference", with(Payee::Account(other).with_reference(reference), 250)),
+        ("a replaced key", with(Payee::Account(other).with_key(owner), 250)),
+        ("open", with(Action::Open { owner, controller: Some(account) }.into(), 0)),
+        ("split", with(Action::Split { legs }.into(), 250)),
+        ("hold", with(Action::Hold { to: other, lasts_ms: 7_200_000 }.into(), 900)),
+        ("capture", with(hold.capture(), 250)),
+        ("a capture that is split", with(hold.capture_for(legs), 250)),
+        ("freeze", with(Action::Freeze { account: other }.into(), 0)),
+        ("unfreeze", with(Action::Unfreeze { account: other }.into(), 0)),
+        ("replace_key", with(Action::ReplaceKey { account: other, owner }.into(), 0)),
+        ("set_controller", with(Action::SetController { account, controller: other }.into(), 0)),
+        ("cancel", fare.transfer.cancel(spec)),
+        ("decline", fare.decline(spec).unwrap()),
+        ("tap", with(tap.sign(spec, &SEED.account_key(other)).present(), 250)),
+        ("legs that do not add up", with(Action::Split { legs }.into(), 251)),
+        ("no legs", with(Action::Split { legs: Legs::NONE }.into(), 0)),
+        ("a freeze with an amount", with(Action::Freeze { account }.into(), 1)),
+        ("a hold for oneself", with(Action::Hold { to: account, lasts_ms: 1 }.into(), 1)),
+        ("a plain payment in the long form", with(Payee::Terms(fare.transfer.to.terms()), 1)),
+    ];
+    let case = |(name, transfer): (&str, Transfer)| {
+        let key_of = if transfer.signatory().key.is_some() { third } else { transfer.signer() };
+        let signed = transfer.sign(spec, &SEED.account_key(key_of));
+        let json = json!(api::Transfer::from(signed));
+        assert_eq!(serde_json::from_value::<api::Transfer>(json.clone()).unwrap(), signed.into());
+        assert_eq!(tollway_protocol::decode(&encode(&signed)), Ok(signed));
+        json!({
+            "name": name,
+            "key_of": key_of,
+            "json": json,
+            "encoding": Hex(signed),
+            "weight": transfer.weight(),
+            "refusal": transfer.worst_case_debit(spec.newest_epoch().rules()).err(),
+        })
+    };
+    cases.into_iter().map(case).collect()
 }
 
 /// Each has its first attempt, every attempt's expiry, and transfers that pay it or do not.

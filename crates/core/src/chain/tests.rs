@@ -124,7 +124,10 @@ impl Node {
         let state_at = |height| self.chain.state_at(parent, height).unwrap();
         let unsigned = Vec::from_iter(transfers.iter().map(|signed| &signed.transfer));
         let carried = match rules.k {
-            0 => *state_at(block.height()).execute(rules, &unsigned).unwrap().summary(),
+            0 => *state_at(block.height())
+                .execute(rules, block.header().time, &unsigned)
+                .unwrap()
+                .summary(),
             _ => *state_at(rules.carried_height(block.height().next())).summary(),
         };
         let reach = |(lane, tip): (usize, &LaneTip)| Reach {
@@ -170,7 +173,11 @@ impl Node {
 
     pub fn execute_all(&mut self) {
         while let Some(job) = self.chain.next_to_execute() {
-            let result = job.before.execute(&self.spec.genesis().rules, &unsigned(&job.block));
+            let result = job.before.execute(
+                &self.spec.genesis().rules,
+                job.block.header().time,
+                &unsigned(&job.block),
+            );
             self.apply(Event::Executed(job, result));
         }
     }
@@ -304,7 +311,7 @@ fn a_state_computed_before_a_reset_is_not_used_after_it() {
     node.apply(Event::Reset);
     node.start();
     node.finalize(&first);
-    let result = job.before.execute(&node.spec.genesis().rules, &[]);
+    let result = job.before.execute(&node.spec.genesis().rules, job.block.header().time, &[]);
     node.apply(Event::Executed(job, result));
     assert_eq!(node.chain.lag(), 1);
 }
@@ -315,7 +322,11 @@ fn a_breach_is_a_divergence_even_if_its_block_has_lost_to_a_rival() {
     node.notarize(&node.child(node.top(), 2, &[node.payment(1, BALANCE + 1)]));
     let job = node.chain.next_to_execute().unwrap();
     node.commit_next(&[]);
-    let result = job.before.execute(&node.spec.genesis().rules, &unsigned(&job.block));
+    let result = job.before.execute(
+        &node.spec.genesis().rules,
+        job.block.header().time,
+        &unsigned(&job.block),
+    );
     node.apply(Event::Executed(job, result));
     assert!(node.chain.divergence().is_some());
 }

@@ -47,8 +47,8 @@ pub struct Checked {
 }
 
 impl Check {
-    /// `keys` is any committed state. An account's key never changes, so every node that has the
-    /// senders' keys comes to the same verdict, whenever it checks.
+    /// `keys` is any committed state. A transfer names any key but its account's first, so every node that
+    /// has the senders comes to the same verdict, whenever it checks.
     pub fn run(self, spec: &ChainSpec, keys: &State) -> Checked {
         let Self(jobs, verified) = self;
         let unopened = jobs.iter().filter(|job| job.opened.is_none());
@@ -57,7 +57,7 @@ impl Check {
             let is_signed = || all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
             let batch = job.opened.clone().or_else(|| job.decode().filter(|_| is_signed()));
             let stage = batch.map(|batch| {
-                let senders = batch.transfers().iter().map(|signed| signed.transfer.signer());
+                let senders = batch.transfers().iter().map(|signed| signed.transfer.last_signer());
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),
                     _ => Stage::Opened(batch),

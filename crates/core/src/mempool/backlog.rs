@@ -334,12 +334,12 @@ impl<R> Backlog<R> {
     /// Whether blocks have spent the money for a transfer that has just left the queue. The sender's
     /// transfers that are still queued do not count, or the oldest would give way to them.
     fn is_unpayable(&mut self, transfer: &Transfer, tip: &Tip) -> bool {
-        if !self.pending.is_doubted(transfer.from) || !tip.reserve.is_exact() {
+        if !self.pending.is_doubted(transfer.signer()) || !tip.reserve.is_exact() {
             return false;
         }
-        let available = tip.reserve.available(transfer.from).unwrap_or_default();
-        self.pending.note_available(transfer.from, available);
-        self.pending.under_way(transfer.from).sent > available
+        let available = tip.reserve.available(transfer.signer()).unwrap_or_default();
+        self.pending.note_available(transfer.signer(), available);
+        self.pending.under_way(transfer.signer()).sent > available
     }
 
     /// Puts a transfer back in its caller's flow, if it is at `stage`.

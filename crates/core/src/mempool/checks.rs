@@ -214,7 +214,7 @@ impl<R> Check<R> {
         let (keys, times) = (tip.reserve.base(), BlockTimes::at(tip, now));
         for (_, submission) in &mut self.submissions {
             // Most senders' balances are in no cache. Asked for together, they are fetched together.
-            submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.from)));
+            submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.signer())));
             submission.verdict.bases.push(keys.clone());
             let privacy = submission.privacy;
             submission.sift(|Candidate { signed, debit, available, withheld, .. }| {
@@ -225,7 +225,7 @@ impl<R> Check<R> {
                     Err(code) if privacy.withholds(code) => *withheld = Some(code),
                     Err(code) => return Err(code),
                 }
-                *available = tip.reserve.available(transfer.from).unwrap_or_default();
+                *available = tip.reserve.available(transfer.signer()).unwrap_or_default();
                 times.check_margin(transfer.expires_at)?;
                 // This checks a new account's key, which is slow, so it comes last.
                 transfer.worst_case_debit(tip.reserve.rules()).map(drop)

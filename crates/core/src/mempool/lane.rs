@@ -148,8 +148,7 @@ impl Lane {
     /// Each of `outgoing` holds a place.
     pub fn batch(&mut self, outgoing: &[Outgoing], load: &Load) -> Option<Batching> {
         let (previous, birth) = self.writer.next_place().filter(|_| !outgoing.is_empty())?;
-        let count = outgoing.len().div_ceil(load.batch_length_max() as usize);
-        let batches = outgoing.chunks(outgoing.len().div_ceil(count)).map(<[_]>::to_vec).collect();
+        let batches = in_even_batches(outgoing, load.batch_length_max());
         self.is_batching = true;
         Some(Batching { previous, birth, batches })
     }
@@ -200,6 +199,26 @@ impl Lane {
             self.held.remove(&source);
         }
     }
+}
+
+/// Only a batch of one transfer can weigh more than `weight_max`.
+fn in_even_batches(mut outgoing: &[Outgoing], weight_max: u64) -> Vec<Vec<Outgoing>> {
+    let weight = |outgoing: &Outgoing| u64::from(outgoing.signed.transfer.weight());
+    let total: u64 = outgoing.iter().map(weight).sum();
+    let even = total.div_ceil(total.div_ceil(weight_max));
+    let mut batches = Vec::new();
+    while !outgoing.is_empty() {
+        let mut sum = 0;
+        let fitting = outgoing.iter().take_while(|next| {
+            let has_room = sum < even;
+            sum += weight(next);
+            has_room && sum <= weight_max
+        });
+        let (batch, rest) = outgoing.split_at(fitting.count().max(1));
+        batches.push(batch.to_vec());
+        outgoing = rest;
+    }
+    batches
 }
 
 fn transfers_of((batch, callers): &(Arc<Batch>, Vec<Caller>)) -> impl Iterator<Item = Outgoing> {

@@ -344,7 +344,7 @@ impl<R: Clone> Mempool<R> {
     /// Refuses a row that has yet to be checked, if what its sender has pending rules it out. The check
     /// judges it alone, so a sender with nothing under way is taken to have enough.
     fn screen(&self, tip: &Tip, signed: &SignedTransfer, times: &BlockTimes) -> Result<(), Code> {
-        let under_way = self.backlog.pending.under_way(signed.transfer.from);
+        let under_way = self.backlog.pending.under_way(signed.transfer.signer());
         let debit = signed.transfer.debit_if_key_is_sound(tip.reserve.rules())?;
         let available = if under_way.transfers == 0 { debit } else { under_way.available };
         self.judge_new(tip, signed, times, Some(Funds { debit, available })).map(drop)
@@ -360,7 +360,7 @@ impl<R: Clone> Mempool<R> {
         known: Option<Funds>,
     ) -> Result<Amount, Code> {
         let Backlog { pending, waste, .. } = &self.backlog;
-        let Transfer { from, expires_at, .. } = signed.transfer;
+        let (from, expires_at) = (signed.transfer.signer(), signed.transfer.expires_at);
         let (under_way, is_id_pending) =
             (pending.under_way(from), pending.get(key_of(signed)).is_some());
         if let Some(Funds { debit, available }) = known
@@ -377,12 +377,12 @@ impl<R: Clone> Mempool<R> {
 
     /// What the sender can spend, if it can add `transfer` to those that it has under way.
     fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
-        let under_way = self.backlog.pending.under_way(transfer.from);
+        let under_way = self.backlog.pending.under_way(transfer.signer());
         tip.reserve.preview(transfer, time, under_way.debits)?;
-        if !self.backlog.waste.allows(transfer.from, under_way.transfers) {
+        if !self.backlog.waste.allows(transfer.signer(), under_way.transfers) {
             return Err(Code::SenderThrottled);
         }
-        Ok(tip.reserve.available(transfer.from).unwrap_or_default())
+        Ok(tip.reserve.available(transfer.signer()).unwrap_or_default())
     }
 
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
@@ -396,7 +396,7 @@ impl<R: Clone> Mempool<R> {
             for (index, signed) in (0..).zip(batch.transfers()) {
                 let Some(entry) = self.backlog.pending.remove_ordered(signed) else { continue };
                 if entry.signed == *signed {
-                    self.backlog.waste.credit(entry.caller.source(), signed.transfer.from);
+                    self.backlog.waste.credit(entry.caller.source(), signed.transfer.signer());
                     transfers.push(Ordered { index, submitter: entry.submitter, row: entry.row });
                 } else {
                     // If it were kept until the id is free again, the order would be paid twice.
@@ -421,7 +421,7 @@ impl<R: Clone> Mempool<R> {
     fn release(&mut self, entry: Entry<R>, notify: &mut impl FnMut(Notice<R>)) {
         let Entry { signed, caller, submitter, row, stage, .. } = entry;
         if stage == Stage::InLane {
-            self.backlog.waste.charge(caller.source(), Some(signed.transfer.from));
+            self.backlog.waste.charge(caller.source(), Some(signed.transfer.signer()));
         }
         notify(Notice::Released { submitter, row, signed });
     }
@@ -446,7 +446,7 @@ impl<R: Clone> Mempool<R> {
             match self.judge(tip, &signed.transfer, time) {
                 Ok(available) if expires_at >= times.spreading_min => {
                     self.backlog.requeue(key, Stage::Parked);
-                    self.backlog.pending.note_available(key.0, available);
+                    self.backlog.pending.note_available(signed.transfer.signer(), available);
                 }
                 verdict if number < surplus || verdict == Err(Code::Duplicate) => {
                     let Entry { submitter, row, .. } =

@@ -85,8 +85,9 @@ impl Outlet {
             (Class::Client, Some(Source::FORWARDERS), for_followers),
             (Class::Client, None, count),
         ];
+        let mut taken = 0;
         for (class, only, until) in rounds {
-            for taken in outgoing.len() as u64..until {
+            while taken < until {
                 let may_hold = |source| {
                     let has_place = match source {
                         Source::COPIERS => lane.held_by(source) < held_by_copiers + for_copiers,
@@ -105,6 +106,7 @@ impl Outlet {
                     }
                     _ => {}
                 }
+                taken += u64::from(next.signed.transfer.weight());
                 outgoing.push((serial, next));
             }
         }
@@ -148,8 +150,20 @@ impl Outlet {
             let count = excess.min(room);
             excess -= count;
             let is_direct = |source| source != Source::FORWARDERS;
+            let mut weight = 0;
             let next = |_| {
-                backlog.dequeue((Class::Client, flows), Stage::Forwarded, is_direct, tip, &times)
+                if weight >= count {
+                    return None;
+                }
+                let next = backlog.dequeue(
+                    (Class::Client, flows),
+                    Stage::Forwarded,
+                    is_direct,
+                    tip,
+                    &times,
+                )?;
+                weight += u64::from(next.1.signed.transfer.weight());
+                Some(next)
             };
             let outgoing = in_order_of_acceptance((0..count).map_while(next).collect());
             let transfers: Vec<_> = outgoing.into_iter().map(|outgoing| outgoing.signed).collect();
@@ -192,7 +206,7 @@ impl Outlet {
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
         for Outgoing { signed, caller } in &refused {
             if backlog.pending.holds(signed) {
-                backlog.waste.charge(caller.source(), Some(signed.transfer.from));
+                backlog.waste.charge(caller.source(), Some(signed.transfer.signer()));
             }
         }
         for Outgoing { signed, .. } in refused.iter().chain(&dropped) {

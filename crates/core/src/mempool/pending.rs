@@ -144,7 +144,7 @@ impl<R> Pending<R> {
     pub fn insert(&mut self, entry: Entry<R>, available: Amount) -> Handle {
         let (key, serial) = (key_of(&entry.signed), entry.serial);
         self.senders.add(&entry);
-        self.note_available(key.0, available);
+        self.note_available(entry.signed.transfer.signer(), available);
         self.first_expiry = self.first_expiry.min(entry.signed.transfer.expires_at);
         let slot = u32::try_from(self.entries.insert(entry)).expect("the queues are far smaller");
         assert!(self.slots.insert(key, slot).is_none(), "an id is pending at most once");
@@ -161,13 +161,13 @@ impl<R> Pending<R> {
     /// Call it for every transfer of a committed block. Removes the entry that has its sender and id.
     pub fn remove_ordered(&mut self, signed: &SignedTransfer) -> Option<Entry<R>> {
         let (entry, transfer) = (self.remove(key_of(signed)), &signed.transfer);
-        if let Some(sender) = self.senders.under_way.get(&transfer.from) {
+        if let Some(sender) = self.senders.under_way.get(&transfer.signer()) {
             let left = match &entry {
                 Some(entry) if entry.signed == *signed => sender.available.checked_sub(entry.debit),
                 // It has spent through another gateway.
                 _ => None,
             };
-            self.note_available(transfer.from, left.unwrap_or_default());
+            self.note_available(transfer.signer(), left.unwrap_or_default());
         }
         entry
     }
@@ -200,7 +200,7 @@ impl<R> Pending<R> {
             return None;
         }
         if from != Stage::Parked && to != Stage::Parked {
-            let sender = self.senders.under_way.get_mut(&entry.signed.transfer.from);
+            let sender = self.senders.under_way.get_mut(&entry.signed.transfer.signer());
             let sent = &mut sender.expect("it is under way").sent;
             sent.0 = sent.0 - from.sent(entry.debit) + to.sent(entry.debit);
         }
@@ -221,7 +221,7 @@ impl<R> Pending<R> {
 impl Senders {
     /// The debit was judged to fit beside the sender's others, so their sum fits a balance.
     fn add<R>(&mut self, entry: &Entry<R>) {
-        let sender = self.under_way.entry(entry.signed.transfer.from).or_default();
+        let sender = self.under_way.entry(entry.signed.transfer.signer()).or_default();
         sender.transfers += 1;
         sender.debits.0 += entry.debit.0;
         sender.sent.0 += entry.stage.sent(entry.debit);
@@ -231,7 +231,7 @@ impl Senders {
         if entry.stage == Stage::Parked {
             return;
         }
-        let account = entry.signed.transfer.from;
+        let account = entry.signed.transfer.signer();
         let hash_map::Entry::Occupied(mut sender) = self.under_way.entry(account) else {
             panic!("a transfer under way was added to its sender");
         };

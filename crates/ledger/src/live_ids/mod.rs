@@ -131,15 +131,10 @@ impl LiveIds {
         let shards: Vec<_> = self.index.iter().map(RwLock::read).collect();
         let (mut found, mut places) = (Vec::with_capacity(transfers.len()), Vec::new());
         for group in transfers.chunks(PREFETCHED_TOGETHER) {
-            places.extend(group.iter().map(|transfer| self.locate(transfer.signer(), transfer.id)));
+            places.extend(group.iter().map(|transfer| self.locate(transfer.from, transfer.id)));
             places.iter().for_each(|&(shard, tag)| shards[shard].prefetch(tag));
             for (transfer, (shard, tag)) in group.iter().zip(places.drain(..)) {
-                found.push(self.search(
-                    &shards[shard],
-                    tag,
-                    (transfer.signer(), transfer.id),
-                    height,
-                ));
+                found.push(self.search(&shards[shard], tag, (transfer.from, transfer.id), height));
             }
         }
         found

@@ -5,12 +5,15 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Effect, PublicKey, Rules, StateSummary, Transfer, limits::LEAF_BALANCES,
+    AccountId, Amount, Hash, Posting, PublicKey, Rules, StateSummary, Timestamp, Transfer,
+    limits::LEAF_BALANCES,
 };
 
-use super::{Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in};
+use super::{
+    Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in, hidden::Hidden, profiles::Edit,
+};
 use crate::{
-    Abandoned, burn,
+    Abandoned, Profile, burn,
     limits::TASK_ITEMS_MIN,
     tree::{Leaf, Tree},
 };
@@ -25,6 +28,8 @@ pub enum Breach {
     Overdrawn(AccountId),
     #[error("account {0} would hold more money than there can be")]
     Overflow(AccountId),
+    #[error("account {0} lacks a hold that is captured")]
+    UnknownHold(AccountId),
     #[error("account numbers have run out")]
     AccountsFull,
     #[error(transparent)]
@@ -40,17 +45,23 @@ struct Change {
 
 /// What a block does, before any balance is read.
 #[derive(Default)]
-struct BlockEffects {
+struct BlockEffects<'a> {
     changes: Vec<Change>,
     /// The index of each transfer that opens an account.
     openings: Vec<u32>,
     keys: Vec<(AccountId, PublicKey)>,
+    edits: Vec<Edit<'a>>,
 }
 
 impl State {
-    /// The state after the next block, which holds `transfers`.
-    pub fn execute(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<Self, Breach> {
-        let result = self.execute_giving_way(rules, transfers, &|| ControlFlow::Continue(()));
+    /// The state after the next block, which has this `time` and holds `transfers`.
+    pub fn execute(
+        &self,
+        rules: &Rules,
+        time: Timestamp,
+        transfers: &[&Transfer],
+    ) -> Result<Self, Breach> {
+        let result = self.execute_giving_way(rules, time, transfers, &|| ControlFlow::Continue(()));
         result.expect("it is never told to break")
     }
 
@@ -59,28 +70,38 @@ impl State {
     pub fn execute_giving_way(
         &self,
         rules: &Rules,
+        time: Timestamp,
         transfers: &[&Transfer],
         give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
     ) -> Result<Result<Self, Breach>, Abandoned> {
+        let (earlier_burn, salt) = match &self.0.hidden {
+            Some(hidden) => (hidden.burn, hidden.salt),
+            None => (self.summary().burn, Hash::ZERO),
+        };
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
-            || self.pay(rules, transfers, &|| _ = give_way()),
-            || burn::chain(self.summary().burn, rules.burn_rounds, transfers, give_way),
+            || self.pay(rules, time, transfers, &|| _ = give_way()),
+            || burn::chain(earlier_burn, rules.burn_rounds, transfers, give_way),
         );
         let burn = burn?;
-        let finish =
-            |parts: Parts| Parts { summary: StateSummary { burn, ..parts.summary }, ..parts };
-        Ok(parts.map(|parts| Self(Arc::new(finish(parts)))))
+        Ok(parts.map(|parts| {
+            let hidden = Hidden::is_due(parts.summary.height, rules.version)
+                .then(|| Hidden::new(burn, salt, time, &parts.profiles));
+            let summary =
+                StateSummary { burn: hidden.map_or(burn, |hidden| hidden.hash()), ..parts.summary };
+            Self(Arc::new(Parts { summary, hidden, ..parts }))
+        }))
     }
 
-    /// All of the next state but its burn.
+    /// All of the next state but its burn and its hidden part.
     fn pay(
         &self,
         rules: &Rules,
+        time: Timestamp,
         transfers: &[&Transfer],
         give_way: &(dyn Fn() + Sync),
     ) -> Result<Parts, Breach> {
-        let BlockEffects { mut changes, openings, keys } = self.effects(rules, transfers)?;
+        let BlockEffects { mut changes, openings, keys, edits } = self.effects(rules, transfers)?;
         // An account's debits go first, so that no credit can cover for a breach of the reserve.
         let order = |change: &Change| u64::from(change.account.0) << 1 | change.is_credit as u64;
         if changes.len() < 8 * TASK_ITEMS_MIN {
@@ -95,6 +116,7 @@ impl State {
         };
         let balances = self.0.balances.edit(&changes, leaf_of, apply)?;
         let opened_keys = self.with_keys(&keys)?;
+        let profiles = self.0.profiles.edit(edits, self.height().next(), time)?;
         let summary = StateSummary {
             height: self.height().next(),
             accounts: self.accounts() + keys.len() as u32,
@@ -104,38 +126,45 @@ impl State {
             burn: self.summary().burn,
         };
         let genesis_keys = self.0.genesis_keys.clone();
-        Ok(Parts { summary, balances, genesis_keys, opened_keys })
+        Ok(Parts { summary, balances, genesis_keys, opened_keys, hidden: None, profiles })
     }
 
-    fn effects(&self, rules: &Rules, transfers: &[&Transfer]) -> Result<BlockEffects, Breach> {
+    fn effects<'a>(
+        &self,
+        rules: &Rules,
+        transfers: &[&'a Transfer],
+    ) -> Result<BlockEffects<'a>, Breach> {
         let existing =
             |account| self.has(account).then_some(account).ok_or(Breach::UnknownAccount(account));
         let mut effects = BlockEffects::default();
         effects.changes.reserve(2 * transfers.len() + 1);
         let (mut accounts, mut fees) = (self.accounts(), Amount::ZERO);
-        for (index, transfer) in (0..).zip(transfers) {
-            for effect in transfer.effects() {
-                let change = match effect {
-                    Effect::Debit { amount, .. } => {
-                        let (account, fee) = (existing(transfer.signer())?, transfer.fee(rules));
-                        let amount = amount.checked_add(fee).ok_or(Breach::Overdrawn(account))?;
-                        fees = fees
-                            .checked_add(fee)
-                            .ok_or(Breach::Overflow(AccountId::FEE_COLLECTOR))?;
-                        Change { account, is_credit: false, amount }
-                    }
-                    Effect::Credit { account, amount } => {
-                        Change { account: existing(account)?, is_credit: true, amount }
-                    }
-                    Effect::Open { key, amount } => {
-                        let account = AccountId(accounts);
-                        accounts = accounts.checked_add(1).ok_or(Breach::AccountsFull)?;
-                        effects.openings.push(index);
-                        effects.keys.push((account, *key));
-                        Change { account, is_credit: true, amount }
-                    }
-                };
-                effects.changes.push(change);
+        for (index, &transfer) in (0..).zip(transfers) {
+            let (signer, payer) = (existing(transfer.signer())?, existing(transfer.payer())?);
+            let (fee, mut paid, mut opened) = (transfer.fee(rules), Amount::ZERO, None);
+            fees = fees.checked_add(fee).ok_or(Breach::Overflow(AccountId::FEE_COLLECTOR))?;
+            if let Some(&key) = transfer.to.opened_key() {
+                opened = Some(AccountId(accounts));
+                effects.openings.push(index);
+                effects.keys.push((AccountId(accounts), key));
+                accounts = accounts.checked_add(1).ok_or(Breach::AccountsFull)?;
+            }
+            for Posting { to, amount, .. } in transfer.payments() {
+                let account = to.map(existing).transpose()?.or(opened).expect("it opens its payee");
+                effects.changes.push(Change { account, is_credit: true, amount });
+                paid = paid.checked_add(amount).ok_or(Breach::Overdrawn(payer))?;
+            }
+            let mut debit = |account, amount| {
+                effects.changes.push(Change { account, is_credit: false, amount })
+            };
+            if payer == signer {
+                debit(payer, paid.checked_add(fee).ok_or(Breach::Overdrawn(payer))?);
+            } else {
+                debit(payer, paid);
+                debit(signer, fee);
+            }
+            if let Some(account) = Profile::changed_by(transfer, opened) {
+                effects.edits.push(Edit { account, index, transfer });
             }
         }
         if fees > Amount::ZERO {

@@ -7,10 +7,14 @@ use std::{ops::Deref, sync::Arc};
 
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
-use tollway_protocol::{AccountId, ChainSpec, Hash, PublicKey, SignedTransfer};
+use tollway_protocol::{
+    AccountId, ChainSpec, Hash, PublicKey, Signatory, SignedTap, SignedTransfer, Transfer,
+};
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
 use crate::{
+    Profile,
+    admission::KeyStatus,
     limits::{CHECKSUMMED_KEYS, PREFETCHED_TOGETHER},
     prefetch::prefetch,
     tree::{Leaf, Span, Tree},
@@ -89,13 +93,47 @@ impl State {
         Tree::build(leaves.len(), fill).root()
     }
 
-    /// The account's key, confirmed. `None` if there is no such account.
+    /// The key that the account has now, confirmed. `None` if there is no such account.
     pub fn key(&self, account: AccountId) -> Result<Option<PublicKey>, DamagedKey> {
+        match self.profile(account).map_err(|_| DamagedKey::Opened(account))?.key {
+            Some(replacement) => Ok(Some(replacement)),
+            None => self.first_key(account),
+        }
+    }
+
+    /// The key that the account began with, confirmed.
+    pub fn first_key(&self, account: AccountId) -> Result<Option<PublicKey>, DamagedKey> {
         let Some(key) = self.unconfirmed_key(account) else { return Ok(None) };
         self.confirm(account, key).map(|()| Some(key))
     }
 
-    /// Whether each transfer whose sender exists in this state is signed by that sender.
+    /// Whether the accounts that signed a transfer exist, and have or lately had any keys that it names.
+    /// Only then does [`Self::are_signed`] show that it comes from them.
+    pub fn knows_signers(&self, transfer: &Transfer) -> bool {
+        let is_known = |signatory: Signatory| {
+            let profile = signatory.key.and_then(|_| self.unconfirmed_profile(signatory.account));
+            self.has(signatory.account)
+                && self.key_status(signatory, profile.as_ref()) != KeyStatus::Unknown
+        };
+        is_known(transfer.signatory()) && transfer.cosignatory().is_none_or(is_known)
+    }
+
+    #[inline]
+    pub(crate) fn key_status(&self, signatory: Signatory, profile: Option<&Profile>) -> KeyStatus {
+        let Signatory { account, key } = signatory;
+        let current = profile.and_then(|profile| profile.key.as_ref());
+        let is_first = || key.is_none_or(|&key| self.unconfirmed_key(account) == Some(key));
+        if key == current || (current.is_none() && is_first()) {
+            KeyStatus::Current
+        } else if is_first() || key == profile.and_then(|profile| profile.previous_key.as_ref()) {
+            KeyStatus::Replaced
+        } else {
+            KeyStatus::Unknown
+        }
+    }
+
+    /// Whether each signature is by the key that it names, or else by its account's first key, if this state
+    /// has that account. The verdict is the same in every later state.
     ///
     /// `Ok(false)` proves a forgery. An error says nothing about the transfers.
     pub fn are_signed<'a>(
@@ -105,13 +143,26 @@ impl State {
     ) -> Result<bool, DamagedKey> {
         let transfers: Vec<&SignedTransfer> = transfers.into_iter().collect();
         let mut keyed = Vec::with_capacity(transfers.len());
+        let (mut quoted, mut taps) = (Vec::new(), Vec::new());
+        let key_of = |Signatory { account, key }: Signatory| match key {
+            Some(&named) => Ok(Some(named)),
+            None => self.first_key(account),
+        };
         for group in transfers.chunks(PREFETCHED_TOGETHER) {
             group.iter().for_each(|signed| self.0.genesis_keys.prefetch(signed.transfer.signer()));
             for &signed in group {
-                keyed.extend(self.key(signed.transfer.signer())?.map(|key| (signed, key)));
+                let transfer = &signed.transfer;
+                keyed.extend(key_of(transfer.signatory())?.map(|key| (signed, key)));
+                if let Some(cosignatory) = transfer.cosignatory() {
+                    let key = key_of(cosignatory)?;
+                    quoted.extend(transfer.quoted().zip(key));
+                    taps.extend(SignedTap::of(transfer).zip(key));
+                }
             }
         }
-        Ok(SignedTransfer::are_signed_by(spec, keyed))
+        keyed.extend(quoted.iter().map(|(signed, key)| (signed, *key)));
+        Ok(SignedTransfer::are_signed_by(spec, keyed)
+            && (taps.is_empty() || SignedTap::are_signed_by(spec, taps)))
     }
 
     fn unconfirmed_key(&self, account: AccountId) -> Option<PublicKey> {
@@ -176,7 +227,7 @@ mod tests {
             state: *state.summary(),
         };
         let opening = unsigned(AccountId(1), Payee::New(secret(OPENED).public()));
-        let state = state.execute(&genesis.rules, &[&opening]).unwrap();
+        let state = state.execute(&genesis.rules, Timestamp(0), &[&opening]).unwrap();
         (ChainSpec::new(genesis).unwrap(), state)
     }
 
@@ -243,7 +294,8 @@ mod tests {
         for more in [0, LEAF_KEYS - 1, 1, 300 * LEAF_KEYS] {
             let key = secret(AccountId(more as u32)).public();
             let opening = unsigned(AccountId(1), Payee::New(key));
-            state = state.execute(&spec.genesis().rules, &vec![&opening; more]).unwrap();
+            state =
+                state.execute(&spec.genesis().rules, Timestamp(0), &vec![&opening; more]).unwrap();
             keys.extend(key.0.repeat(more));
             assert_eq!(State::keys_root(&keys), state.summary().keys_root, "after {more} more");
         }

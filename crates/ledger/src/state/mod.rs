@@ -1,23 +1,30 @@
-//! The balances and keys after one block.
+//! The balances, keys and profiles after one block.
 
 mod execute;
+mod hidden;
 mod keys;
+mod profiles;
 mod snapshot;
 mod write_set;
 
 use std::{fmt, sync::Arc};
 
 use tollway_protocol::{
-    AccountId, Amount, Hash, Height, PublicKey, StateSummary,
+    AccountId, Amount, Hash, Height, PublicKey, StateSummary, Version,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
 };
 
 pub use self::{
     execute::Breach,
+    hidden::ProvedProfiles,
     keys::{DamagedKey, GenesisKeys},
     snapshot::{BadChunk, Chunk, Restore},
 };
-use crate::tree::{Leaf, Span, Tree};
+use self::{hidden::Hidden, profiles::Profiles};
+use crate::{
+    Profile,
+    tree::{Leaf, Span, Tree},
+};
 
 const KEY_BYTES: usize = size_of::<PublicKey>();
 const LEAF_KEYS: usize = size_of::<Leaf>() / KEY_BYTES;
@@ -33,6 +40,9 @@ struct Parts {
     balances: Tree,
     genesis_keys: GenesisKeys,
     opened_keys: Tree,
+    /// `None` in the first layout, which has no profiles.
+    hidden: Option<Hidden>,
+    profiles: Profiles,
 }
 
 /// A balance's leaf, and the hashes from it to the root, as a `BalanceProof` holds them.
@@ -70,6 +80,8 @@ impl State {
             balances: tree,
             genesis_keys: keys,
             opened_keys: Tree::EMPTY,
+            hidden: None,
+            profiles: Profiles::EMPTY,
         }))
     }
 
@@ -91,8 +103,44 @@ impl State {
         self.has(account).then(|| balance_in(leaf, account.index() % LEAF_BALANCES))
     }
 
-    /// [`Self::balance`] of each account, or zero, much sooner than by asking one at a time.
-    pub(crate) fn each_balance(&self, accounts: &[AccountId]) -> Vec<Amount> {
+    /// The account's profile, confirmed against the root. Its holds are those that have not run out.
+    pub fn profile(&self, account: AccountId) -> Result<Profile, Damaged> {
+        if let Some(hidden) = &self.0.hidden {
+            self.0.profiles.confirm(account, hidden.trees().map(|(_, root)| root))?;
+        }
+        Ok(self.unconfirmed_profile(account).unwrap_or_default())
+    }
+
+    #[inline]
+    pub(crate) fn unconfirmed_profile(&self, account: AccountId) -> Option<Profile> {
+        self.0.profiles.get(account).map(|profile| self.without_ended_holds(profile))
+    }
+
+    /// A hold ends by this state's time, and not by a later block's: a block between them may have captured it.
+    fn without_ended_holds(&self, mut profile: Profile) -> Profile {
+        profile
+            .end_holds_before(self.0.hidden.as_ref().map(|hidden| hidden.time).unwrap_or_default());
+        profile
+    }
+
+    /// False if it was restored without its profiles, by a node that had yet to learn its block's `version`.
+    pub fn has_layout_of(&self, version: Version) -> bool {
+        self.0.hidden.is_some() == Hidden::is_due(self.height(), version)
+    }
+
+    /// The balance, or zero, and the profile of each account, much sooner than by asking one at a time.
+    pub(crate) fn each_account(
+        &self,
+        accounts: &[AccountId],
+    ) -> impl Iterator<Item = (Amount, Option<Profile>)> {
+        let profiles = &self.0.profiles;
+        let mut profiles = profiles.each(if profiles.is_empty() { &[] } else { accounts });
+        self.each_balance(accounts).into_iter().map(move |balance| {
+            (balance, profiles.next().flatten().map(|profile| self.without_ended_holds(profile)))
+        })
+    }
+
+    fn each_balance(&self, accounts: &[AccountId]) -> Vec<Amount> {
         let indexes: Vec<usize> = accounts.iter().map(|at| at.index() / LEAF_BALANCES).collect();
         let balance = |(leaf, account): (Option<&Leaf>, &AccountId)| {
             leaf.map_or(Amount::ZERO, |leaf| balance_in(leaf, account.index() % LEAF_BALANCES))
@@ -155,12 +203,29 @@ mod tests {
     }
 
     #[test]
+    fn a_corrupted_profile_is_never_shown_passed_on_or_changed() {
+        let to = tollway_protocol::Action::Freeze { account: VICTIM }.into();
+        let (amount, id, time) = (Amount::ZERO, TransferId([0; 16]), Timestamp(0));
+        let freeze =
+            Transfer { from: VICTIM, to, amount, fee_limit: Amount(1), id, expires_at: time };
+        let mut state = healthy().execute(&Rules::default(), time, &[&freeze]).unwrap();
+        assert!(state.profile(VICTIM).unwrap().is_frozen);
+        Arc::get_mut(&mut state.0).unwrap().profiles.cells.leaf_unhashed(0)[4] ^= 1;
+        assert_eq!(state.profile(VICTIM), Err(Damaged));
+        assert_eq!(state.chunk(state.chunks() - 1), Err(Damaged));
+        let next = state.execute(&Rules::default(), time, &[&freeze]);
+        assert_eq!(next.err(), Some(Breach::Damaged(Damaged)));
+    }
+
+    #[test]
     fn a_corrupted_balance_is_noticed_before_any_root_is_computed_from_it() {
         let root = |state: State, from, to| {
             let (amount, fee_limit) = (Amount(50), Amount(1));
             let (to, id, expires_at) = (Payee::Account(to), TransferId([0; 16]), Timestamp(0));
             let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
-            state.execute(&Rules::default(), &[&transfer]).map(|state| state.summary().root())
+            state
+                .execute(&Rules::default(), expires_at, &[&transfer])
+                .map(|state| state.summary().root())
         };
         for (from, to) in [(VICTIM, AccountId(1)), (AccountId(1), VICTIM)] {
             assert!(root(healthy(), from, to).is_ok());

@@ -1,12 +1,15 @@
-//! A state as chunks: the subtrees of the balances, then those of the keys opened since genesis.
+//! A state as chunks: the subtrees of each of its trees in turn. Any hidden part is at the front of chunk 0.
 //! Each is checked alone against the state's summary, so a false one shows which peer sent it.
 
-use std::{fmt, sync::Arc};
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
-use tollway_protocol::{Hash, StateSummary, limits::LEAF_BALANCES};
+use tollway_protocol::{Hash, StateSummary, Version, encode, limits::LEAF_BALANCES};
 
-use super::{Damaged, GenesisKeys, KEY_BYTES, LEAF_KEYS, Parts, State};
+use super::{Damaged, GenesisKeys, Hidden, KEY_BYTES, LEAF_KEYS, Parts, Profiles, State};
 use crate::{
     limits::CHUNK_LEVELS,
     tree::{Excerpt, Leaf, Span, Tree},
@@ -34,55 +37,81 @@ pub struct Chunk {
 pub struct Restore {
     summary: StateSummary,
     genesis_keys: GenesisKeys,
+    needs_hidden: bool,
+    /// Known once chunk 0 has been checked.
+    hidden: OnceLock<Hidden>,
 }
 
-/// How a state divides into chunks.
-pub(super) struct Layout {
-    pub balance_leaves: usize,
-    pub key_leaves: usize,
-}
+/// The number of leaves and the root of each tree, in the order of [`Parts::trees`].
+pub(super) struct Layout(pub [(usize, Hash); 4]);
 
-enum Part {
-    Balances(Span),
-    Keys(Span),
+impl Parts {
+    pub(super) fn trees(&self) -> [&Tree; 4] {
+        [&self.balances, &self.opened_keys, &self.profiles.heads, &self.profiles.cells]
+    }
+
+    /// The trees must have been checked against the layout.
+    pub(super) fn of_trees(
+        summary: StateSummary,
+        genesis_keys: GenesisKeys,
+        hidden: Option<Hidden>,
+        [balances, opened_keys, heads, cells]: [Tree; 4],
+    ) -> Self {
+        let cell_count = hidden.map_or(0, |hidden| hidden.cell_count);
+        let profiles = Profiles { heads, cells, cell_count };
+        Self { summary, balances, genesis_keys, opened_keys, hidden, profiles }
+    }
+
+    fn layout(&self) -> Layout {
+        Layout::of(&self.summary, &self.genesis_keys, self.hidden.as_ref())
+    }
 }
 
 impl State {
     pub fn chunks(&self) -> u32 {
-        Layout::of(self.summary(), &self.0.genesis_keys).chunks()
+        self.0.layout().chunks()
     }
 
     /// The chunk is hashed afresh, so what was corrupted in memory is never passed on.
     ///
     /// A `number` beyond the last, which a peer may well ask for, gives no bytes.
     pub fn chunk(&self, number: u32) -> Result<Bytes, Damaged> {
-        let Parts { summary, balances, genesis_keys, opened_keys } = &*self.0;
-        let excerpt = match Layout::of(summary, genesis_keys).part(number) {
-            Some(Part::Balances(span)) => balances.excerpt(span, summary.balances_root),
-            Some(Part::Keys(span)) => opened_keys.excerpt(span, summary.keys_root),
-            None => return Ok(Bytes::new()),
+        let Some((tree, span, root)) = self.0.layout().part(number) else {
+            return Ok(Bytes::new());
         };
-        Ok(excerpt.ok_or(Damaged)?.encode().into())
+        let excerpt = self.0.trees()[tree].excerpt(span, root).ok_or(Damaged)?.encode();
+        Ok(match self.0.hidden.filter(|_| number == 0) {
+            Some(hidden) if hidden.hash() != self.summary().burn => return Err(Damaged),
+            Some(hidden) => [encode(&hidden), excerpt].concat().into(),
+            None => excerpt.into(),
+        })
     }
 }
 
 impl Restore {
-    /// `genesis_keys` are as for [`State::genesis`].
-    pub fn new(summary: StateSummary, genesis_keys: GenesisKeys) -> Self {
-        Self { summary, genesis_keys }
+    /// `genesis_keys` are as for [`State::genesis`]. `version` is that of the summary's block, as far as is
+    /// known. If it is too low, a liar can leave the profiles out: see [`State::has_layout_of`].
+    pub fn new(summary: StateSummary, version: Version, genesis_keys: GenesisKeys) -> Self {
+        let needs_hidden = Hidden::is_due(summary.height, version);
+        Self { summary, genesis_keys, needs_hidden, hidden: OnceLock::new() }
     }
 
+    /// How many chunks are known of. Once chunk 0 has been checked, that is all of them.
     pub fn chunks(&self) -> u32 {
         self.layout().chunks()
     }
 
     pub fn check(&self, number: u32, bytes: Bytes) -> Result<Chunk, BadChunk> {
-        let excerpt = match self.layout().part(number) {
-            Some(Part::Balances(span)) => Excerpt::decode(&bytes, span, self.summary.balances_root),
-            Some(Part::Keys(span)) => Excerpt::decode(&bytes, span, self.summary.keys_root),
-            None => None,
-        };
-        Ok(Chunk { number, leaves: excerpt.ok_or(BadChunk::Wrong(number))?.leaves })
+        let (mut bytes, wrong) = (&bytes[..], BadChunk::Wrong(number));
+        if number == 0 {
+            match Hidden::take(&mut bytes, self.summary.burn) {
+                Some(hidden) => _ = self.hidden.set(hidden),
+                None if self.needs_hidden => return Err(wrong),
+                None => {}
+            }
+        }
+        let (_, span, root) = self.layout().part(number).ok_or(wrong)?;
+        Ok(Chunk { number, leaves: Excerpt::decode(bytes, span, root).ok_or(wrong)?.leaves })
     }
 
     /// Takes the chunks in any order.
@@ -93,18 +122,20 @@ impl Restore {
         if let Some(number) = (0..self.chunks()).find(is_missing) {
             return Err(BadChunk::Missing(number));
         }
-        let layout = self.layout();
-        let (balances, keys) = chunks.split_at(layout.balance_chunks());
-        Ok(State(Arc::new(Parts {
-            summary: self.summary,
-            balances: join(balances, layout.balance_leaves, self.summary.balances_root)?,
-            genesis_keys: self.genesis_keys.clone(),
-            opened_keys: join(keys, layout.key_leaves, self.summary.keys_root)?,
-        })))
+        let hidden = self.hidden.get().copied();
+        if hidden.is_none() && self.needs_hidden {
+            return Err(BadChunk::Mismatch);
+        }
+        let (mut trees, mut rest) = ([Tree::EMPTY; _], &chunks[..]);
+        for (tree, (leaves, root)) in trees.iter_mut().zip(self.layout().0) {
+            let own = rest.split_off(..Span::count(leaves, CHUNK_LEVELS));
+            *tree = join(own.expect("no chunk is missing"), leaves, root)?;
+        }
+        Ok(State(Arc::new(Parts::of_trees(self.summary, self.genesis_keys.clone(), hidden, trees))))
     }
 
     fn layout(&self) -> Layout {
-        Layout::of(&self.summary, &self.genesis_keys)
+        Layout::of(&self.summary, &self.genesis_keys, self.hidden.get())
     }
 }
 
@@ -116,29 +147,32 @@ fn join(chunks: &[Chunk], count: usize, root: Hash) -> Result<Tree, BadChunk> {
 }
 
 impl Layout {
-    pub fn of(summary: &StateSummary, genesis_keys: &[u8]) -> Self {
+    pub fn of(summary: &StateSummary, genesis_keys: &[u8], hidden: Option<&Hidden>) -> Self {
         let accounts = summary.accounts as usize;
         let opened = accounts.saturating_sub(genesis_keys.len() / KEY_BYTES);
-        Self {
-            balance_leaves: accounts.div_ceil(LEAF_BALANCES),
-            key_leaves: opened.div_ceil(LEAF_KEYS),
-        }
-    }
-
-    fn balance_chunks(&self) -> usize {
-        Span::count(self.balance_leaves, CHUNK_LEVELS)
+        let [heads, cells] = hidden.map_or([(0, Tree::EMPTY.root()); 2], Hidden::trees);
+        Self([
+            (accounts.div_ceil(LEAF_BALANCES), summary.balances_root),
+            (opened.div_ceil(LEAF_KEYS), summary.keys_root),
+            heads,
+            cells,
+        ])
     }
 
     fn chunks(&self) -> u32 {
-        (self.balance_chunks() + Span::count(self.key_leaves, CHUNK_LEVELS)) as u32
+        self.0.iter().map(|&(leaves, _)| Span::count(leaves, CHUNK_LEVELS) as u32).sum()
     }
 
-    fn part(&self, number: u32) -> Option<Part> {
-        let number = number as usize;
-        match number.checked_sub(self.balance_chunks()) {
-            None => Span::new(self.balance_leaves, CHUNK_LEVELS, number).map(Part::Balances),
-            Some(number) => Span::new(self.key_leaves, CHUNK_LEVELS, number).map(Part::Keys),
+    /// Which tree a chunk is of, which part of that, and the tree's root.
+    fn part(&self, number: u32) -> Option<(usize, Span, Hash)> {
+        let mut number = number as usize;
+        for (tree, &(leaves, root)) in self.0.iter().enumerate() {
+            if let Some(span) = Span::new(leaves, CHUNK_LEVELS, number) {
+                return Some((tree, span, root));
+            }
+            number -= Span::count(leaves, CHUNK_LEVELS);
         }
+        None
     }
 }
 

@@ -5,45 +5,44 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollway_protocol::{Hash, StateSummary, decode, encode};
+use tollway_protocol::{Hash, StateSummary, Version, decode, encode};
 
-use super::{Parts, State, snapshot::Layout};
-use crate::tree::Tree;
+use super::{Hidden, Parts, State, snapshot::Layout};
 
-/// The later state's summary, and a diff for each of its trees.
-type WriteSet = (StateSummary, [Bytes; 2]);
+/// The later state's summary and hidden part, and a diff for each of its trees.
+type WriteSet = (StateSummary, Option<Hidden>, [Bytes; 4]);
 
 impl State {
     /// What turns `parent`, the state after the block before, into this one.
     pub fn write_set(&self, parent: &Self) -> Bytes {
-        let Parts { summary, balances, genesis_keys: _, opened_keys } = &*self.0;
-        let diffs = [balances.diff(&parent.0.balances), opened_keys.diff(&parent.0.opened_keys)];
-        let write_set: WriteSet = (*summary, diffs);
+        let diffs = std::array::from_fn(|at| self.0.trees()[at].diff(parent.0.trees()[at]));
+        let write_set: WriteSet = (self.0.summary, self.0.hidden, diffs);
         encode(&write_set).into()
     }
 
     /// The next state, if `write_set` makes of this one a state whose root is `root`. The bytes may be of any
-    /// origin. Each thread calls `give_way` between changes, and it may block to free the core.
+    /// origin, and `version` is the next block's. Each thread calls `give_way` between changes, and it may block to free the core.
     pub fn adopt(
         &self,
+        version: Version,
         root: Hash,
         write_set: &[u8],
         give_way: &(dyn Fn() + Sync),
     ) -> Option<Self> {
-        let (summary, [balances, keys]): WriteSet = decode(write_set).ok()?;
+        let (summary, hidden, diffs): WriteSet = decode(write_set).ok()?;
         // Checked first, since the summary says how far the trees may grow.
         if summary.root() != root || summary.height != self.height().next() {
             return None;
         }
-        let Layout { balance_leaves, key_leaves } = Layout::of(&summary, &self.0.genesis_keys);
-        let patch = |tree: &Tree, leaves, diff, root| {
-            tree.patched(leaves, diff, give_way).filter(|tree| tree.root() == root)
-        };
-        Some(Self(Arc::new(Parts {
-            summary,
-            balances: patch(&self.0.balances, balance_leaves, balances, summary.balances_root)?,
-            genesis_keys: self.0.genesis_keys.clone(),
-            opened_keys: patch(&self.0.opened_keys, key_leaves, keys, summary.keys_root)?,
-        })))
+        let is_hidden_due = Hidden::is_due(summary.height, version);
+        if hidden.map(|hidden| hidden.hash()) != is_hidden_due.then_some(summary.burn) {
+            return None;
+        }
+        let Layout(layout) = Layout::of(&summary, &self.0.genesis_keys, hidden.as_ref());
+        let mut trees = self.0.trees().map(Clone::clone);
+        for ((tree, diff), (leaves, root)) in trees.iter_mut().zip(diffs).zip(layout) {
+            *tree = tree.patched(leaves, diff, give_way).filter(|tree| tree.root() == root)?;
+        }
+        Some(Self(Arc::new(Parts::of_trees(summary, self.0.genesis_keys.clone(), hidden, trees))))
     }
 }

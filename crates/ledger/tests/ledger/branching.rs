@@ -95,7 +95,8 @@ impl Forest {
             true => admission.summary,
             false => Summary::of(reserve.height(), &refs(&transfers)),
         });
-        let state = self.blocks[parent].state.execute(&self.rules, &refs(&transfers)).unwrap();
+        let state =
+            self.blocks[parent].state.execute(&self.rules, time, &refs(&transfers)).unwrap();
         let parent = Some(parent);
         self.blocks.push(Block { parent, time, transfers, summary, state, is_committed: false });
     }

@@ -42,7 +42,7 @@ impl Chain {
     pub fn propose_at(&mut self, time: Timestamp, offered: &[Transfer]) -> Vec<(usize, Code)> {
         let admission = self.reserve().admit(time, &refs(offered));
         let kept = without(offered, &admission.refused);
-        self.states.push(self.tip().execute(&self.rules, &refs(&kept)).unwrap());
+        self.states.push(self.tip().execute(&self.rules, time, &refs(&kept)).unwrap());
         self.summaries.push(Arc::new(admission.summary));
         admission.refused
     }

@@ -3,12 +3,12 @@ use tollway_ledger::{Breach, State, burn};
 use tollway_protocol::{AccountId, Amount, Hash, PublicKey, Rules, StateSummary, Transfer};
 
 use crate::{
-    chain::{balances, genesis, key, open, pay, refs},
+    chain::{NOW, balances, genesis, key, open, pay, refs},
     model,
 };
 
 fn execute(state: &State, transfers: &[Transfer]) -> Result<State, Breach> {
-    state.execute(&Rules::default(), &refs(transfers))
+    state.execute(&Rules::default(), NOW, &refs(transfers))
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn both_trees_keep_their_roots_right_as_they_grow_by_any_number_of_levels() {
 fn the_root_depends_on_every_round_every_transfer_and_every_earlier_burn() {
     let state = genesis(&[0, 100, 100]);
     let after = |state: &State, burn_rounds, block: &[Transfer]| {
-        state.execute(&Rules { burn_rounds, ..Rules::default() }, &refs(block)).unwrap()
+        state.execute(&Rules { burn_rounds, ..Rules::default() }, NOW, &refs(block)).unwrap()
     };
     let (first, second) = (pay(1, 2, 1), pay(2, 1, 1));
     let outcomes = [
@@ -115,7 +115,7 @@ fn neither_roots_nor_breaches_depend_on_the_number_of_threads() {
     let (payable, unpayable) = (block(9), block(10));
     let outcomes = [1, 2, 7].map(|threads| {
         let pool = ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        let run = |block| pool.install(|| state.execute(&rules, &refs(block)));
+        let run = |block| pool.install(|| state.execute(&rules, NOW, &refs(block)));
         assert_eq!(run(&unpayable).unwrap_err(), Breach::Overdrawn(AccountId(2)));
         run(&payable).unwrap().summary().root()
     });

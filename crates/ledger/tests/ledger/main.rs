@@ -5,6 +5,7 @@ mod chain;
 #[path = "../../../protocol/tests/protocol/committee.rs"]
 mod committee;
 mod execution;
+mod fares;
 mod live_ids;
 mod model;
 mod proofs;

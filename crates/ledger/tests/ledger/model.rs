@@ -18,6 +18,7 @@ impl Model<'_> {
         for transfer in self.blocks[..blocks].iter().copied().flatten() {
             let (to, fee) = match transfer.to {
                 Payee::Account(to) => (to.index(), self.rules.fee),
+                Payee::Terms(_) => unreachable!("only plain transfers are sent"),
                 Payee::New(_) => {
                     balances.push(0);
                     (balances.len() - 1, self.rules.opening_fee)
@@ -49,6 +50,7 @@ impl Model<'_> {
         for (index, transfer) in offered.iter().enumerate() {
             let (to, fee) = match transfer.to {
                 Payee::Account(to) => (Some(to), self.rules.fee),
+                Payee::Terms(_) => unreachable!("only plain transfers are sent"),
                 Payee::New(_) => (None, self.rules.opening_fee),
             };
             let debit = u128::from(transfer.amount.0) + u128::from(transfer.fee_limit.0);

@@ -4,13 +4,13 @@ use tollway_ledger::{BalancePath, State};
 use tollway_protocol::{AccountId, Amount, BalanceProof, Hash, Header, Height, ProofError, Rules};
 
 use crate::{
-    chain::{genesis, key, open, pay},
+    chain::{NOW, genesis, key, open, pay},
     committee::Committee,
 };
 
 fn state(accounts: u32) -> State {
     let funding: Vec<u64> = (1..accounts).map(|account| 1000 + u64::from(account)).collect();
-    genesis(&funding).execute(&Rules::default(), &[&open(0, key(0), 7)]).unwrap()
+    genesis(&funding).execute(&Rules::default(), NOW, &[&open(0, key(0), 7)]).unwrap()
 }
 
 fn proof(committee: &Committee, state: &State, account: AccountId) -> BalanceProof {
@@ -49,7 +49,7 @@ fn a_proof_that_was_tampered_with_is_rejected() {
     assert_eq!(verify(AccountId(11), &|_| ()), ProofError::Path);
     assert_eq!(verify(AccountId(300), &|_| ()), ProofError::State, "padding is no account");
 
-    let later = state.execute(&Rules::default(), &[&pay(1, 299, 5)]).unwrap();
+    let later = state.execute(&Rules::default(), NOW, &[&pay(1, 299, 5)]).unwrap();
     let unsettled = |proof: &mut BalanceProof| {
         proof.leaf = later.prove(account).unwrap().unwrap().leaf;
         proof.finality.header.carried = *later.summary();

@@ -3,15 +3,15 @@ use proptest::prelude::*;
 use tollway_ledger::{BadChunk, Chunk, Restore, State};
 use tollway_protocol::{AccountId, Hash, PublicKey, Rules, Transfer};
 
-use crate::chain::{balances, genesis, genesis_keys, open, pay, refs};
+use crate::chain::{NOW, balances, genesis, genesis_keys, open, pay, refs};
 
 /// A state of `first` accounts in genesis and `opened` since, and the means to restore it.
 fn state(first: usize, opened: u32) -> (State, Restore) {
     let funding: Vec<u64> = (0..first as u64).map(|account| (1 << 40) + account).collect();
     let opening = |number: u32| open(0, PublicKey(Hash::tagged("", &number).0), number.into());
     let block: Vec<Transfer> = (0..opened).map(opening).collect();
-    let state = genesis(&funding).execute(&Rules::default(), &refs(&block)).unwrap();
-    let restore = Restore::new(*state.summary(), genesis_keys(first));
+    let state = genesis(&funding).execute(&Rules::default(), NOW, &refs(&block)).unwrap();
+    let restore = Restore::new(*state.summary(), Rules::default().version, genesis_keys(first));
     (state, restore)
 }
 
@@ -31,7 +31,7 @@ fn a_restored_state_is_the_same_and_goes_on_the_same() {
         assert_eq!(balances(&restored), balances(&state));
         assert!((0..=state.accounts()).map(AccountId).all(|at| restored.key(at) == state.key(at)));
         let block = [pay(0, 1, 5), open(1, PublicKey([1; 32]), 3)];
-        let next = |state: &State| state.execute(&Rules::default(), &refs(&block)).unwrap();
+        let next = |state: &State| state.execute(&Rules::default(), NOW, &refs(&block)).unwrap();
         assert_eq!(next(&restored).summary(), next(&state).summary());
     }
 }
@@ -39,7 +39,7 @@ fn a_restored_state_is_the_same_and_goes_on_the_same() {
 #[test]
 fn a_chunk_is_good_only_under_its_own_number_and_state() {
     let (state, restore) = state(140_000, 3);
-    let later = state.execute(&Rules::default(), &[&pay(1, 2, 1)]).unwrap();
+    let later = state.execute(&Rules::default(), NOW, &[&pay(1, 2, 1)]).unwrap();
     for number in 0..state.chunks() {
         let bytes = state.chunk(number).unwrap();
         assert!(bytes.len() <= 1 << 20);

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use tollway_ledger::{Abandoned, Restore, State};
 use tollway_protocol::{AccountId, Hash, PublicKey, Rules, Transfer};
 
-use crate::chain::{balances, genesis, genesis_keys, open, pay, refs};
+use crate::chain::{NOW, balances, genesis, genesis_keys, open, pay, refs};
 
 const FUNDS: u64 = 1 << 40;
 
@@ -23,7 +23,7 @@ fn block(accounts: u32, payments: u32, openings: u32) -> Vec<Transfer> {
 }
 
 fn adopt(parent: &State, child: &State, write_set: &[u8]) -> Option<State> {
-    parent.adopt(child.summary().root(), write_set, &|| {})
+    parent.adopt(rules().version, child.summary().root(), write_set, &|| {})
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn adopted_states_are_the_executed_ones_however_the_trees_grow() {
         let mut adopted = executed.clone();
         for (payments, openings) in [(0, 0), (1, 0), (0, 1), (3000, 20), (5, 17_000), (3000, 0)] {
             let transfers = block(accounts, payments, openings);
-            let next = executed.execute(&rules(), &refs(&transfers)).unwrap();
+            let next = executed.execute(&rules(), NOW, &refs(&transfers)).unwrap();
             adopted = adopt(&adopted, &next, &next.write_set(&executed)).unwrap();
             executed = next;
             assert_eq!(adopted.summary(), executed.summary());
@@ -49,8 +49,8 @@ fn adopted_states_are_the_executed_ones_however_the_trees_grow() {
 #[test]
 fn a_write_set_does_not_depend_on_what_the_two_states_share_in_memory() {
     let parent = genesis(&[FUNDS; 70_000]);
-    let child = parent.execute(&rules(), &refs(&block(70_000, 20, 3))).unwrap();
-    let restore = Restore::new(*child.summary(), genesis_keys(70_000));
+    let child = parent.execute(&rules(), NOW, &refs(&block(70_000, 20, 3))).unwrap();
+    let restore = Restore::new(*child.summary(), rules().version, genesis_keys(70_000));
     let check = |number| restore.check(number, child.chunk(number).unwrap()).unwrap();
     let copy = restore.finish((0..restore.chunks()).map(check).collect()).unwrap();
     assert_eq!(copy.write_set(&parent), child.write_set(&parent));
@@ -59,7 +59,8 @@ fn a_write_set_does_not_depend_on_what_the_two_states_share_in_memory() {
 #[test]
 fn a_write_set_fits_only_its_own_parent_and_root() {
     let parent = genesis(&[FUNDS; 3000]);
-    let execute = |state: &State, amount| state.execute(&rules(), &[&pay(1, 2, amount)]).unwrap();
+    let execute =
+        |state: &State, amount| state.execute(&rules(), NOW, &[&pay(1, 2, amount)]).unwrap();
     let (child, rival) = (execute(&parent, 5), execute(&parent, 6));
     let write_set = child.write_set(&parent);
     assert!(adopt(&parent, &child, &write_set).is_some());
@@ -75,7 +76,7 @@ fn a_write_set_fits_only_its_own_parent_and_root() {
 #[test]
 fn any_flipped_bit_or_change_of_length_is_caught() {
     let parent = genesis(&[FUNDS; 3000]);
-    let child = parent.execute(&rules(), &refs(&block(3000, 100, 5))).unwrap();
+    let child = parent.execute(&rules(), NOW, &refs(&block(3000, 100, 5))).unwrap();
     let bytes = child.write_set(&parent);
     proptest!(|(at: prop::sample::Index, bit in 0..8)| {
         let at = at.index(bytes.len());
@@ -98,7 +99,7 @@ fn an_abandoned_execution_gives_no_state_and_says_how_far_it_got() {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),
         };
-        pool.install(|| state.execute_giving_way(&rules(), &refs(&transfers), &give_way)).err()
+        pool.install(|| state.execute_giving_way(&rules(), NOW, &refs(&transfers), &give_way)).err()
     };
     assert_eq!(stopping_after(u32::MAX), None);
     assert_eq!(stopping_after(calls_made.load(Relaxed) - 300), Some(Abandoned { done: 700 }));

@@ -24,7 +24,7 @@ use tollway_core::{
     chain::{Chain, Event, Job, unsigned},
 };
 use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
-use tollway_protocol::{Rules, Transfer};
+use tollway_protocol::{Rules, Timestamp, Transfer};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
@@ -110,10 +110,11 @@ impl Executor {
     pub async fn execute<S: Send + 'static>(
         &self,
         before: State,
+        time: Timestamp,
         source: S,
         transfers: fn(&S) -> Vec<&Transfer>,
     ) -> Result<State, Breach> {
-        let execution = self.execute_until(pending(), before, source, transfers).await;
+        let execution = self.execute_until(pending(), before, time, source, transfers).await;
         execution.result.expect("nobody can abandon it")
     }
 
@@ -121,6 +122,7 @@ impl Executor {
         &self,
         abandon: impl Future<Output = ()>,
         before: State,
+        time: Timestamp,
         source: S,
         transfers: fn(&S) -> Vec<&Transfer>,
     ) -> Execution {
@@ -139,7 +141,7 @@ impl Executor {
             };
             let transfers = transfers(&source);
             let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
-            let result = before.execute_giving_way(&rules, &transfers, &give_way);
+            let result = before.execute_giving_way(&rules, time, &transfers, &give_way);
             let write_set = match &result {
                 Ok(Ok(after)) if endorses => Some(after.write_set(&before)),
                 _ => None,
@@ -249,7 +251,9 @@ impl Executor {
         let started = self.host.clock();
         *self.running.lock() = Some((block.weight(), started));
         let execution =
-            self.execute_until(abandon, before.clone(), block.clone(), |it| unsigned(it));
+            self.execute_until(abandon, before.clone(), block.header().time, block.clone(), |it| {
+                unsigned(it)
+            });
         let mut execution = pin!(execution);
         let (endorsed_after, Execution { result, write_set, took }) = select! {
             execution = &mut execution => (None, execution),
@@ -272,7 +276,8 @@ impl Executor {
     async fn adopt(&self, Job { block, before, .. }: &Job, fetched: Fetched) -> Option<State> {
         let (host, started) = (self.host.clone(), self.host.clock());
         let (before, Fetched { root, bytes, .. }) = (before.clone(), fetched.clone());
-        let apply = move || before.adopt(root, &bytes, &|| host.give_way());
+        let version = self.rules_after(&before).version;
+        let apply = move || before.adopt(version, root, &bytes, &|| host.give_way());
         let state = self.host.compute(Priority::Background, apply).await?;
         let took = self.host.since(started);
         self.adoption.lock().on_adopted(block.weight(), took);

@@ -29,7 +29,7 @@ fn gateway(samples: &Samples) -> impl Fn(&[SignedTransfer], &[u8]) {
             assert_eq!(are_signed, transfers.iter().take(64).all(|t| genuine.contains(t)));
         }
         if is_one_in(1024, bytes) && reserve.admit(time, &unsigned).refused.is_empty() {
-            before.execute(rules, &unsigned).expect("what is admitted can pay");
+            before.execute(rules, time, &unsigned).expect("what is admitted can pay");
         }
     }
 }
@@ -193,6 +193,7 @@ fn json_answers() {
         height: Height(1),
         settled: true,
         spendable: Amount(1),
+        profile: None,
         proof: Some(Hex(samples.balance_proof(AccountId(9)))),
     };
     let report = api::TransferReport {

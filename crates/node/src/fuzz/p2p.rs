@@ -126,9 +126,9 @@ fn responses() {
 
 #[test]
 fn chunks_of_snapshots() {
-    let Samples { after, key, before, .. } = Samples::new();
+    let Samples { after, key, before, spec, .. } = Samples::new();
     let keys = key.public().0.repeat(before.accounts() as usize);
-    let restore = Restore::new(*after.summary(), keys.into());
+    let restore = Restore::new(*after.summary(), spec.genesis().rules.version, keys.into());
     let valid: Vec<_> = (0..after.chunks()).map(|n| after.chunk(n).unwrap().to_vec()).collect();
     fuzz("chunks of snapshots", &valid, |bytes| {
         for number in 0..=after.chunks() {

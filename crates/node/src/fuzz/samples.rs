@@ -50,7 +50,8 @@ impl Samples {
         let batches = [(0, Batch::new(&[0, 1].map(sign))), (2, Batch::new(&[sign(3)]))];
         let batches = batches.map(|(lane, batch)| (lane, Arc::new(batch))).into();
         let ordered = [0, 1, 3].map(|number| sign(number).transfer);
-        let after = before.execute(&spec.genesis().rules, &ordered.each_ref()).unwrap();
+        let after =
+            before.execute(&spec.genesis().rules, Timestamp(1000), &ordered.each_ref()).unwrap();
         let (genesis, lanes) = (spec.genesis_header(), vec![LaneTip::default(); 4]);
         let block = Block::seal(&genesis, 3, Timestamp(1000), *after.summary(), batches, lanes);
         let finality = testbed.finality(block.header().clone());

@@ -7,7 +7,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tollway_core::{lanes::BatchCopy, sync::fetch::limits::PIECES_A_WINDOW};
 use tollway_protocol::{
     Batch, Block, CompactBlock, EngineFinalization, Entry, Finalization, Hash, Header, Height,
-    LaneTip, limits::TRANSFER_BYTES_MAX,
+    LaneTip,
+    limits::{TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
 };
 
 use super::{Lanes, Shared};
@@ -273,7 +274,9 @@ fn compact_bytes(header: &Header) -> usize {
     size_of::<Header>() + entries * size_of::<Entry>() + lanes * size_of::<LaneTip>()
 }
 
+/// If its transfers each weigh 1. An entry does not say, and a message has room for the heaviest.
 fn batch_bytes_max(entry: &Entry) -> usize {
+    const { assert!(limits::FETCH_BYTES * TRANSFER_WEIGHT_MAX < limits::MESSAGE_BYTES_MAX) };
     usize::from(entry.length) * TRANSFER_BYTES_MAX
 }
 

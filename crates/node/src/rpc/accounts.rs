@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tollway_ledger::State;
+use tollway_ledger::{Hold, Profile, State};
 use tollway_protocol::{
-    AccountId, Attestation, BalanceProof, Code, Finality, Height, PublicKey,
-    api::{Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
+    AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId, PublicKey, Transfer,
+    api::{self, Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
 };
 
 use super::{ReadLimiter, tips};
@@ -26,6 +26,7 @@ pub async fn read(
     };
     let settled_height = tip.settled.as_ref().map_or(Height::GENESIS, |(state, _)| state.height());
     let prove = |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
+    let profile = state.profile(account).map_err(|damage| damaged(node, damage))?;
     let answer = Account {
         account,
         key,
@@ -34,6 +35,7 @@ pub async fn read(
         settled: state.height() <= settled_height,
         spendable: tip.reserve.available(account).unwrap_or_default(),
         proof: finality.map(prove).map(Hex),
+        profile: (profile != Profile::default()).then(|| describe(account, &profile)),
     };
     Ok((answer, tip))
 }
@@ -77,14 +79,40 @@ async fn fresh_state(
     Ok((tip, state, finality))
 }
 
-/// Only a fresh state can show that an account does not exist.
-pub async fn key(node: &Node, account: AccountId) -> Result<PublicKey, Code> {
+fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
+    let hold = |&Hold { position, payee, amount, until }| api::Hold {
+        hold: HoldId { payer, payee, position },
+        amount,
+        until,
+    };
+    api::Profile {
+        controller: profile.controller,
+        frozen: profile.is_frozen,
+        key_replaced: profile.key.is_some(),
+        tap_counter: profile.taps.highest,
+        holds: profile.holds.iter().map(hold).collect(),
+    }
+}
+
+/// Whether `key` is the account's. Only a fresh state can show that it is not.
+pub async fn has_key(node: &Node, account: AccountId, key: PublicKey) -> Result<bool, Code> {
+    let key_in = |tip: Arc<Tip>| {
+        let found = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
+        found.map_err(|()| Code::NotReady)
+    };
+    if key_in(tips::current(node)?)? == Some(key) {
+        return Ok(true);
+    }
+    Ok(key_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)? == key)
+}
+
+/// A state that knows who signed the transfer. Only a fresh one can show that there is none.
+pub async fn knowing_signers(node: &Node, transfer: &Transfer) -> Result<State, Code> {
     let mut tip = tips::current(node)?;
-    if account.0 >= tip.executed.accounts() {
+    if !tip.executed.knows_signers(transfer) {
         tip = tips::executed(node).await?;
     }
-    let key = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
-    key.map_err(|()| Code::NotReady)?.ok_or(Code::UnknownAccount)
+    Some(tip.executed.clone()).filter(|it| it.knows_signers(transfer)).ok_or(Code::UnknownAccount)
 }
 
 /// Signs the account's balance in each of the tip's states that has it.

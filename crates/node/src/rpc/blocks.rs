@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tollway_protocol::{
-    AccountId, Block, Code, Finality, Height, Payee, Position, Receipt, Rules, SignedTransfer,
+    AccountId, Block, Code, Finality, Height, Position, Receipt, Rules, SignedTransfer,
     api::{self, Entries, EntriesQuery, FEED_ENTRIES_MAX, FeedEntry, FeedPage, FeedQuery, Hex},
 };
 
@@ -135,9 +135,7 @@ pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, 
 }
 
 fn concerns(account: AccountId, signed: &SignedTransfer, receipt: &Receipt) -> bool {
-    signed.transfer.from == account
-        || signed.transfer.to == Payee::Account(account)
-        || receipt.opened == Some(account)
+    signed.transfer.concerned().any(|named| named == account) || receipt.opened == Some(account)
 }
 
 fn check_cursor(Position { height, index }: Position, transfers: u32) -> Result<(), Rejection> {

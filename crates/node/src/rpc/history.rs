@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, Payee, Rules, SignedTransfer,
-    StateSummary, Transfer, api::Gap,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, Rules, SignedTransfer, StateSummary,
+    Transfer, api::Gap,
 };
 
 use super::Rejection;
@@ -142,7 +142,7 @@ impl History {
     async fn openings(&self, height: Height) -> Result<Vec<u32>, Rejection> {
         let openings = |block: Arc<Block>| {
             let transfers = (0..).zip(block.transfers());
-            let openings = transfers.filter(|(_, it)| matches!(it.transfer.to, Payee::New(_)));
+            let openings = transfers.filter(|(_, it)| it.transfer.opens_account());
             openings.map(|(index, _)| index).collect()
         };
         self.of_block(height, openings).await

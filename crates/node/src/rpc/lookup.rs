@@ -93,6 +93,9 @@ impl Lookup {
         let mut rows = rows.to_vec();
         rows.retain(|(_, signed)| senders.contains(&signed.transfer.from.0));
         let mut findings = Findings::default();
+        // A stranger can sign with a key of its own, and name that.
+        let strangers = rows.extract_if(.., |asked| !has_sender(&keys, asked));
+        strangers.for_each(|asked| findings.refuse(asked, Code::UnknownAccount));
         if !rows.is_empty() {
             let verdicts = self.check_signatures(keys, &rows).await?;
             let forged = rows.into_iter().zip(verdicts).filter(|&(_, is_signed)| !is_signed);
@@ -311,7 +314,7 @@ impl Lookup {
 }
 
 fn has_sender(state: &State, (_, signed): &Asked) -> bool {
-    state.balance(signed.transfer.from).is_some()
+    state.knows_signers(&signed.transfer)
 }
 
 impl Findings {

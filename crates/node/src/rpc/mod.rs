@@ -125,9 +125,12 @@ impl Gateway {
         &self,
         signed: SignedTransfer,
     ) -> Result<api::TransferReport, Rejection> {
-        let (spec, key) = (self.node.spec.clone(), self.key_of(signed.transfer.from).await?);
+        let keys = self.hinted(accounts::knowing_signers(&self.node, &signed.transfer).await)?;
+        let spec = self.node.spec.clone();
         // First, or the time that the search takes would tell whether a guessed id is in use.
-        if !self.limiter.compute(move || signed.is_signed_by(&spec, &key)).await {
+        let is_signed = self.limiter.compute(move || keys.are_signed(&spec, [&signed])).await;
+        let is_signed = is_signed.map_err(|damage| self.node.report_damaged_key(damage));
+        if !self.hinted(is_signed.map_err(|()| Code::NotReady))? {
             return Err(Code::BadSignature.into());
         }
         let Transfer { from, id, expires_at, .. } = signed.transfer;
@@ -138,9 +141,8 @@ impl Gateway {
         Ok(api::TransferReport { height: report.height, ..Default::default() })
     }
 
-    /// Keys never change, so a stale state will do for an account that it has.
-    async fn key_of(&self, account: AccountId) -> Result<PublicKey, Rejection> {
-        self.hinted(accounts::key(&self.node, account).await)
+    async fn has_key(&self, account: AccountId, key: PublicKey) -> Result<bool, Rejection> {
+        self.hinted(accounts::has_key(&self.node, account, key).await)
     }
 
     pub async fn attested_account(

@@ -105,7 +105,8 @@ impl Resumer {
         let epoch = spec.epoch_at(choice.height.next());
         let rules = *epoch.rules();
         // With k = 0 a block carries its own root.
-        let carried = move || if rules.k == 0 { base.execute(&rules, &[]) } else { Ok(base) };
+        let time = chosen.time.plus(rules.block_interval());
+        let carried = move || if rules.k == 0 { base.execute(&rules, time, &[]) } else { Ok(base) };
         let carried = host.compute(Priority::Background, carried).await;
         let carried = carried.expect("an empty block touches no account");
         let block = choice.next_block(spec, &chosen, *carried.summary());

@@ -127,7 +127,12 @@ impl Committer {
             chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
         }
         if let Some(state) = self.start.take_if(|state| state.height() == height) {
+            // Only now is the block's epoch sure to be known.
+            let is_whole = state.has_layout_of(self.source.spec.version_at(height));
             chain.apply(Event::Start(valid, Some(finality), state)).await;
+            if !is_whole {
+                chain.report_damage("the snapshot lacks the profiles that its version has");
+            }
         }
     }
 }

@@ -278,6 +278,32 @@ fn forgeries_get_one_answer_whatever_their_sender_holds_or_has_paid() {
 }
 
 #[test]
+fn a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account() {
+    serve_private(async |node| {
+        let (served, stranger) = (&node.served, SecretKey::generate());
+        let paid = served.sign(unsigned(1, 2, 10));
+        served.pay(paid).await;
+        let guesses = [unsigned(1, 2, 1), unsigned(1, 2, BALANCE), paid.transfer].map(|guess| {
+            Transfer { to: guess.to.with_key(stranger.public()), ..guess }
+                .sign(&served.spec, &stranger)
+        });
+        let payee = SEED.account_key(AccountId(2));
+        let declines =
+            guesses.map(|it| it.decline(&served.spec).unwrap().sign(&served.spec, &payee));
+        let guesses = [guesses, declines].concat();
+        for (path, code) in [("transfers", Code::WrongKey), ("certificates", Code::UnknownAccount)]
+        {
+            let answer = served.ask(&format!("/v1/{path}?wait_ms=0"), &guesses).await;
+            assert!(answer.results.iter().all(|it| refusal(it) == Some(code)), "{answer:?}");
+            assert_eq!(answer.certificates, []);
+        }
+        for guess in guesses {
+            assert_eq!(problem(node.showing(&guess)).await.code, Code::UnknownAccount);
+        }
+    });
+}
+
+#[test]
 fn a_forgery_that_is_looked_up_before_its_sender_exists_is_refused_once_it_does() {
     serve_private(async |node| {
         let served = &node.served;

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Block, Transfer};
-use crate::{AccountId, Amount, Height, Position, Receipt, Timestamp, TransferId};
+use crate::{
+    AccountId, ActionKind, Amount, Height, Position, Receipt, Reference, Timestamp, TransferId,
+};
 
 /// The most entries in one [`FeedPage`].
 pub const FEED_ENTRIES_MAX: u32 = 10_000;
@@ -140,6 +142,19 @@ pub enum Movement {
     /// Account 0 collected a block's fees. The line's index is just past the block's last.
     Fees {
         amount: Amount,
+    },
+    /// A transfer with terms that names the account. The balance rose by `received`, and fell by `paid` and `fee`.
+    Terms {
+        action: ActionKind,
+        /// With the id, it finds the transfer.
+        from: AccountId,
+        id: TransferId,
+        reference: Reference,
+        /// The payer, or the only payee, or for a kind that moves no money the other account.
+        counterparty: Option<AccountId>,
+        paid: Amount,
+        received: Amount,
+        fee: Amount,
     },
 }
 

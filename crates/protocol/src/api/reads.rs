@@ -6,7 +6,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Hex, Transfer};
 use crate::{
     AccountId, Amount, Attestation, BalanceProof, Certificate, Finality, FreshnessProof, Hash,
-    Height, Nonce, Position, PublicKey, Receipt, ReceiptProof, Timestamp,
+    Height, HoldId, Nonce, Position, PublicKey, Receipt, ReceiptProof, Timestamp,
 };
 
 /// The most transfers in one [`Page`].
@@ -83,6 +83,31 @@ pub struct Account {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub proof: Option<Hex<BalanceProof>>,
+    /// Left out if the account has nothing of the kind. No proof covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub profile: Option<Profile>,
+}
+
+/// What an account has beside its balance.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Profile {
+    pub controller: Option<AccountId>,
+    pub frozen: bool,
+    /// If so, all that it signs must name its key.
+    pub key_replaced: bool,
+    /// The highest counter among its taps that were paid.
+    pub tap_counter: u64,
+    /// Their money is part of the balance, and cannot be spent.
+    pub holds: Vec<Hold>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    #[schema(value_type = String)]
+    pub hold: HoldId,
+    pub amount: Amount,
+    /// The latest block time at which it can be captured.
+    pub until: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

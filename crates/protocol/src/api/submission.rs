@@ -5,7 +5,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Hex, Problem};
 use crate::{
-    AccountId, Amount, Certificate, Hash, Position, PublicKey, Signature, SignedTransfer,
+    AccountId, Amount, Certificate, Hash, Position, PublicKey, Signature, SignedTransfer, Terms,
     Timestamp, TransferId, stream::Row,
 };
 
@@ -15,12 +15,13 @@ pub const WAIT_DEFAULT_MS: u64 = 10_000;
 /// The longest that a `POST` waits, whatever it is told.
 pub const WAIT_MAX_MS: u64 = 120_000;
 
-/// An account's number, or `{"new": KEY}` to open an account for that key.
+/// An account's number, `{"new": KEY}` to open an account for that key, or the terms of another kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum Payee {
     Account(AccountId),
     New { new: PublicKey },
+    Terms(Terms),
 }
 
 /// A signed transfer.
@@ -41,6 +42,7 @@ impl From<SignedTransfer> for Transfer {
         let to = match to {
             crate::Payee::Account(account) => Payee::Account(account),
             crate::Payee::New(new) => Payee::New { new },
+            crate::Payee::Terms(terms) => Payee::Terms(terms),
         };
         Self { from, to, amount, fee_limit, id, expires_at, signature }
     }
@@ -52,6 +54,7 @@ impl From<Transfer> for SignedTransfer {
         let to = match to {
             Payee::Account(account) => crate::Payee::Account(account),
             Payee::New { new } => crate::Payee::New(new),
+            Payee::Terms(terms) => crate::Payee::Terms(terms),
         };
         let transfer = crate::Transfer { from, to, amount, fee_limit, id, expires_at };
         Self { transfer, signature }

@@ -1,14 +1,14 @@
 //! A node's account of the ledger, from its API or from the files that `tollway export` wrote.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::header::ACCEPT;
 use tollway_protocol::{
-    AccountId, Hash, Height, Payee, Position, SignedTransfer, StateSummary, TransferId, api,
-    decode, stream::CONTENT_TYPE,
+    AccountId, Hash, Height, Payee, Position, SignedTransfer, StateSummary, Timestamp, Transfer,
+    TransferId, api, decode, stream::CONTENT_TYPE,
 };
 
 use crate::{
@@ -21,6 +21,9 @@ const BLOCKS_FETCHED_AT_ONCE: usize = 4;
 
 /// Stands for the payee of a transfer that opens an account, whose number only a replay can tell.
 pub const OPENED: AccountId = AccountId(u32::MAX - 1);
+
+/// Stands for the payee of a transfer with terms, which its block has whole.
+pub const WITH_TERMS: AccountId = AccountId(u32::MAX - 2);
 
 /// An unbroken run of blocks.
 #[derive(Clone)]
@@ -36,7 +39,25 @@ pub struct Block {
     pub hash: Hash,
     pub carried_root: Hash,
     pub state_root: Option<Hash>,
+    pub time: Timestamp,
     pub transfers: Vec<Entry>,
+    /// Those of the transfers that have terms, by index.
+    pub with_terms: BTreeMap<u32, Transfer>,
+}
+
+impl Block {
+    fn push(&mut self, transfer: &Transfer) {
+        let to = match transfer.to {
+            Payee::Account(account) => account,
+            Payee::New(_) => OPENED,
+            Payee::Terms(_) => {
+                self.with_terms.insert(self.transfers.len() as u32, *transfer);
+                WITH_TERMS
+            }
+        };
+        let Transfer { from, amount, fee_limit, id, .. } = *transfer;
+        self.transfers.push(Entry { id, terms: Terms { from, to, amount, fee_limit } });
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,18 +116,44 @@ impl Ledger {
         ensure!(heights.iter().zip(first.0..).all(|(at, due)| at.0 == due), "a block is missing");
 
         let mut ledger = Self { first, blocks, balances: Vec::new() };
+        let mut actions = read_actions(&folder.join("actions.csv"))?.into_iter().peekable();
         let columns = "height,index,id,from,to,amount,fee_limit";
         for line in table::read(&folder.join("transfers.csv"), columns, transfer_line)? {
             let (position, entry) = line?;
-            let block = ledger.blocks.get_mut(position.height.above(first) as usize);
-            let block = block.filter(|block| block.transfers.len() == position.index as usize);
-            block.with_context(|| format!("{position:?} is out of place"))?.transfers.push(entry);
+            while let Some((at, transfer)) = actions.next_if(|(at, _)| *at < position) {
+                ledger.block_ending_at(at)?.push(&transfer);
+            }
+            ledger.block_ending_at(position)?.transfers.push(entry);
+        }
+        for (at, transfer) in actions {
+            ledger.block_ending_at(at)?.push(&transfer);
         }
         let balance = |fields: &mut Fields<'_>| fields.text().and_then(|_| fields.parse::<u64>());
         let balances = table::read(&folder.join("balances.csv"), "account,balance", balance)?;
         ledger.balances = balances.collect::<Result<_>>()?;
         Ok(ledger)
     }
+
+    fn block_ending_at(&mut self, position: Position) -> Result<&mut Block> {
+        let block = self.blocks.get_mut(position.height.above(self.first) as usize);
+        let block = block.filter(|block| block.transfers.len() == position.index as usize);
+        block.with_context(|| format!("{position:?} is out of place"))
+    }
+}
+
+/// An export by 0.1.0 has no such file.
+fn read_actions(path: &Path) -> Result<Vec<(Position, Transfer)>> {
+    if !path.try_exists()? {
+        return Ok(Vec::new());
+    }
+    let columns =
+        "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
+    let line = |fields: &mut Fields<'_>| {
+        let position = Position { height: fields.parse()?, index: fields.parse()? };
+        (0..10).try_for_each(|_| fields.text().map(drop))?;
+        Ok((position, decode::<SignedTransfer>(&hex::decode(fields.text()?)?)?.transfer))
+    };
+    table::read(path, columns, line)?.collect()
 }
 
 async fn fetch_block(node: Probe, height: Height) -> Result<Block> {
@@ -115,27 +162,24 @@ async fn fetch_block(node: Probe, height: Height) -> Result<Block> {
     let answer = request.header(ACCEPT, CONTENT_TYPE).send().await?.error_for_status()?;
     let transfers: Vec<SignedTransfer> = decode(&answer.bytes().await?)?;
     ensure!(transfers.len() == header.transfers as usize, "block {height} is miscounted");
-    let entry = |SignedTransfer { transfer, .. }: &SignedTransfer| {
-        let to = match transfer.to {
-            Payee::Account(account) => account,
-            Payee::New(_) => OPENED,
-        };
-        let (amount, fee_limit) = (transfer.amount, transfer.fee_limit);
-        Entry { id: transfer.id, terms: Terms { from: transfer.from, to, amount, fee_limit } }
-    };
-    Ok(Block {
+    let mut block = Block {
         hash: header.hash,
         carried_root: header.carried_root,
         state_root: header.state_root,
-        transfers: transfers.iter().map(entry).collect(),
-    })
+        time: header.time_ms,
+        transfers: Vec::with_capacity(transfers.len()),
+        with_terms: BTreeMap::new(),
+    };
+    transfers.iter().for_each(|signed| block.push(&signed.transfer));
+    Ok(block)
 }
 
 fn block_line(fields: &mut Fields<'_>) -> Result<(Height, Block)> {
     let (height, hash) = (fields.parse()?, fields.parse()?);
-    let (_time_ms, _transfers) = (fields.text()?, fields.text()?);
+    let (time, _transfers) = (fields.parse()?, fields.text()?);
     let (carried_root, state_root) = (fields.parse()?, Some(fields.parse()?));
-    Ok((height, Block { hash, carried_root, state_root, transfers: Vec::new() }))
+    let (transfers, with_terms) = Default::default();
+    Ok((height, Block { hash, carried_root, state_root, time, transfers, with_terms }))
 }
 
 fn transfer_line(fields: &mut Fields<'_>) -> Result<(Position, Entry)> {

@@ -14,6 +14,7 @@ use tollway_protocol::{Height, Rules, api};
 pub use self::{
     answers::pair,
     ledger::{Entry, Ledger},
+    replay::check as replay,
 };
 use crate::{
     folder::Folder, limits::EXAMPLES_MAX, load::Run, local::TIMEOUT, outcomes, probe::Probe,

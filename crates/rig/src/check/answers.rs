@@ -9,6 +9,7 @@ use super::{
     contents_hash,
     model::Model,
 };
+use crate::fares;
 
 pub struct Answers<'a> {
     model: &'a Model<'a>,
@@ -124,8 +125,8 @@ impl<'a> Answers<'a> {
             });
         }
         if code == Code::BadSignature {
-            let key = self.model.key(signed.transfer.from);
-            let is_forged = key.is_some_and(|key| !signed.is_signed_by(self.spec, &key));
+            let is_forged =
+                fares::is_signed(self.spec, signed, |it| self.model.key(it)) == Some(false);
             self.require(exchange, Certainty, is_forged, || {
                 format!("called forged, but it is not: {signed:?}")
             });

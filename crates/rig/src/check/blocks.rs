@@ -3,14 +3,15 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, ChainSpec, Height, Position, PublicKey, SignedTransfer, StateSummary,
+    AccountId, ChainSpec, Height, Payee, Position, PublicKey, SignedTransfer, StateSummary, Version,
 };
 
 use super::{
     Findings, History, LedgerBlock,
     Promise::{Admission, Conservation, Payable, Roots, Saved},
-    model::{Model, worst_case},
+    model::Model,
 };
+use crate::fares::{self, Reading};
 
 const SIGNATURES_AT_ONCE: usize = 512;
 
@@ -64,6 +65,16 @@ fn burn(model: &Model, state: &StateSummary, findings: &mut Findings) {
         parent => model.carrier(parent).map(|carrier| carrier.carried.burn),
     };
     let has_work = model.rules.burn_rounds > 0 && !block.transfers.is_empty();
+    // From version 2 it covers the accounts' profiles too.
+    let may_be_first = (state.height == Height(1) && model.rules.version > Version::FIRST)
+        || model
+            .history
+            .fees
+            .iter()
+            .any(|&(first, ..)| first == state.height && model.rules.version == Version::FIRST);
+    if !has_work && (may_be_first || model.deeds.has_begun(state.height)) {
+        return;
+    }
     findings.require(Roots, before.is_none_or(|it| (it != state.burn) == has_work), || {
         format!("block {} takes the burn from {before:?} to {}", state.height, state.burn)
     });
@@ -73,18 +84,24 @@ fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findi
     let (parent, time) = (model.top(), block.header.time);
     let (height, base) = (parent.next(), model.base(parent.next()));
     let mut spent = HashMap::<AccountId, i128>::default();
-    for (index, signed) in (0..).zip(&block.transfers) {
+    let mut in_turn = Vec::from_iter((0..).zip(&block.transfers));
+    in_turn.sort_by_cached_key(|(_, signed)| Reading::of(&signed.transfer).is_judged_last());
+    for (index, signed) in in_turn {
         let transfer = &signed.transfer;
         let blame = |flaw: &str| format!("transfer {index} of block {height} {flaw}: {transfer:?}");
         let flaw = model.flaw(transfer, height, time);
         findings.require(Admission, flaw.is_none(), || blame(flaw.unwrap_or_default()));
 
-        let spent = spent.entry(transfer.from).or_default();
-        *spent += worst_case(transfer) as i128;
-        let excess = *spent - model.available(transfer.from, base, parent);
+        model.note_admitted(transfer, time);
+        let (mut excess, mut is_at_limit) = (0, false);
+        for (account, amount) in Reading::of(transfer).reserved {
+            let spent = spent.entry(account).or_default();
+            *spent += amount as i128;
+            excess = excess.max(*spent - model.available(account, base, parent));
+            is_at_limit |= *spent > model.available(account, base.minus(1), parent);
+        }
         findings
             .require(Admission, excess <= 0, || blame(&format!("is {excess} over the reserve")));
-        let is_at_limit = *spent > model.available(transfer.from, base.minus(1), parent);
         findings.transfers_at_limit += u64::from(is_at_limit);
 
         let earlier = model.ids.insert((transfer.from, transfer.id), transfer.expires_at);
@@ -101,10 +118,14 @@ fn signatures(model: &Model, spec: &ChainSpec, findings: &mut Findings) {
     let keys: HashMap<AccountId, PublicKey> =
         senders.into_par_iter().filter_map(|from| Some((from, model.key(from)?))).collect();
     let are_signed = |transfers: &[SignedTransfer]| {
+        let (with_terms, plain): (Vec<&SignedTransfer>, Vec<_>) =
+            transfers.iter().partition(|signed| matches!(signed.transfer.to, Payee::Terms(_)));
         let claims =
-            transfers.iter().map(|signed| Some((signed, *keys.get(&signed.transfer.from)?)));
+            plain.into_iter().map(|signed| Some((signed, *keys.get(&signed.transfer.from)?)));
         let claims = claims.collect::<Option<Vec<_>>>();
+        let is_signed = |signed| fares::is_signed(spec, signed, |it| model.key(it)) == Some(true);
         claims.is_some_and(|claims| SignedTransfer::are_signed_by(spec, claims))
+            && with_terms.into_iter().all(is_signed)
     };
     let forgery = |block: &LedgerBlock| {
         let run =

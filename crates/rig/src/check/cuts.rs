@@ -9,20 +9,18 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use tollway_protocol::{
     AccountId, Batch, Block, ChainSpec, Hash, LaneTip, SignedBatchHeader, SignedTransfer,
-    Timestamp, Transfer,
+    Timestamp, Transfer, encode,
 };
 
-use super::{
-    History,
-    model::{Model, worst_case},
-};
+use super::{History, model::Model};
+use crate::fares::Reading;
 
 /// What was sent as each batch, by the hash of its header. A liar may send several things as one.
 pub type SentBatches = BTreeMap<Hash, Vec<(SignedBatchHeader, Bytes)>>;
 
 /// What the admission rule says of a transfer that a cut names.
-#[derive(PartialEq)]
-enum Ruling {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ruling {
     Admitted,
     OverReserve,
     Unfit,
@@ -45,20 +43,19 @@ pub fn check_cuts(
         if block.compact().lanes.len() != lanes + block.compact().mark().iter().count() {
             return Err(blame("does not list every lane".to_owned()));
         }
-        let (mut derived, mut spent) = (Vec::new(), HashMap::default());
+        let mut offered = Vec::new();
         for lane in (0..lanes).map(|rank| (height.0 as usize + rank) % lanes) {
             let tip = block.compact().lanes[lane];
             let start = std::mem::replace(&mut tips[lane], tip);
             for batch in named(&model, spec, sent, lane, start, tip).map_err(blame)? {
-                for signed in batch.transfers() {
-                    match admit(&mut model, &mut spent, &signed.transfer, time) {
-                        Ruling::Admitted => derived.push((lane as u16, *signed)),
-                        Ruling::OverReserve => over_reserve += 1,
-                        Ruling::Unfit => {}
-                    }
-                }
+                offered.extend(batch.transfers().iter().map(|signed| (lane as u16, *signed)));
             }
         }
+        let transfers = Vec::from_iter(offered.iter().map(|(_, signed)| &signed.transfer));
+        let rulings = rulings(&mut model, &transfers, time);
+        over_reserve += rulings.iter().filter(|it| **it == Ruling::OverReserve).count() as u64;
+        let admitted = offered.into_iter().zip(rulings).filter(|(_, it)| *it == Ruling::Admitted);
+        let derived = Vec::from_iter(admitted.map(|(offer, _)| offer));
         compare(block, &derived).map_err(blame)?;
         model.execute(in_ledger);
     }
@@ -86,7 +83,8 @@ fn named(
             let is_genuine = header.tip() == tip
                 && header.gateway == spec.newest_epoch().validators()[lane].identity
                 && header.root == batch.digest()
-                && usize::from(header.length) == batch.transfers().len()
+                && usize::from(header.length)
+                    == batch.transfers().iter().map(weight).sum::<usize>()
                 && SignedBatchHeader::are_signed(spec, [signed]);
             is_genuine.then_some((header, batch))
         };
@@ -105,6 +103,21 @@ fn named(
     Ok(batches)
 }
 
+fn weight(signed: &SignedTransfer) -> usize {
+    encode(signed).len().div_ceil(141)
+}
+
+/// Judges the transfers that are offered to the model's next block.
+pub(super) fn rulings(model: &mut Model, offered: &[&Transfer], time: Timestamp) -> Vec<Ruling> {
+    let mut in_turn = Vec::from_iter(0..offered.len());
+    in_turn.sort_by_cached_key(|&index| Reading::of(offered[index]).is_judged_last());
+    let (mut rulings, mut spent) = (vec![Ruling::Unfit; offered.len()], HashMap::default());
+    for index in in_turn {
+        rulings[index] = admit(model, &mut spent, offered[index], time);
+    }
+    rulings
+}
+
 /// Judges a transfer for the model's next block, in which senders have already `spent` so much.
 fn admit(
     model: &mut Model,
@@ -117,12 +130,17 @@ fn admit(
     if is_id_live || model.flaw(transfer, parent.next(), time).is_some() {
         return Ruling::Unfit;
     }
-    let spent = spent.entry(transfer.from).or_default();
-    let total = *spent + worst_case(transfer) as i128;
-    if total > model.available(transfer.from, model.base(parent.next()), parent) {
-        return Ruling::OverReserve;
+    let reading = Reading::of(transfer);
+    for &(account, _) in &reading.reserved {
+        let total = *spent.entry(account).or_default() + reading.reserved_of(account) as i128;
+        if total > model.available(account, model.base(parent.next()), parent) {
+            return Ruling::OverReserve;
+        }
     }
-    *spent = total;
+    for (account, amount) in reading.reserved {
+        *spent.entry(account).or_default() += amount as i128;
+    }
+    model.note_admitted(transfer, time);
     model.ids.insert(id, transfer.expires_at);
     Ruling::Admitted
 }

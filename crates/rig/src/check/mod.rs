@@ -8,6 +8,8 @@ mod answers;
 mod blocks;
 mod cuts;
 mod expiries;
+#[cfg(test)]
+mod fares;
 mod history;
 mod model;
 mod pages;

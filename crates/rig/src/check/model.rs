@@ -2,11 +2,12 @@
 
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Hash, Header, Height, Payee, Position, PublicKey, Rules, SignedTransfer,
+    AccountId, Amount, Hash, Header, Height, Position, PublicKey, Rules, SignedTransfer,
     StateSummary, Timestamp, Transfer, TransferId,
 };
 
 use super::{History, LedgerBlock, Progress, keys_root, tree::BalanceTree};
+use crate::fares::{Base, Deeds, Reading};
 
 pub struct Model<'a> {
     pub history: &'a History,
@@ -16,6 +17,7 @@ pub struct Model<'a> {
     /// The latest expiry under each sender and id.
     pub ids: HashMap<(AccountId, TransferId), Timestamp>,
     pub positions: HashMap<&'a SignedTransfer, Position>,
+    pub deeds: Deeds,
     balances: Vec<Amount>,
     changes: HashMap<AccountId, Vec<Change>>,
     opened_keys: Vec<PublicKey>,
@@ -39,10 +41,6 @@ struct Change {
     reserved: u128,
 }
 
-pub fn worst_case(transfer: &Transfer) -> u128 {
-    u128::from(transfer.amount.0) + u128::from(transfer.fee_limit.0)
-}
-
 impl<'a> Model<'a> {
     pub fn new(history: &'a History, genesis_hash: Hash) -> Self {
         let balances = history.first_balances.clone();
@@ -61,6 +59,7 @@ impl<'a> Model<'a> {
             states: vec![genesis],
             ids: HashMap::default(),
             positions: HashMap::default(),
+            deeds: Deeds::default(),
             balances,
             changes: HashMap::default(),
             opened_keys: Vec::new(),
@@ -92,12 +91,13 @@ impl<'a> Model<'a> {
     }
 
     pub fn fee(&self, transfer: &Transfer, height: Height) -> Amount {
-        match transfer.to {
-            Payee::Account(_) => self.fees(height).0,
-            Payee::New(_) => self.fees(height).1,
+        match Reading::of(transfer).opened_key() {
+            None => self.fees(height).0,
+            Some(_) => self.fees(height).1,
         }
     }
 
+    /// The one that the account began with.
     pub fn key(&self, account: AccountId) -> Option<PublicKey> {
         match account.index().checked_sub(self.history.first_balances.len()) {
             None => Some(self.history.seed.account_key(account).public()),
@@ -118,11 +118,22 @@ impl<'a> Model<'a> {
         self.changes_around(account, height).0.last().map(|change| change.balance).or(first)
     }
 
-    /// The balance after `base`, less the worst-case debits of the blocks from there to `last`.
+    /// The balance after `base`, less what is held then, and the worst-case debits of the blocks from there to `last`.
     pub fn available(&self, account: AccountId, base: Height, last: Height) -> i128 {
         let later = self.changes_around(account, base).1.iter();
         let reserved: u128 = later.take_while(|c| c.height <= last).map(|c| c.reserved).sum();
-        i128::from(self.balance(account, base).unwrap_or_default().0) - reserved as i128
+        i128::from(self.balance(account, base).unwrap_or_default().0)
+            - (reserved + self.deeds.held(account, self.timed(base))) as i128
+    }
+
+    fn timed(&self, height: Height) -> Base {
+        Base { height, time: self.state(height).map(|state| state.time).unwrap_or_default() }
+    }
+
+    /// Makes a transfer of the next block count against those that are judged after it.
+    pub fn note_admitted(&mut self, transfer: &Transfer, time: Timestamp) {
+        let position = Position { height: self.top().next(), index: 0 };
+        self.deeds.add(transfer, position, time, AccountId(u32::MAX));
     }
 
     /// Why block `height` may not hold the transfer, reserve, id and signature aside.
@@ -133,25 +144,21 @@ impl<'a> Model<'a> {
         time: Timestamp,
     ) -> Option<&'static str> {
         let exists = |account| self.balance(account, self.base(height)).is_some();
-        let (payee_exists, is_empty, is_weak) = match transfer.to {
-            Payee::Account(to) => (exists(to), transfer.amount == Amount::ZERO, false),
-            Payee::New(key) => (true, false, key.is_weak()),
-        };
+        let reading = Reading::of(transfer);
         let flaws = [
-            (transfer.to == Payee::Account(transfer.from), "pays its own sender"),
-            (is_empty, "moves nothing"),
-            (is_weak, "opens an account with a weak key"),
             (transfer.fee_limit < self.fee(transfer, height), "has a fee limit below the fee"),
             (
                 transfer.fee_limit < self.fee(transfer, Height::GENESIS),
                 "has a fee limit below the first fee",
             ),
-            (worst_case(transfer) > u64::MAX.into(), "overflows"),
             (transfer.expires_at < time, "has expired"),
             (transfer.expires_at.since(time) > self.rules.lifetime_max(), "expires too late"),
-            (!exists(transfer.from) || !payee_exists, "names an account that its base lacks"),
+            (!reading.accounts().all(exists), "names an account that its base lacks"),
         ];
-        flaws.into_iter().find(|(is_so, _)| *is_so).map(|(_, flaw)| flaw)
+        let flaw = flaws.into_iter().find(|(is_so, _)| *is_so).map(|(_, flaw)| flaw);
+        let (base, is_first_key) =
+            (self.timed(self.base(height)), |account, key| self.key(account) == Some(key));
+        reading.flaw().or(flaw).or_else(|| self.deeds.flaw(&reading, base, time, is_first_key))
     }
 
     /// Executes the next block, and returns the indexes of the transfers that could not pay.
@@ -160,28 +167,35 @@ impl<'a> Model<'a> {
     pub fn execute(&mut self, block: &LedgerBlock) -> Vec<u32> {
         let (mut unpaid, mut openings, mut credits) = (Vec::new(), Vec::new(), Vec::new());
         let mut reserved = HashMap::<AccountId, u128>::default();
-        let existing = self.balances.len();
+        let (existing, height) = (self.balances.len(), self.top().next());
+        self.deeds.forget(height);
         for (index, SignedTransfer { transfer, .. }) in (0..).zip(&block.transfers) {
-            let fee = self.fee(transfer, self.top().next());
-            let payer = self.balances[..existing].get(transfer.from.index());
-            let left = payer.and_then(|held| held.checked_sub(transfer.amount)?.checked_sub(fee));
-            let has_payee = !matches!(transfer.to, Payee::Account(to) if to.index() >= existing);
-            let Some(left) = left.filter(|_| has_payee) else {
+            let (reading, fee) = (Reading::of(transfer), self.fee(transfer, height));
+            let Reading { signer, payer, .. } = reading;
+            let paid: u128 = reading.credits.iter().map(|(_, amount)| u128::from(amount.0)).sum();
+            let has =
+                |account: AccountId, amount| u128::from(self.balances[account.index()].0) >= amount;
+            let of_signer = u128::from(fee.0) + if signer == payer { paid } else { 0 };
+            let all_exist = reading.accounts().all(|account| account.index() < existing);
+            if !(all_exist && has(payer, paid) && has(signer, of_signer)) {
                 unpaid.push(index);
                 continue;
-            };
-            self.balances[transfer.from.index()] = left;
-            *reserved.entry(transfer.from).or_default() += worst_case(transfer);
-            let payee = match transfer.to {
-                Payee::Account(to) => to,
-                Payee::New(key) => {
-                    openings.push(index);
-                    self.opened_keys.push(key);
-                    self.balances.push(Amount::ZERO);
-                    AccountId(self.balances.len() as u32 - 1)
-                }
-            };
-            credits.extend([(payee, transfer.amount), (AccountId::FEE_COLLECTOR, fee)]);
+            }
+            self.balances[payer.index()].0 -= paid as u64;
+            self.balances[signer.index()].0 -= fee.0;
+            for &(account, amount) in &reading.reserved {
+                *reserved.entry(account).or_default() += amount;
+            }
+            let opened = AccountId(self.balances.len() as u32);
+            if let Some(key) = reading.opened_key() {
+                openings.push(index);
+                self.opened_keys.push(key);
+                self.balances.push(Amount::ZERO);
+            }
+            self.deeds.add(transfer, Position { height, index }, block.header.time, opened);
+            credits
+                .extend(reading.credits.iter().map(|&(to, amount)| (to.unwrap_or(opened), amount)));
+            credits.extend([(payer, Amount::ZERO), (AccountId::FEE_COLLECTOR, fee)]);
         }
         for (account, amount) in credits {
             let balance = &mut self.balances[account.index()];
@@ -189,7 +203,6 @@ impl<'a> Model<'a> {
             reserved.entry(account).or_default();
         }
 
-        let height = self.top().next();
         for (&account, &reserved) in &reserved {
             let change = Change { height, balance: self.balances[account.index()], reserved };
             self.changes.entry(account).or_default().push(change);

@@ -1,9 +1,12 @@
 //! Holds pages of the feed and of statements against those that the ledger gives.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Amount, Code, Height, Payee, Position, SignedTransfer, Timestamp, Transfer,
+    AccountId, Action, Amount, Code, Height, Payee, Position, SignedTransfer, Terms, Timestamp,
+    Transfer,
     api::{self, Movement},
 };
 
@@ -12,6 +15,7 @@ use super::{
     Promise::{Feed, Retention, Statements},
     model::Model,
 };
+use crate::fares::Reading;
 
 /// What was asked of the feed, and what it gave.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -165,6 +169,14 @@ fn statements(
             let to = match transfer.to {
                 Payee::Account(to) => Some(to),
                 Payee::New(_) => model.opened(Position { height, index }),
+                Payee::Terms(terms) => {
+                    let opened = model.opened(Position { height, index }).unwrap_or(from);
+                    for (account, movement) in lines_of_terms(transfer, &terms, fee, opened) {
+                        write(account, index, movement);
+                    }
+                    fees = fees.saturating_add(fee);
+                    continue;
+                }
             };
             // An opening that could not pay has broken P2 already.
             let Some(to) = to else { continue };
@@ -177,6 +189,39 @@ fn statements(
         }
     }
     statements
+}
+
+fn lines_of_terms(
+    transfer: &Transfer,
+    &Terms { reference, action, .. }: &Terms,
+    fee: Amount,
+    opened: AccountId,
+) -> Vec<(AccountId, Movement)> {
+    let Reading { signer, payer, subject, credits, .. } = Reading::of(transfer);
+    let other = if let Action::Hold { to, .. } = action { to } else { subject };
+    // What each account paid and received.
+    let mut sums = BTreeMap::from([(signer, (0, 0)), (other, (0, 0))]);
+    for &(payee, amount) in &credits {
+        sums.entry(payer).or_default().0 += u128::from(amount.0);
+        sums.entry(payee.unwrap_or(opened)).or_default().1 += u128::from(amount.0);
+    }
+    let line = |(account, (paid, received)): (AccountId, (u128, u128))| {
+        let counterparty = match (credits.len(), account == payer) {
+            (0, _) if signer == other => None,
+            (0, _) => Some(if account == signer { other } else { signer }),
+            (1, true) => Some(credits[0].0.unwrap_or(opened)),
+            (_, true) => None,
+            (_, false) => Some(payer),
+        };
+        let Transfer { from, id, .. } = *transfer;
+        let (paid, received) = (Amount(paid as u64), Amount(received as u64));
+        let (action, fee) = (action.kind(), if account == signer { fee } else { Amount::ZERO });
+        (
+            account,
+            Movement::Terms { action, from, id, reference, counterparty, paid, received, fee },
+        )
+    };
+    sums.into_iter().map(line).collect()
 }
 
 fn difference<T: PartialEq + std::fmt::Debug>(given: &[T], due: &[T]) -> Option<String> {

@@ -3,12 +3,8 @@
 use foldhash::{HashMap, HashSet};
 use tollway_protocol::{AccountId, Height};
 
-use super::{
-    Diary, Findings, Heard, Moment,
-    Promise::Spendable,
-    Sent,
-    model::{Model, worst_case},
-};
+use super::{Diary, Findings, Heard, Moment, Promise::Spendable, Sent, model::Model};
+use crate::fares::Reading;
 
 /// A transfer that a node may have been holding room for.
 struct PendingDebit<'a> {
@@ -22,6 +18,9 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
         let Heard::Balance { account, height, spendable, .. } = exchange.heard else { continue };
         let debits = debits.get(&account).map_or(&[][..], Vec::as_slice);
         let bounds_after = |last: Height| {
+            if model.deeds.is_frozen(account, model.base(last.next()), last) {
+                return 0..=0;
+            }
             let reserve = model.available(account, model.base(last.next()), last);
             let pending = debits.iter().map(|debit| debit.held(model, last, exchange.ended));
             let least =
@@ -45,7 +44,8 @@ impl PendingDebit<'_> {
         let is_open = self.sent.at <= moment
             && self.ordered_in.is_none_or(|height| height > last)
             && model.state(last).is_some_and(|state| state.time <= transfer.expires_at);
-        if is_open { worst_case(transfer) as i128 } else { 0 }
+        let reading = Reading::of(transfer);
+        if is_open { reading.reserved_of(reading.signer) as i128 } else { 0 }
     }
 }
 
@@ -54,7 +54,7 @@ fn debits<'a>(model: &Model, diary: &'a Diary) -> HashMap<AccountId, Vec<Pending
     for sent in &diary.sent {
         let ordered_in = model.positions.get(&sent.signed).map(|position| position.height);
         debits
-            .entry(sent.signed.transfer.from)
+            .entry(Reading::of(&sent.signed.transfer).signer)
             .or_default()
             .push(PendingDebit { sent, ordered_in });
     }
@@ -66,5 +66,8 @@ fn strangers(model: &Model, diary: &Diary) -> HashSet<AccountId> {
     let own: HashSet<_> = diary.sent.iter().map(|sent| &sent.signed).collect();
     let sent = model.history.diaries.iter().flat_map(|diary| &diary.sent).map(|sent| &sent.signed);
     let known = model.positions.keys().copied().chain(sent);
-    known.filter(|signed| !own.contains(signed)).map(|signed| signed.transfer.from).collect()
+    known
+        .filter(|signed| !own.contains(signed))
+        .map(|signed| Reading::of(&signed.transfer).signer)
+        .collect()
 }

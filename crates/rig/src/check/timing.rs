@@ -6,7 +6,7 @@ use super::{
     Diary, Exchange, Findings, Heard, Moment, NodeNumber,
     Promise::{Convergence, Fresh, Served},
     Sent,
-    model::{Model, worst_case},
+    model::Model,
     moment,
 };
 use crate::limits::STARVATION;
@@ -146,7 +146,7 @@ fn service(model: &Model, diary: &Diary, sent: &Sent, findings: &mut Findings) {
         let (time, height) = (model.states[height].time, Height(height as u64));
         model.flaw(transfer, height, time).is_none()
             && model.available(transfer.from, model.base(height), height)
-                >= worst_case(transfer) as i128
+                >= crate::fares::Reading::of(transfer).reserved_of(transfer.from) as i128
     };
     if (first..end).all(fits) {
         findings.require(Served, false, || {

@@ -217,7 +217,7 @@ impl Draft {
         if rules.k == 0 {
             let transfers = body.iter().flat_map(|(_, batch)| batch.transfers());
             let transfers = Vec::from_iter(transfers.map(|signed| &signed.transfer));
-            if let Ok(after) = self.reserve.base().execute(rules, &transfers) {
+            if let Ok(after) = self.reserve.base().execute(rules, self.cut.time, &transfers) {
                 self.cut.carried = *after.summary();
             }
         }

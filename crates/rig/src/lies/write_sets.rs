@@ -79,7 +79,7 @@ pub async fn endorse_false_states(liar: Arc<Liar>, node: Node) {
         if tip.ordered.transfers == 0 || !liar.tells(Lie::FalseEndorsements) {
             continue;
         }
-        let state = parent.execute(liar.spec.epoch_at(height).rules(), &[]);
+        let state = parent.execute(liar.spec.epoch_at(height).rules(), Default::default(), &[]);
         let state = state.expect("an empty block breaches nothing");
         let (block, root, bytes) =
             (tip.block.hash(), state.summary().root(), state.write_set(parent));

@@ -79,6 +79,12 @@ pub struct Simulate {
     // to the mempool or the client. See `journal/simulation.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting"])]
     overload: bool,
+    /// Also send so many splits, holds, freezes, cancels and taps in each block interval.
+    //
+    // It tries every kind of transfer under the drawn faults. It is off so that each seed keeps the run that it had
+    // when it was last looked at. Use it after a change to the ledger. See `journal/fares.md`.
+    #[arg(long, value_name = "COUNT")]
+    fares: Option<u32>,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -111,11 +117,16 @@ impl Simulate {
     pub fn run(&self) -> Result<()> {
         self.attack.check()?;
         let fixed = self.plan.as_deref().map(Plan::read).transpose()?;
-        let plan_of = |seed| match &fixed {
+        let without_fares = |seed| match &fixed {
             Some(plan) => Plan { seed, ..plan.clone() },
             None if self.waiting => self.attack.plan(seed),
             None if self.overload => Plan::draw_overloaded(seed),
             None => Plan::draw(seed),
+        };
+        let plan_of = |seed| {
+            let mut plan = without_fares(seed);
+            plan.workload.fares = self.fares.unwrap_or(plan.workload.fares);
+            plan
         };
         if self.print_plans {
             self.seeds.clone().for_each(|seed| println!("{}", plan_of(seed).to_text()));

@@ -2,6 +2,7 @@
 //! hot sender at its limit and some who try what must not work.
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::RngExt;
 use tollway_client::{
     Answer,
@@ -27,7 +29,10 @@ use super::{
     waiting::Payment,
     world::World,
 };
-use crate::check::{Sent, Ticket, moment};
+use crate::{
+    check::{Sent, Ticket, moment},
+    fares::Mischief,
+};
 
 pub const HOT_SENDER: AccountId = AccountId(1);
 
@@ -36,6 +41,10 @@ const PATRON: AccountId = AccountId(2);
 
 const FIRST_RIDER: u32 = 3;
 const FORTUNE: u64 = 1_000_000_000;
+
+/// Those who try every kind of transfer are so many, and have so little that it often runs out.
+const CARDS: u32 = 6;
+const CARD_BALANCE: Amount = Amount(1000);
 
 /// What the hot sender pays each time, and its fee limit, which is above the fee.
 const HOT_AMOUNT: u64 = 8;
@@ -54,6 +63,7 @@ const BULK_HANDOVERS: u32 = 8;
 pub struct Clients {
     tills: [Client; 2],
     bulk: Vec<Client>,
+    mischief: Mutex<Mischief>,
 }
 
 impl Clients {
@@ -61,7 +71,10 @@ impl Clients {
         let start =
             |address, port| Client::start(world, Caller::new(Source::from_key(address), port));
         let bulk = (0..).zip(world.plan.bulk_clients());
+        let accounts = [0].into_iter().chain(cards(&world.plan));
         Self {
+            mischief: Mischief::new(world.plan.seed, world.spec.clone(), world.seed, accounts)
+                .into(),
             tills: [0, 1].map(|address| start(address, 0)),
             bulk: bulk.map(|(port, it)| start(FIRST_BULK_ADDRESS + it.address, port)).collect(),
         }
@@ -71,7 +84,12 @@ impl Clients {
 pub fn first_balances(plan: &Plan) -> Vec<Amount> {
     let mut balances = vec![Amount(FORTUNE); plan.accounts() as usize];
     balances[HOT_SENDER.index()] = Amount(hot_income(plan) * plan.rules.k.max(1));
+    cards(plan).for_each(|card| balances[card as usize] = CARD_BALANCE);
     balances
+}
+
+fn cards(Plan { workload, .. }: &Plan) -> Range<u32> {
+    workload.accounts - if workload.fares > 0 { CARDS } else { 0 }..workload.accounts
 }
 
 /// For each block.
@@ -88,6 +106,9 @@ impl World {
         }
         for _ in 0..workload.stunts {
             self.start_soon(Self::stunt);
+        }
+        for _ in 0..workload.fares {
+            self.start_soon(Self::try_any_kind);
         }
         if workload.hot_debits > 0 {
             self.start_soon(Self::press_the_limit);
@@ -145,6 +166,19 @@ impl World {
     async fn ride(self: Arc<Self>) {
         let payment = self.pursue(self.fare()).await;
         self.record.lock().timings.payments.push(payment);
+    }
+
+    /// Offers it to one gateway, or to several at once.
+    async fn try_any_kind(self: Arc<Self>) {
+        let signed = {
+            let mut mischief = self.clients().mischief.lock();
+            mischief.follow(&self.record.lock().history.ledger);
+            mischief.transfer(self.now())
+        };
+        let rows = self.note_sent(vec![signed]);
+        let offer = |_| self.call(self.any_machine(), Kind::Submit, rows.clone());
+        let is_certified = join_all((0..self.roll(1..4)).map(offer)).await.contains(&true);
+        self.count("terms_certified", (is_certified && signed.transfer.action().is_some()).into());
     }
 
     fn fare(&self) -> SignedTransfer {
@@ -234,7 +268,7 @@ impl World {
     }
 
     fn any_rider(&self) -> AccountId {
-        AccountId(self.roll(FIRST_RIDER..self.plan.workload.accounts))
+        AccountId(self.roll(FIRST_RIDER..cards(&self.plan).start))
     }
 
     pub fn new_transfer(
@@ -287,7 +321,7 @@ impl World {
     /// A till, or a client made for one payment. Under overload that may have a bulk client's
     /// address, and a payment may even share a hot sender's connection.
     fn any_light_client(self: &Arc<Self>) -> Client {
-        let (Clients { tills, bulk }, plans) = (self.clients(), self.plan.bulk_clients());
+        let (Clients { tills, bulk, .. }, plans) = (self.clients(), self.plan.bulk_clients());
         let address = match self.roll(0..plans.len() + 2).checked_sub(2) {
             None if self.rng().random() => return tills[self.roll(0..tills.len())].clone(),
             None => self.roll(0..FIRST_BULK_ADDRESS),

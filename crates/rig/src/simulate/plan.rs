@@ -82,6 +82,9 @@ pub struct Workload {
     pub hot_debits: u32,
     pub reads: u32,
     pub stunts: u32,
+    /// Transfers of every kind, among account 0 and a few of the last of `accounts`.
+    #[serde(default)]
+    pub fares: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -255,6 +258,7 @@ impl Plan {
             retention: draw.one_of([None, Some(Duration::ZERO), Some(Duration::ZERO)]),
             latency: Duration::from_millis(draw.one_of([1, 5, 15, 40])),
             workload: Workload {
+                fares: 0,
                 accounts: draw.one_of([16, 60, 300]),
                 rides: draw.one_of([0, 2, 6]),
                 hot_debits: draw.one_of([0, 4, 4, 16]),

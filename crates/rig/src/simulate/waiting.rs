@@ -109,7 +109,14 @@ impl Attack {
             retention: None,
             segment_heights: None,
             latency: LATENCY,
-            workload: Workload { accounts: 300, rides: 10, hot_debits: 4, reads: 1, stunts: 1 },
+            workload: Workload {
+                accounts: 300,
+                rides: 10,
+                hot_debits: 4,
+                reads: 1,
+                stunts: 1,
+                fares: 0,
+            },
             overload: None,
             notice_max: None,
             // Time for any row of liars to be evicted, and for the next leader to be attacked.

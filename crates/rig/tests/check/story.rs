@@ -2,7 +2,7 @@
 
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Genesis, Hash, Header, Height, Payee, Position, PublicKey, Rules,
-    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, ValidatorSecret,
+    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId, ValidatorSecret, Version,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 use tollway_rig::check::{
@@ -41,6 +41,7 @@ impl Story {
                 opening_fee: Amount(1),
                 burn_us: burn_rounds,
                 burn_rounds,
+                version: Version::FIRST,
                 ..Rules::default()
             },
             validators: (0..4).map(validator).collect(),
@@ -86,6 +87,7 @@ impl Story {
             self.balances[0].0 += 1;
             match transfer.to {
                 Payee::Account(to) => self.balances[to.index()].0 += transfer.amount.0,
+                Payee::Terms(_) => unreachable!("only plain transfers are sent"),
                 Payee::New(key) => {
                     self.opened_keys.push(key);
                     openings.push(index);

@@ -116,6 +116,7 @@ fn replay(rules: &Rules, ledger: &Ledger, mut reads: Vec<Read>) -> Result<Vec<Am
                 balances[AccountId::FEE_COLLECTOR.index()].0 += fee.0;
                 match transfer.to {
                     Payee::Account(to) => balances[to.index()].0 += transfer.amount.0,
+                    Payee::Terms(_) => unreachable!("only plain transfers are sent"),
                     Payee::New(_) => balances.push(transfer.amount),
                 }
             }

@@ -33,6 +33,18 @@ class Code(StrEnum):
     UNCONFIRMED = auto()
     FEE_RAISED = auto()
     BAD_CHANGE = auto()
+    BAD_TERMS = auto()
+    NOT_ENABLED = auto()
+    WRONG_KEY = auto()
+    FROZEN = auto()
+    TOO_MANY_HOLDS = auto()
+    UNKNOWN_HOLD = auto()
+    OVER_HOLD = auto()
+    NOT_CONTROLLER = auto()
+    CONTROL_PENDING = auto()
+    TAP_USED = auto()
+    TAP_TOO_EARLY = auto()
+    TAP_EXPIRED = auto()
 
     @property
     def is_certain(self) -> bool:
@@ -52,4 +64,5 @@ _CERTAIN = {
     Code.FEE_LIMIT_TOO_LOW,
     Code.OVERFLOW,
     Code.BAD_SIGNATURE,
+    Code.BAD_TERMS,
 }

@@ -4,7 +4,10 @@ use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_core::history::{Code, SEGMENT_HEIGHTS};
-use tollway_protocol::{ChainSpec, Hash, Header, Height, Position, limits::TRANSFER_BYTES_MAX};
+use tollway_protocol::{
+    ChainSpec, Hash, Header, Height, Position,
+    limits::{TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
+};
 
 use super::{Head, PIECE_BYTES, VERSION, index::ENTRY_BYTES};
 
@@ -95,7 +98,7 @@ impl Manifest {
         let extent = self.blocks.get(number)?;
         let (head, batches) = (extent.head_bytes as usize, extent.batches_bytes as usize);
         if !(1..=Head::bytes_max(header)).contains(&head)
-            || batches > header.transfers as usize * TRANSFER_BYTES_MAX
+            || batches > header.transfers as usize * TRANSFER_WEIGHT_MAX * TRANSFER_BYTES_MAX
         {
             return None;
         }

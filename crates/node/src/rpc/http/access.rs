@@ -111,7 +111,7 @@ impl Reader {
         account: AccountId,
     ) -> Result<(), Rejection> {
         let Self::Bearer(bearer) = self else { return Ok(()) };
-        if bearer.covers(account) || bearer.key() == gateway.key_of(account).await? {
+        if bearer.covers(account) || gateway.has_key(account, bearer.key()).await? {
             return Ok(());
         }
         let detail = format!(

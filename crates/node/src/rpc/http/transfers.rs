@@ -15,7 +15,7 @@ use tollway_protocol::{
     access::Scope,
     api::{Answer, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
     decode,
-    limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX},
+    limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
     stream,
 };
 
@@ -37,7 +37,8 @@ use crate::{
     },
 };
 
-const BINARY_BYTES_MAX: usize = 64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_BYTES_MAX;
+const BINARY_BYTES_MAX: usize =
+    64 + SUBMISSION_TRANSFERS_MAX * TRANSFER_WEIGHT_MAX * TRANSFER_BYTES_MAX;
 
 /// Submit transfers and wait for their certificates
 ///

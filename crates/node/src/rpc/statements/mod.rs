@@ -7,6 +7,7 @@
 
 mod covered;
 mod index;
+mod terms;
 
 use std::{
     convert::Infallible,
@@ -230,16 +231,21 @@ fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
     let mut fees = Amount::ZERO;
     for (signed, receipt) in executed.receipts() {
         let Transfer { from, to, amount, id, .. } = signed.transfer;
+        fees = fees.checked_add(receipt.fee).expect("a block's fees come out of the supply");
         let to = match to {
             Payee::Account(account) => account,
             Payee::New(_) => receipt.opened.expect("every opening has its account"),
+            Payee::Terms(_) => {
+                let movements = terms::movements(&signed.transfer, &receipt);
+                lines.extend(movements.map(|(account, it)| (account, line(receipt.position, it))));
+                continue;
+            }
         };
         lines.push((
             from,
             line(receipt.position, Movement::Debit { id, to, amount, fee: receipt.fee }),
         ));
         lines.push((to, line(receipt.position, Movement::Credit { id, from, amount })));
-        fees = fees.checked_add(receipt.fee).expect("a block's fees come out of the supply");
     }
     if fees > Amount::ZERO {
         let end = Position { height: header.height, index: header.transfers };

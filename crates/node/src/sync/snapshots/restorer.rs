@@ -47,8 +47,12 @@ impl Restorer {
             let bytes = snapshot.chunk(number).await.ok_or(())?;
             self.check(restore, number, bytes).await.ok_or(())
         };
-        let chunks = stream::iter(0..restore.chunks()).map(read);
-        let chunks = chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
+        // The first says how many there are.
+        let first = read(0).await.ok()?;
+        let chunks = stream::iter(1..restore.chunks()).map(read);
+        let mut chunks: Vec<_> =
+            chunks.buffered(limits::CHUNKS_IN_FLIGHT).try_collect().await.ok()?;
+        chunks.push(first);
         self.assemble(restore.clone(), chunks).await
     }
 
@@ -193,6 +197,21 @@ impl Restorer {
         download: &mut Download,
         report: &impl Fn(String),
     ) {
+        // Chunk 0 may show that there are more.
+        let mut known = 0;
+        while known < download.restore.chunks() {
+            known = download.restore.chunks();
+            self.download_known(peers, holders, download, report).await;
+        }
+    }
+
+    async fn download_known(
+        &self,
+        peers: &Peers,
+        holders: &[PeerId],
+        download: &mut Download,
+        report: &impl Fn(String),
+    ) {
         let Download { height, restore, chunks } = download;
         let (height, restore, total) = (*height, &*restore, restore.chunks());
         let missing = Vec::from_iter((0..total).filter(|number| !chunks.contains_key(number)));
@@ -229,7 +248,9 @@ impl Restorer {
     }
 
     fn begin(&self, finality: &Finality) -> Arc<Restore> {
-        Arc::new(Restore::new(finality.header.carried, self.genesis_keys.clone()))
+        let summary = finality.header.carried;
+        let version = self.spec.version_at(summary.height);
+        Arc::new(Restore::new(summary, version, self.genesis_keys.clone()))
     }
 
     async fn check(&self, restore: &Arc<Restore>, number: u32, bytes: Bytes) -> Option<Chunk> {

@@ -25,7 +25,8 @@ impl Testbed {
     /// A state whose balances differ from those at every other height.
     fn settled(&self, height: u64) -> Settled {
         let balances: Vec<_> = (0..ACCOUNTS as u64).map(|number| Amount(number + height)).collect();
-        let next = |state: State, _| state.execute(&Rules::default(), &[]).unwrap();
+        let next =
+            |state: State, _| state.execute(&Rules::default(), Default::default(), &[]).unwrap();
         let state = (0..height).fold(State::genesis(&balances, keys()), next);
         let header = Header {
             height: Height(height + 3),

@@ -26,7 +26,7 @@ impl Scene {
     }
 
     /// Offers a change to one node, and waits until it is in force there.
-    async fn change(&self, node: usize, edits: Vec<Edit>) {
+    pub(super) async fn change(&self, node: usize, edits: Vec<Edit>) {
         let signed = self.0.approve(edits, 1);
         let epoch = signed.change.epoch;
         self.0.machines[node].offer(&self.0, signed).await;

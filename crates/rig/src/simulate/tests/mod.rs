@@ -4,6 +4,7 @@ mod adoption;
 mod clocks;
 mod epochs;
 mod far_nodes;
+mod fares;
 mod full_disks;
 mod ids;
 mod leaders;
@@ -49,7 +50,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         retention: None,
         segment_heights: None,
         latency: Duration::from_millis(5),
-        workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0 },
+        workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0, fares: 0 },
         overload: None,
         notice_max: None,
         storm: Duration::from_secs(6),

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tollway_ledger::{GenesisKeys, Restore, State};
 use tollway_protocol::{
-    Batch, Finalization, Hash, StateSummary, Transfer, decode, encode, merkle::Tree,
+    Batch, Finalization, Hash, StateSummary, Transfer, Version, decode, encode, merkle::Tree,
 };
 
 use super::wire::{Commit, Contents, Entry, Header, Manifest};
@@ -109,7 +109,8 @@ impl Place {
 impl Snapshot {
     /// `None` if it is damaged.
     pub fn restore(&self, keys: GenesisKeys) -> Option<State> {
-        let (bytes, restore) = (contents(&self.file).ok()?, Restore::new(self.summary, keys));
+        let (bytes, restore) =
+            (contents(&self.file).ok()?, Restore::new(self.summary, Version::FIRST, keys));
         let ranges = [0].iter().chain(&self.ends).zip(&self.ends);
         let chunks = (0..).zip(ranges).map(|(number, (&start, &end))| {
             restore.check(number, bytes.slice_ref(bytes.get(start as usize..end as usize)?)).ok()

@@ -67,7 +67,8 @@ impl OldChain {
             let transfers = transfers.with_context(|| {
                 format!("block {height} is missing or damaged: add --with and another node's data")
             })?;
-            let after = state.execute(&old.rules, &Vec::from_iter(&transfers));
+            let after =
+                state.execute(&old.rules, headers[&height].time, &Vec::from_iter(&transfers));
             state = after.with_context(|| format!("cannot execute block {height}"))?;
             let committed = summaries.entry(height).or_insert(*state.summary());
             ensure!(committed == state.summary(), "another root is committed for block {height}");

@@ -1,0 +1,101 @@
+//! `tollway cancel`: a final no, for a payment that is signed and in no block yet.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use serde::Serialize;
+use tollway_client::Outcome;
+use tollway_protocol::{Certificate, Position, SignedTransfer, api::Hex};
+
+use super::{
+    Connection,
+    pay::{Paid, explaining_delay, why_unknown},
+    record::Record,
+    signing,
+};
+use crate::{exit::Exit, output::note};
+
+#[derive(Args)]
+#[group(skip)]
+pub struct Options {
+    /// A file that `pay` or `hold` saved.
+    file: PathBuf,
+    /// Sign as its payee, who then pays the fee [default: as its sender]
+    #[arg(long)]
+    as_payee: bool,
+    /// The file with the signing account's secret key. A test network's folder has every first account's.
+    #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+pub struct Unpaid {
+    /// Null if the payment expired first.
+    cancel: Option<Paid>,
+}
+
+/// Nothing is saved first, since every cancel of one payment takes the same id.
+pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result<Unpaid> {
+    let client = connection.client()?;
+    let (spec, timeout) = (client.spec(), *connection.timeout);
+    let record = Record::read(&file, spec)?;
+    let payment = record.signed();
+    let conclude = |holder: SignedTransfer, position: Position, certificate: &Certificate| {
+        let mut record = Record::new(spec, holder, None);
+        record.certificate = Some(Hex(certificate.clone()));
+        let Position { height, index } = position;
+        let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.transfer.id));
+        let warn = |error| note(format_args!("warning: the certificate is not saved: {error:#}"));
+        let file = record.create_or_read(&file, spec).map(|_| file).map_err(warn).ok();
+        let paid = Paid { transfer: holder.into(), position, opened: None, file, resumed: false };
+        if !holder.transfer.is_cancel() {
+            return Err(anyhow!("it is too late. {paid}").context(Exit::Duplicate));
+        }
+        Ok(Unpaid { cancel: Some(paid) })
+    };
+    if let (Some(position), Some(Hex(certificate))) = (record.position(spec)?, &record.certificate)
+    {
+        return conclude(payment, position, certificate);
+    }
+    // With another id or expiry, the cancel would be ordered and leave the real payment alone.
+    if !record.is_intact(spec) {
+        return Err(anyhow!("{} is damaged, or does not name its signer", file.display())
+            .context(Exit::Unknown));
+    }
+
+    let _ = client.learn_epochs(timeout / 10).await;
+    let mut cancel = match as_payee {
+        true => {
+            payment.decline(spec).context("only its sender can cancel this kind of transfer")?
+        }
+        false => payment.transfer.cancel(spec),
+    };
+    let secret = signing::secret_key(key.as_deref(), cancel.signer(), &connection.trust, spec)?;
+    let named = signing::key_to_name(&client, cancel.signer(), secret.clone(), &connection).await;
+    cancel.to = cancel.to.with_key(named);
+    let cancel = [cancel.sign(spec, &secret)];
+    match explaining_delay(client.deliver(&cancel, timeout), "the cancel").await.remove(0) {
+        Outcome::Certified { position, certificate } => conclude(cancel[0], position, &certificate),
+        Outcome::Duplicate(holder) => conclude(holder.signed, holder.position, &holder.certificate),
+        // An absence covers every transfer with that sender, id and expiry.
+        Outcome::Expired { .. } => Ok(Unpaid { cancel: None }),
+        Outcome::Refused(code) => Err(code.into()),
+        Outcome::Unknown { last_refusal, .. } => {
+            let why = why_unknown(&client, last_refusal).await;
+            Err(anyhow!("no certificate came{why}. Run the same command again")
+                .context(Exit::Unknown))
+        }
+    }
+}
+
+impl fmt::Display for Unpaid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.cancel {
+            Some(cancel) => cancel.fmt(formatter),
+            None => formatter.write_str("It expired unpaid, so there was nothing to cancel."),
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What an ordered transfer did, in words.
+
+use std::fmt;
+
+use serde::Serialize;
+use tollway_protocol::{AccountId, Action, HoldId, Position, SignedTransfer, Terms, Transfer};
+
+use super::pay::Paid;
+
+/// A payment, and the name of any hold that it made.
+#[derive(Serialize)]
+pub struct Described {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<HoldId>,
+    #[serde(flatten)]
+    paid: Paid,
+}
+
+impl From<Paid> for Described {
+    fn from(paid: Paid) -> Self {
+        Self {
+            hold: HoldId::of(&SignedTransfer::from(paid.transfer).transfer, paid.position),
+            paid,
+        }
+    }
+}
+
+impl fmt::Display for Described {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.paid.fmt(formatter)
+    }
+}
+
+/// A sentence, and perhaps some indented lines.
+pub fn describe(transfer: &Transfer, position: Position, opened: Option<AccountId>) -> String {
+    let (Transfer { from, amount, .. }, signer) = (*transfer, transfer.signer());
+    let Terms { reference, action, .. } = transfer.to.terms();
+    let deed = match action {
+        Action::Pay { to } => format!("paid {amount} to account {to}"),
+        Action::Open { owner, .. } => match opened {
+            Some(account) => format!("paid {amount} to the new account {account}"),
+            None => format!("paid {amount} to a new account for {owner}"),
+        },
+        Action::Split { .. } => format!("paid {amount} in all"),
+        Action::Hold { to, .. } => format!("set {amount} aside for account {to}"),
+        Action::Capture { payer, .. } => {
+            format!("took {amount} of account {payer}'s hold, and freed the rest")
+        }
+        Action::Freeze { account } => format!("froze account {account}"),
+        Action::Unfreeze { account } => format!("unfroze account {account}"),
+        Action::ReplaceKey { account, owner } => format!("gave account {account} the key {owner}"),
+        Action::SetController { account, controller } => {
+            format!("made account {controller} the controller of account {account}")
+        }
+        Action::Cancel | Action::Decline { .. } => {
+            format!("cancelled account {from}'s transfer, which can never be paid")
+        }
+        Action::Tap { card, counter, .. } => {
+            format!("collected {amount} for tap {counter} of account {card}")
+        }
+    };
+    let mut lines = vec![format!("Account {signer} {deed}.")];
+    if let Action::Split { legs } | Action::Capture { legs, .. } = action {
+        lines.extend(
+            legs.iter().map(|leg| format!("leg          {} to account {}", leg.amount, leg.to)),
+        );
+    }
+    lines.extend(HoldId::of(transfer, position).map(|hold| format!("hold         {hold}")));
+    if !reference.is_empty() {
+        lines.push(format!("reference    {reference:?}"));
+    }
+    lines.join("\n  ")
+}

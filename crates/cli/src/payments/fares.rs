@@ -1,0 +1,184 @@
+//! The commands for holds, lost cards, cancels and offline taps.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use tollway_node::process::read_json;
+use tollway_protocol::{
+    AccountId, Action, Amount, Code, HoldId, Leg, Legs, Payee, PublicKey, Reference, SignedTap,
+};
+
+use super::{
+    cancel,
+    pay::{self, Options},
+    tap,
+};
+use crate::{exit::Exit, output::Output};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Set money aside for a payee, who may capture any part of it in time, and show the hold's name.
+    #[command(after_help = pay::HELP)]
+    Hold {
+        /// The account whose money is held.
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
+        /// The account that may capture it.
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+        /// The most that can be captured, in minor units.
+        #[arg(long)]
+        amount: Amount,
+        /// How long until it is free again, such as 2h. At most 49 days.
+        #[arg(long = "for", value_name = "DURATION", value_parser = hold_milliseconds)]
+        lasts_ms: u32,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// As a hold's payee, take part or all of it, and free the rest.
+    #[command(after_help = pay::HELP)]
+    Capture {
+        /// The name that `hold` showed.
+        #[arg(long)]
+        hold: HoldId,
+        /// How much to take. 0 frees it all.
+        #[arg(long, required_unless_present = "legs", conflicts_with = "legs")]
+        amount: Option<Amount>,
+        /// In place of that: one of up to 8 payments out of the hold.
+        #[arg(long = "leg", value_name = "ACCOUNT:AMOUNT", value_parser = leg)]
+        legs: Vec<Leg>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Stop an account from spending. Only its controller can undo that, or account 0 if it has none.
+    Freeze(Control),
+    /// As an account's controller, let it spend again.
+    #[command(mut_arg("by", |by| by.required(true).help("The account's controller")))]
+    Unfreeze(Control),
+    /// Give an account a new key, and end any freeze. Its number and its money stay.
+    ReplaceKey {
+        /// The new public key, as `new-key` shows it.
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        owner: PublicKey,
+        #[command(flatten)]
+        control: Control,
+    },
+    /// Name who may freeze an account and replace its key. Once it has a controller, only that can.
+    SetController {
+        /// The new controller, which will be able to take the account's money.
+        #[arg(long, value_name = "ACCOUNT")]
+        controller: AccountId,
+        #[command(flatten)]
+        control: Control,
+    },
+    /// Make sure that a saved payment is never made. It exits with 6 if that is too late.
+    Cancel(cancel::Options),
+    /// As a card, sign a tap with no network, for its payee to collect within 7 days.
+    Tap(tap::Options),
+    /// As a tap's payee, have it paid.
+    #[command(after_help = pay::HELP)]
+    Collect {
+        /// A file that `tap` saved.
+        tap: PathBuf,
+        #[command(flatten)]
+        options: Options,
+    },
+}
+
+#[derive(Args)]
+pub struct Control {
+    /// The account to change.
+    #[arg(long)]
+    account: AccountId,
+    /// Who signs, and pays the fee: the account's controller [default: the account itself]
+    #[arg(long, value_name = "ACCOUNT")]
+    by: Option<AccountId>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(Args)]
+pub struct Common {
+    #[command(flatten)]
+    reference: ReferenceOption,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Args)]
+pub struct ReferenceOption {
+    /// Your own note of up to 32 bytes. Statements show it, and so does the ledger, for ever.
+    #[arg(long, value_name = "TEXT", value_parser = |text: &str| Reference::new(text))]
+    reference: Option<Reference>,
+}
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    let (to, amount, options) = match command {
+        Command::Hold { from, to, amount, lasts_ms, common } => {
+            common.terms(from, Action::Hold { to, lasts_ms }, amount)
+        }
+        Command::Capture { hold, amount, legs, common } => {
+            let (legs, total) = total(legs)?;
+            common.terms(hold.payee, hold.capture_for(legs), amount.unwrap_or(total))
+        }
+        Command::Freeze(control) => control.terms(|account| Action::Freeze { account }),
+        Command::Unfreeze(control) => control.terms(|account| Action::Unfreeze { account }),
+        Command::ReplaceKey { owner, control } => {
+            control.terms(|account| Action::ReplaceKey { account, owner })
+        }
+        Command::SetController { controller, control } => {
+            control.terms(|account| Action::SetController { account, controller })
+        }
+        Command::Collect { tap, options } => {
+            let signed: SignedTap = read_json(&tap)?;
+            (signed.present(), signed.tap.amount, options.signed_by(signed.tap.to))
+        }
+        Command::Cancel(options) => return output.print_done(&cancel::run(options).await?),
+        Command::Tap(options) => return output.print_done(&tap::sign(options)?),
+    };
+    pay::pay(to, amount, options, output).await
+}
+
+impl Control {
+    fn terms(self, action: impl FnOnce(AccountId) -> Action) -> (Payee, Amount, Options) {
+        self.common.terms(self.by.unwrap_or(self.account), action(self.account), Amount::ZERO)
+    }
+}
+
+impl Common {
+    fn terms(
+        self,
+        from: AccountId,
+        to: impl Into<Payee>,
+        amount: Amount,
+    ) -> (Payee, Amount, Options) {
+        (self.reference.on(to), amount, self.options.signed_by(from))
+    }
+}
+
+impl ReferenceOption {
+    pub fn on(self, to: impl Into<Payee>) -> Payee {
+        to.into().with_reference(self.get())
+    }
+
+    pub fn get(self) -> Reference {
+        self.reference.unwrap_or_default()
+    }
+}
+
+pub fn leg(text: &str) -> Result<Leg> {
+    let (to, amount) = text.split_once(':').context("write it as ACCOUNT:AMOUNT")?;
+    Ok(Leg { to: to.parse()?, amount: amount.parse()? })
+}
+
+pub fn total(legs: Vec<Leg>) -> Result<(Legs, Amount)> {
+    let legs = Legs::new(legs).context(Exit::Refused)?;
+    Ok((legs, legs.total().ok_or(Code::Overflow).context(Exit::Refused)?))
+}
+
+fn hold_milliseconds(text: &str) -> Result<u32> {
+    let milliseconds = humantime::parse_duration(text)?.as_millis();
+    ensure!(milliseconds > 0, "a hold lasts a millisecond at least");
+    milliseconds.try_into().ok().context("a hold lasts 49 days at most")
+}

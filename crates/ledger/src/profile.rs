@@ -1,0 +1,199 @@
+//! What an account has beside its balance and its first key. Most have nothing.
+
+use tollway_protocol::{
+    AccountId, Action, Amount, Height, Position, PublicKey, Timestamp, Transfer,
+    limits::{BLOCK_TRANSFERS_MAX, TAP_WINDOW},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Profile {
+    /// `None` while the account has its first key.
+    pub key: Option<PublicKey>,
+    /// The one before, unless that was the first. Its owner can still learn what became of its transfers.
+    pub previous_key: Option<PublicKey>,
+    pub controller: Option<AccountId>,
+    pub is_frozen: bool,
+    pub taps: Taps,
+    /// The oldest first.
+    pub holds: Vec<Hold>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold {
+    pub position: Position,
+    pub payee: AccountId,
+    pub amount: Amount,
+    pub until: Timestamp,
+}
+
+/// Which of a card's latest counters are paid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Taps {
+    pub highest: u64,
+    /// Bit i is for `highest - i`.
+    paid: u128,
+}
+
+impl Taps {
+    /// A counter that has slid out of the window counts as used.
+    pub(crate) fn is_used(&self, counter: u64) -> bool {
+        let behind = self.highest.checked_sub(counter);
+        behind.is_some_and(|behind| behind >= TAP_WINDOW || (self.paid >> behind) & 1 == 1)
+    }
+
+    /// Without a bound, a thief could use up a card's counters with one tap.
+    pub(crate) fn is_within_reach(&self, counter: u64) -> bool {
+        counter.saturating_sub(self.highest) <= TAP_WINDOW
+    }
+
+    fn mark(&mut self, counter: u64) {
+        let shifted = |bits: u128, by: u64| if by < TAP_WINDOW { bits << by } else { 0 };
+        let highest = self.highest.max(counter);
+        self.paid = shifted(self.paid, highest - self.highest) | shifted(1, highest - counter);
+        self.highest = highest;
+    }
+}
+
+impl Profile {
+    pub fn held(&self) -> Amount {
+        self.holds.iter().map(|hold| hold.amount).fold(Amount::ZERO, Amount::saturating_add)
+    }
+
+    /// Who controls the account once it is frozen. With nobody, its money would be lost.
+    pub fn unfreezer(&self) -> AccountId {
+        self.controller.unwrap_or(AccountId::FEE_COLLECTOR)
+    }
+
+    pub(crate) fn end_holds_before(&mut self, time: Timestamp) {
+        self.holds.retain(|hold| hold.until >= time);
+    }
+
+    /// The account whose profile a transfer changes.
+    pub(crate) fn changed_by(transfer: &Transfer, opened: Option<AccountId>) -> Option<AccountId> {
+        match transfer.action()? {
+            Action::Open { controller, .. } => controller.and(opened),
+            Action::Hold { .. } | Action::Capture { .. } | Action::Tap { .. } => {
+                Some(transfer.payer())
+            }
+            other => other.controlled(),
+        }
+    }
+
+    /// Makes that change. `None` if it is a capture that admission rules out.
+    pub(crate) fn apply(
+        &mut self,
+        transfer: &Transfer,
+        position: Position,
+        time: Timestamp,
+    ) -> Option<()> {
+        let amount = transfer.amount;
+        match *transfer.action()? {
+            Action::Open { controller, .. } => self.controller = controller,
+            Action::Hold { to: payee, lasts_ms } => {
+                let until = Timestamp(time.0.saturating_add(lasts_ms.into()));
+                self.holds.push(Hold { position, payee, amount, until });
+            }
+            Action::Capture { hold, .. } => {
+                let covers = |open: &Hold| open.position == hold && open.amount >= amount;
+                self.holds.remove(self.holds.iter().position(covers)?);
+            }
+            Action::Tap { counter, .. } => self.taps.mark(counter),
+            Action::Freeze { .. } => {
+                (self.is_frozen, self.controller) = (true, Some(self.unfreezer()));
+            }
+            Action::Unfreeze { .. } => self.is_frozen = false,
+            Action::ReplaceKey { owner, .. } => {
+                (self.is_frozen, self.previous_key) = (false, self.key.replace(owner));
+            }
+            Action::SetController { controller, .. } => self.controller = Some(controller),
+            Action::Pay { .. } | Action::Split { .. } | Action::Cancel | Action::Decline { .. } => {
+            }
+        }
+        Some(())
+    }
+}
+
+const FROZEN: u8 = 1;
+const HAS_KEY: u8 = 2;
+const HAS_PREVIOUS_KEY: u8 = 4;
+const HAS_CONTROLLER: u8 = 8;
+const HAS_TAPS: u8 = 16;
+
+/// A position is one number, of which these low bits are the index.
+const INDEX_BITS: u32 = 20;
+const _: () = assert!(BLOCK_TRANSFERS_MAX <= 1 << INDEX_BITS);
+
+const TIME_BYTES: usize = 6;
+
+/// The encoding is part of the state root. It is packed so that a profile with one hold fits one cell.
+impl Profile {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(64);
+        bytes.extend([if self.is_frozen { FROZEN } else { 0 }, self.holds.len() as u8]);
+        let mut put = |flag: u8, field: &[u8]| {
+            bytes[0] |= flag;
+            bytes.extend_from_slice(field);
+        };
+        if let Some(key) = self.key {
+            put(HAS_KEY, &key.0);
+        }
+        if let Some(key) = self.previous_key {
+            put(HAS_PREVIOUS_KEY, &key.0);
+        }
+        if let Some(controller) = self.controller {
+            put(HAS_CONTROLLER, &controller.0.to_le_bytes());
+        }
+        if self.taps != Taps::default() {
+            put(HAS_TAPS, &self.taps.highest.to_le_bytes());
+            put(HAS_TAPS, &self.taps.paid.to_le_bytes());
+        }
+        for Hold { position, payee, amount, until } in &self.holds {
+            bytes.extend(
+                (position.height.0 << INDEX_BITS | u64::from(position.index)).to_le_bytes(),
+            );
+            bytes.extend(payee.0.to_le_bytes());
+            bytes.extend(amount.0.to_le_bytes());
+            bytes.extend(&until.0.to_le_bytes()[..TIME_BYTES]);
+        }
+        bytes
+    }
+
+    /// Any bytes may follow.
+    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let bytes = &mut bytes;
+        let [flags, holds] = take(bytes)?;
+        let mut profile = Self { is_frozen: flags & FROZEN != 0, ..Self::default() };
+        if flags & HAS_KEY != 0 {
+            profile.key = Some(PublicKey(take(bytes)?));
+        }
+        if flags & HAS_PREVIOUS_KEY != 0 {
+            profile.previous_key = Some(PublicKey(take(bytes)?));
+        }
+        if flags & HAS_CONTROLLER != 0 {
+            profile.controller = Some(AccountId(u32::from_le_bytes(take(bytes)?)));
+        }
+        if flags & HAS_TAPS != 0 {
+            profile.taps.highest = u64::from_le_bytes(take(bytes)?);
+            profile.taps.paid = u128::from_le_bytes(take(bytes)?);
+        }
+        for _ in 0..holds {
+            let position = u64::from_le_bytes(take(bytes)?);
+            let (height, index) = (Height(position >> INDEX_BITS), position % (1 << INDEX_BITS));
+            let payee = AccountId(u32::from_le_bytes(take(bytes)?));
+            let amount = Amount(u64::from_le_bytes(take(bytes)?));
+            let mut until = [0; size_of::<u64>()];
+            until[..TIME_BYTES].copy_from_slice(&take::<TIME_BYTES>(bytes)?);
+            profile.holds.push(Hold {
+                position: Position { height, index: index as u32 },
+                payee,
+                amount,
+                until: Timestamp(u64::from_le_bytes(until)),
+            });
+        }
+        Some(profile)
+    }
+}
+
+fn take<const LENGTH: usize>(bytes: &mut &[u8]) -> Option<[u8; LENGTH]> {
+    bytes.split_off(..LENGTH)?.try_into().ok()
+}

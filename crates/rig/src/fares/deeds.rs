@@ -1,0 +1,219 @@
+//! Every transfer with terms, under the account that it acts on. Each answer is worked out afresh from those.
+
+use foldhash::HashMap;
+use tollway_protocol::{
+    AccountId, Action, Amount, Height, Payee, Position, PublicKey, Timestamp, Transfer,
+};
+
+use super::reading::{Reading, controlled, first};
+
+const HOLDS_MAX: usize = 16;
+const COUNTERS: u128 = 128;
+const WEEK_MS: u64 = 7 * 24 * 3_600_000;
+
+/// A block that others are admitted against.
+#[derive(Clone, Copy)]
+pub struct Base {
+    pub height: Height,
+    pub time: Timestamp,
+}
+
+/// Every transfer with terms that has been admitted.
+#[derive(Default)]
+pub struct Deeds(HashMap<AccountId, Vec<Deed>>);
+
+struct Deed {
+    position: Position,
+    time: Timestamp,
+    signer: AccountId,
+    amount: Amount,
+    action: Action,
+}
+
+/// Who may sign for an account after some block.
+#[derive(Default)]
+struct Standing {
+    key: Option<PublicKey>,
+    controller: Option<AccountId>,
+    is_frozen: bool,
+}
+
+impl Deeds {
+    /// `opened` is the number that the next account to be opened gets.
+    pub fn add(
+        &mut self,
+        transfer: &Transfer,
+        position: Position,
+        time: Timestamp,
+        opened: AccountId,
+    ) {
+        let Payee::Terms(_) = transfer.to else { return };
+        let Reading { signer, action, subject, amount, .. } = Reading::of(transfer);
+        let account = if let Action::Open { .. } = action { opened } else { subject };
+        let deeds = self.0.entry(account).or_default();
+        deeds.push(Deed { position, time, signer, amount, action });
+        // Within a block, the controller has the last word.
+        deeds.sort_by_key(|deed| (deed.position.height, deed.signer != account));
+    }
+
+    /// Takes back what was added for this block.
+    pub fn forget(&mut self, height: Height) {
+        self.0.values_mut().for_each(|deeds| deeds.retain(|deed| deed.position.height != height));
+    }
+
+    /// Whether there is any up to this block.
+    pub fn has_begun(&self, height: Height) -> bool {
+        self.0.values().filter_map(|deeds| deeds.first()).any(|deed| deed.position.height <= height)
+    }
+
+    pub fn held(&self, account: AccountId, base: Base) -> u128 {
+        self.open_holds(account, base).map(|(hold, ..)| u128::from(hold.amount.0)).sum()
+    }
+
+    /// Whether it is frozen in the base, or by a block from there to `last`.
+    pub fn is_frozen(&self, account: AccountId, base: Height, last: Height) -> bool {
+        let freezes = |deed: &Deed| {
+            matches!(deed.action, Action::Freeze { .. }) && deed.position.height <= last
+        };
+        self.standing(account, base).is_frozen || self.around(account, base).1.iter().any(freezes)
+    }
+
+    /// Why a block of this time may not hold the transfer after those that have been added, its funds aside.
+    /// `is_first_key` says whether a key is the one that an account began with.
+    pub fn flaw(
+        &self,
+        reading: &Reading,
+        base: Base,
+        time: Timestamp,
+        is_first_key: impl Fn(AccountId, PublicKey) -> bool,
+    ) -> Option<&'static str> {
+        let Reading { signer, subject, amount, .. } = *reading;
+        let lacks_key = |account, named: Option<PublicKey>| {
+            let is_current = match self.standing(account, base.height).key {
+                None => named.is_none_or(|named| is_first_key(account, named)),
+                replaced => named == replaced,
+            };
+            let mut recent = self.around(account, base.height).1.iter();
+            !is_current || recent.any(|deed| matches!(deed.action, Action::ReplaceKey { .. }))
+        };
+        let is_frozen = |account| self.is_frozen(account, base.height, Height(u64::MAX));
+        let recent = || self.around(subject, base.height).1.iter();
+        let of_signer = first([
+            (lacks_key(signer, reading.key), "is signed by a key that its account does not have"),
+            (is_frozen(signer), "is signed by a frozen account"),
+        ]);
+        of_signer.or_else(|| match reading.action {
+            Action::Hold { .. } => {
+                let new = recent().filter(|deed| matches!(deed.action, Action::Hold { .. }));
+                first([(
+                    self.open_holds(subject, base).count() + new.count() >= HOLDS_MAX,
+                    "is one hold too many",
+                )])
+            }
+            Action::Capture { hold: name, .. } => {
+                let covers = |(hold, payee, until): (&Deed, _, _)| {
+                    (hold.position, payee) == (name, signer)
+                        && hold.amount >= amount
+                        && until >= time
+                };
+                first([
+                    (!self.open_holds(subject, base).any(covers), "captures what is not held"),
+                    (recent().any(|deed| deed.captures(name)), "captures a hold again"),
+                ])
+            }
+            Action::Tap { counter, valid_until, card_key, .. } => {
+                let settled = || self.around(subject, base.height).0.iter();
+                let highest = u128::from(settled().filter_map(Deed::counter).max().unwrap_or(0));
+                let is_near = u128::from(counter) + COUNTERS > highest
+                    && u128::from(counter) <= highest + COUNTERS;
+                first([
+                    (
+                        settled().chain(recent()).any(|deed| deed.counter() == Some(counter)),
+                        "pays a tap again",
+                    ),
+                    (!is_near, "has a counter that is out of range"),
+                    (
+                        !(time.0..=time.0 + WEEK_MS).contains(&valid_until.0),
+                        "has a tap that is not valid now",
+                    ),
+                    (
+                        lacks_key(subject, card_key) || is_frozen(subject),
+                        "has a tap of a blocked card",
+                    ),
+                ])
+            }
+            Action::Decline { sender_key, .. } => {
+                first([(lacks_key(subject, sender_key), "quotes a stranger's signature")])
+            }
+            ref action => {
+                controlled(action)?;
+                let controller = self.standing(subject, base.height).controller;
+                let may_owner = match action {
+                    Action::Freeze { .. } => controller.is_some() || subject.0 != 0,
+                    Action::ReplaceKey { .. } => true,
+                    Action::SetController { .. } => controller.is_none(),
+                    _ => false,
+                };
+                let is_allowed = controller == Some(signer) || (signer == subject && may_owner);
+                let is_again = recent()
+                    .any(|deed| deed.signer == signer && controlled(&deed.action).is_some());
+                first([
+                    (!is_allowed, "is not the controller's"),
+                    (is_again, "changes an account again too soon"),
+                ])
+            }
+        })
+    }
+
+    fn standing(&self, account: AccountId, height: Height) -> Standing {
+        let mut standing = Standing::default();
+        for deed in self.around(account, height).0 {
+            match deed.action {
+                Action::Open { controller, .. } => standing.controller = controller,
+                Action::SetController { controller, .. } => standing.controller = Some(controller),
+                Action::Freeze { .. } => {
+                    standing.is_frozen = true;
+                    standing.controller.get_or_insert(AccountId(0));
+                }
+                Action::Unfreeze { .. } => standing.is_frozen = false,
+                Action::ReplaceKey { owner, .. } => {
+                    (standing.key, standing.is_frozen) = (Some(owner), false);
+                }
+                _ => {}
+            }
+        }
+        standing
+    }
+
+    /// Each with its payee and its end.
+    fn open_holds(
+        &self,
+        account: AccountId,
+        base: Base,
+    ) -> impl Iterator<Item = (&Deed, AccountId, Timestamp)> {
+        let settled = self.around(account, base.height).0;
+        settled.iter().filter_map(move |hold| {
+            let Action::Hold { to, lasts_ms } = hold.action else { return None };
+            let until = Timestamp(hold.time.0 + u64::from(lasts_ms));
+            let is_open =
+                until >= base.time && !settled.iter().any(|deed| deed.captures(hold.position));
+            is_open.then_some((hold, to, until))
+        })
+    }
+
+    /// An account's deeds up to block `height`, and those after it.
+    fn around(&self, account: AccountId, height: Height) -> (&[Deed], &[Deed]) {
+        let deeds = self.0.get(&account).map_or(&[][..], Vec::as_slice);
+        deeds.split_at(deeds.partition_point(|deed| deed.position.height <= height))
+    }
+}
+
+impl Deed {
+    fn captures(&self, name: Position) -> bool {
+        matches!(self.action, Action::Capture { hold, .. } if hold == name)
+    }
+
+    fn counter(&self) -> Option<u64> {
+        if let Action::Tap { counter, .. } = self.action { Some(counter) } else { None }
+    }
+}
