@@ -8,6 +8,7 @@ use tollway_node::Leaders;
 use tollway_rig::{
     audit::{self, Ledger},
     bench::Bench,
+    fares::Rush,
     faults::Faults,
     folder::{Folder, write_json},
     lies::{self, first_leaders},
@@ -34,6 +35,8 @@ enum Command {
     Bench(Box<Bench>),
     /// Measure a third of the validators failing or lying, in a model of the full network on 12 cores.
     Model(Model),
+    /// Measure a fresh local network under holds, captures and splits, and audit its ledger.
+    Journeys(Rush),
     /// Write a funding.csv and a trace.csv of rush-hour traffic.
     Trace {
         #[arg(long)]
@@ -170,6 +173,7 @@ impl Command {
                 }
                 Ok(())
             }
+            Self::Journeys(rush) => rush.run().await,
             Self::Load(load) => load.run().await,
             Self::Audit(audit) => audit.run().await,
             Self::Report { records, window, out, timeline, explain } => {

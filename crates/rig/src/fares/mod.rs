@@ -5,9 +5,11 @@
 mod deeds;
 mod mischief;
 mod reading;
+mod rush;
 
 pub use self::{
     deeds::{Base, Deeds},
     mischief::Mischief,
     reading::{Reading, is_signed},
+    rush::Rush,
 };

@@ -72,7 +72,7 @@ pub struct Options {
     /// Time zero, in seconds since the Unix epoch, so that shards agree on it.
     #[arg(long, value_name = "SECONDS")]
     pub start_at: Option<f64>,
-    /// Rows to keep signed ahead of their time, at 170 bytes each.
+    /// Rows to keep signed ahead of their time, at 340 bytes each.
     #[arg(long, value_name = "ROWS", default_value_t = SIGN_AHEAD_ROWS)]
     pub sign_ahead: usize,
     /// Let `expiring` rows live long enough for so many blocks, to aim past a gateway's margin.

@@ -1,0 +1,146 @@
+//! `tollway-rig journeys`: a rush hour in which half the transfers are holds and captures, and a tenth are splits.
+//!
+//! A capture names its hold's position, so this traffic cannot be written as a trace or signed far ahead.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+use tollway_client::{Client, Delivered, Policy};
+use tollway_protocol::{AccountId, Amount, Height, HoldId, Leg, Legs, Payee, Transfer};
+
+use crate::{
+    audit::{self, Ledger},
+    funding::Funding,
+    local::{LocalNetwork, Setup, Usage},
+};
+
+const BALANCE: u64 = 1_000_000_000;
+
+/// Accounts from 1 to this are operators, and account 1 is paid half of all fares.
+const OPERATORS: u32 = 1000;
+
+const TICK: Duration = Duration::from_millis(2);
+const TICKS_SIGNED_AHEAD: usize = 100;
+
+/// From a hold's certificate to its capture. Waits are measured from twice this on, once the mix is steady.
+const RIDE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, clap::Args)]
+pub struct Rush {
+    #[command(flatten)]
+    setup: Setup,
+    #[arg(long, default_value_t = 12_000_000, value_parser = clap::value_parser!(u32).range(2000..))]
+    accounts: u32,
+    /// Transfers a second.
+    #[arg(long, default_value_t = 90_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(8..))]
+    seconds: u64,
+    /// Send only plain payments between the same accounts, for comparison.
+    #[arg(long)]
+    plain: bool,
+}
+
+/// Certified holds, each with the time of its certificate.
+type Riding = Mutex<VecDeque<(Instant, HoldId)>>;
+
+impl Rush {
+    pub async fn run(self) -> Result<()> {
+        let (scratch, funding) = (tempfile::tempdir()?, Funding::uniform(self.accounts, BALANCE));
+        let network = LocalNetwork::launch(scratch.path(), &self.setup, &funding).await?;
+        let usage = || Usage::of(network.process(0)?.id());
+        let before = usage()?;
+        let (mut waits, sent, last) = self.load(&network).await?;
+        let after = usage()?;
+
+        network.wait_for(0, |status| status.executed_height >= last).await?;
+        let (mut ledger, folder) = (Ledger::starting_at(Height(1)), network.folder());
+        ledger.complete(network.probe(0)).await?;
+        let findings = audit::replay(&ledger, &folder.spec()?, &folder.opening_balances()?);
+        ensure!(findings.kinds().is_empty(), "the ledger is wrong: {findings:?}");
+        let ordered: usize = ledger.blocks.iter().map(|block| block.transfers.len()).sum();
+        ensure!(ordered == sent, "{sent} transfers were certified, and the ledger has {ordered}");
+        let with_terms: usize = ledger.blocks.iter().map(|block| block.with_terms.len()).sum();
+        waits.sort_unstable();
+        println!(
+            "audit=clean transfers={sent} with_terms={with_terms} p50_ms={} p99_ms={} cpu_us={:.1} node_mb={}",
+            waits[waits.len() / 2].as_millis(),
+            waits[waits.len() * 99 / 100].as_millis(),
+            (after.cpu_seconds - before.cpu_seconds) * 1e6 / sent as f64,
+            after.private_bytes >> 20,
+        );
+        Ok(())
+    }
+
+    /// The measured waits, how many transfers were sent, and the last one's block. Fails unless all are certified.
+    async fn load(&self, network: &LocalNetwork) -> Result<(Vec<Duration>, usize, Height)> {
+        let (folder, riding) = (network.folder(), Arc::new(Riding::default()));
+        let (client, seed) = (Client::new(folder.spec()?.into(), folder.apis())?, folder.seed()?);
+        let (intake, mut outcomes) = client.pipeline(Policy::default());
+        let (ready, mut signed) = mpsc::channel(TICKS_SIGNED_AHEAD);
+        let (rush, holds) = (self.clone(), riding.clone());
+        std::thread::spawn(move || {
+            let due_by = |tick: u32| (f64::from(rush.rate) * (TICK * tick).as_secs_f64()) as u64;
+            for tick in 0..Duration::from_secs(rush.seconds).div_duration_f64(TICK) as u32 {
+                let unsigned =
+                    (due_by(tick)..due_by(tick + 1)).map(|_| rush.transfer(&client, &holds));
+                let sign = |it: Transfer| it.sign(client.spec(), &seed.account_key(it.signer()));
+                let batch: Vec<_> =
+                    Vec::from_iter(unsigned).into_par_iter().with_min_len(16).map(sign).collect();
+                if ready.blocking_send((tick, batch)).is_err() {
+                    break;
+                }
+            }
+        });
+        let zero = Instant::now() + TICK * TICKS_SIGNED_AHEAD as u32;
+        tokio::spawn(async move {
+            while let Some((tick, batch)) = signed.recv().await {
+                tokio::time::sleep_until((zero + TICK * tick).into()).await;
+                intake.send(std::iter::repeat(u64::from(tick)).zip(batch)).await;
+            }
+        });
+        let (mut waits, mut sent, mut last) = (Vec::new(), 0, Height::GENESIS);
+        while let Some(delivered) = outcomes.next().await {
+            for Delivered { tag, transfer, outcome, at } in delivered {
+                let position =
+                    outcome.position().with_context(|| format!("{transfer:?}: {outcome:?}"))?;
+                riding.lock().extend(HoldId::of(&transfer, position).map(|hold| (at, hold)));
+                let due = TICK * tag as u32;
+                if due >= 2 * RIDE {
+                    waits.push(at - (zero + due));
+                }
+                (sent, last) = (sent + 1, last.max(position.height));
+            }
+        }
+        Ok((waits, sent, last))
+    }
+
+    fn transfer(&self, client: &Client, riding: &Riding) -> Transfer {
+        let operator =
+            || AccountId(if rand::random() { 1 } else { rand::random_range(2..=OPERATORS) });
+        let (rider, fare) =
+            (AccountId(rand::random_range(OPERATORS + 1..self.accounts)), Amount(250));
+        let roll = if self.plain { 99 } else { rand::random_range(0..100) };
+        if roll < 25
+            && let Some((_, hold)) = riding.lock().pop_front_if(|(at, _)| at.elapsed() >= RIDE)
+        {
+            return client.new_capture(hold, fare);
+        }
+        let made = match roll {
+            0..50 => client.new_hold(rider, operator(), Amount(900), Duration::from_hours(2)),
+            50..60 => {
+                let legs = Legs::new([(); 3].map(|()| Leg { to: operator(), amount: fare }));
+                client.new_split(rider, legs.expect("three legs are allowed"))
+            }
+            _ => Ok(client.new_transfer(rider, Payee::Account(operator()), fare)),
+        };
+        made.expect("the terms are valid")
+    }
+}
