@@ -38,3 +38,8 @@ There the p99 rose from about 880 to 1,180 ms as they came back.
 - **About ten honest validators count as late in calm,** and their gateways forward. Whether they set the p99 is not known.
 - The median validator verified 42% of the signatures, and used 3.4 cores at 90,000/s and 5.2 at 150,000/s, against 3.7 and 5.7.
 - Under `scatter` the leaders' bound rose from 0.2 to 2.4 s within 20 s, and the first two seconds committed nothing.
+
+## Does adoption hold among 100?
+
+**The question.** In the model, adoption takes a crash beside a too-slow machine from 16 s to 1 s. Its slow machine is stopped by signals, and it has ten validators.
+Does that hold with real steal and a bare quorum of 67, where a state needs the word of half the honest machines? And which of a commit's steps is long among 100? 32 cores cannot run that load.
