@@ -23,6 +23,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [seams.md](seams.md) | Epochs by height, peers apart from validators, effects and weight, and what each still assumes |
 | [epochs.md](epochs.md) | Changing a running network: a mark among the lanes' tips, and no new engine for new rules |
 | [migrating.md](migrating.md) | Data from before 0.1.0 |
+| [handovers.md](handovers.md) | Changing the validators by a leap in views, with no restart, and what retired keys can still do |
 | [engine.md](engine.md) | Why Commonware's `simplex`, and why not its marshal |
 | [data-path.md](data-path.md) | Lanes against coded blocks |
 | [lanes.md](lanes.md) | Numbered logs and derived blocks, in place of a pool and a leader's discretion |

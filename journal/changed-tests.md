@@ -406,3 +406,5 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `beyond_two_seconds_it_takes_over_f_late_terms_to_quadruple_the_bound`, `a_long_bound_halves_each_minute`, `a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long` | Pinned the second rate of growth, and how a long bound fell and was restored | Deleted. Five tests in `leaders/backoff.rs` bound the time to fit a slow view, a row of liars, the ceilings, and the time lost to trying a lower bound | Those rules are gone. A row of 33 liars now costs more: [one-backoff.md](one-backoff.md#one-factor) | Pending |
 | `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 5,382 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Pending |
 | The checker's rule that `burn` changes only with a block that has work, and `the_burn_changes_only_with_a_block_that_has_work` | Held for every block | A block with no work may change it too if it can be the first of version 2, or once any transfer has had terms. The checker's stories are of version 1 | From version 2 that field also [covers the accounts' profiles](fares.md). A block with work must still change it | Pending |
+| `operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round` | `--remove 3` is refused as impossible | `--remove 4` is refused, as no validator | Validators can now be removed | Pending |
+| The checker's rules on a block's time, its lanes, admissions and convergence | Went by the validators of genesis | Go by each height's. A committee's first block must be empty, and only later than its parent. A leaver need not vote again | [Handovers](handovers.md). Nothing changes for a run that has none | Pending |

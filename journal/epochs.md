@@ -47,4 +47,17 @@ The fee limit now stops where the sum would overflow.
 With an epoch every few blocks, no simulated block is late. On 16 processes at 2,000 transfers a second, a rise in the fee delayed no block either (one run).
 Without the sync of a change before its block, the simulated chain does not go on after a power cut.
 
-[handovers.patch](handovers.patch) applies on `d1e8b4ee`, and has the unfinished changes of validators. It is not safe to use: its own journal entry lists nine gaps.
+## A protocol version that old clients can ignore
+
+Clients of 0.1.0 read genesis and hash it, so a new network's first version had to go somewhere that they accept.
+
+| Option | |
+|---|---|
+| A new field, or `version` 3 | They refuse the file |
+| An opaque hash of the first state | They accept it, but every state layout would have to know about it |
+| A change that is approved along with genesis | A second file that must never be lost |
+| **The end of `name`** | Chosen. It is hashed already, and people can read it |
+
+The first version also gave no reserve for a block of an unknown version. The tip then fell back on the cautious reserve, whose assertion failed. Only deriving and executing wait now.
+
+[handovers.md](handovers.md) has the changes of validators.

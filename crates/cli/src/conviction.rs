@@ -18,7 +18,11 @@ pub struct Conviction {
 
 pub fn verify(accusation: &Accusation, spec: &ChainSpec) -> Result<Conviction> {
     let validator = accusation.verify(spec, &mut rand::rng()).context(Exit::Unproven)?;
-    let identity = spec.newest_epoch().validators()[usize::from(validator)].identity;
+    let identity = spec
+        .epochs()
+        .find_map(|epoch| epoch.numbered(validator))
+        .expect("it was a validator")
+        .identity;
     Ok(Conviction { validator, identity, offence: accusation.offence() })
 }
 

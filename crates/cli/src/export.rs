@@ -128,7 +128,7 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
     // A node that is recovering may have blocks whose changes it has yet to fetch again.
     let last = with_retries(|| node.block(last_height)).await?;
     let lanes = last.finality.map_or(0, |finality| usize::from(finality.0.header.lanes));
-    if lanes > node.spec().genesis().validators.len() {
+    if lanes > node.spec().epoch_at(last_height).validators().len() {
         let learn = async || {
             if node.learn_epochs().await? < last_height {
                 return Err(Error::Refused(Problem::new(Code::NotReady, 0).into()));

@@ -69,7 +69,7 @@ enum Command {
     /// network's life, by hand.
     Begin(ceremony::BeginOptions),
     /// Change a running network's fees or operators: propose, approve, show and submit a change.
-    Change(change::Options),
+    Change(Box<change::Options>),
     /// Issue, show or revoke a credential, which lets its holder read a private network.
     #[command(subcommand)]
     Credential(credentials::Command),
@@ -98,7 +98,7 @@ impl Command {
             Self::Join(options) => output.print(&ceremony::join(&options)?),
             Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
             Self::Begin(options) => output.print(&ceremony::begin(&options)?),
-            Self::Change(options) => change::run(options, output),
+            Self::Change(options) => change::run(*options, output),
             Self::Credential(command) => credentials::run(command, output),
             Self::Token(options) => output.print(&credentials::token(options)?),
             Self::Export(options) => output.print(&export::run(options)?),

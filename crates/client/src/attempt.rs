@@ -1,6 +1,9 @@
 //! One request to one node, and its answers as they arrive.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use bytes::BytesMut;
 use reqwest::Response;
@@ -11,7 +14,7 @@ use tollway_protocol::{
     stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
-use crate::{Error, Holder};
+use crate::{Error, Holder, Node};
 
 /// What a node said about some rows of a request. No row is answered twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,7 +23,7 @@ pub enum Answer {
     Refused(Vec<Refusal>),
     /// Verified. The rows, the positions and the certificate's transfers are in the same order.
     Certified { rows: Vec<Row>, positions: Vec<Position>, certificate: Arc<Certificate> },
-    /// The signature is verified, but one validator may lie. A follower signs nothing.
+    /// The signature is verified, but one validator may lie. A follower or a retired validator gives none.
     Expired { rows: Vec<Row>, absence: Option<Absence> },
     /// Verified: another transfer with this row's sender and id is in the ledger.
     Duplicate { row: Row, holder: Arc<Holder> },
@@ -29,6 +32,8 @@ pub enum Answer {
 /// A request that a node has begun to answer. Dropping it stops listening, and recalls nothing.
 pub struct Attempt {
     verifier: Arc<Verifier>,
+    node: Node,
+    began_at: Instant,
     checker: AnswerChecker,
     response: Response,
     received: BytesMut,
@@ -38,11 +43,20 @@ pub struct Attempt {
 impl Attempt {
     pub(crate) fn new(
         verifier: Arc<Verifier>,
+        node: Node,
         transfers: Vec<SignedTransfer>,
         response: Response,
     ) -> Self {
         let checker = AnswerChecker::new(verifier.spec.clone(), transfers);
-        Self { verifier, checker, response, received: BytesMut::new(), has_ended: false }
+        Self {
+            verifier,
+            node,
+            began_at: Instant::now(),
+            checker,
+            response,
+            received: BytesMut::new(),
+            has_ended: false,
+        }
     }
 
     /// How long the node says that the transfers which it accepted will wait in its queue.
@@ -63,7 +77,17 @@ impl Attempt {
                 {
                     self.verifier.prepare(&mut inclusion.finality).await?;
                 }
-                return self.checker.check(event).map(Some);
+                let answer = self.checker.check(event)?;
+                if let Answer::Expired { rows, absence: Some(absence) } = answer {
+                    self.node.confirm_committee(self.began_at).await?;
+                    let is_sitting =
+                        self.verifier.spec.begun_epoch().numbered(absence.validator).is_some();
+                    return Ok(Some(Answer::Expired {
+                        rows,
+                        absence: is_sitting.then_some(absence),
+                    }));
+                }
+                return Ok(Some(answer));
             }
             match self.response.chunk().await? {
                 Some(chunk) => self.received.extend_from_slice(&chunk),
@@ -155,11 +179,18 @@ pub(crate) struct Verifier {
     pub spec: Arc<ChainSpec>,
     turn: Arc<Semaphore>,
     checked: Notify,
+    /// When the nonce of the latest verified proof of freshness was drawn.
+    pub fresh_at: Mutex<Option<Instant>>,
 }
 
 impl Verifier {
     pub fn new(spec: Arc<ChainSpec>) -> Arc<Self> {
-        Arc::new(Self { spec, turn: Arc::new(Semaphore::new(1)), checked: Notify::new() })
+        Arc::new(Self {
+            spec,
+            turn: Arc::new(Semaphore::new(1)),
+            checked: Notify::new(),
+            fresh_at: Mutex::default(),
+        })
     }
 
     /// Leaves `finality` with a finalization that the spec remembers as checked, so that

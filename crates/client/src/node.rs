@@ -232,11 +232,14 @@ impl Node {
     /// A committed block that is no lower than any certificate that existed when the call began.
     /// All of that is verified.
     pub async fn latest_block(&self) -> Result<Header, Error> {
-        let nonce = Nonce::random();
+        let (nonce, drawn_at) = (Nonce::random(), std::time::Instant::now());
         let request = Read::short("freshness", api::FreshnessQuery { nonce });
         let api::Freshness { proof: Hex(mut proof), .. } = self.json(request).await?;
         self.verifier.prepare(&mut proof.finality).await?;
-        Ok(proof.verify(self.spec(), nonce)?.clone())
+        let header = proof.verify(self.spec(), nonce)?.clone();
+        let mut fresh_at = self.verifier.fresh_at.lock().expect("nothing panics under it");
+        *fresh_at = Some(drawn_at).max(*fresh_at);
+        Ok(header)
     }
 
     /// From `ordered` on, `transfer` and `position` are verified. Once `settled`, so is `receipt`.
@@ -378,7 +381,12 @@ impl Node {
                 .timeout(wait.saturating_add(limits::ANSWER_GRACE))
                 .body(body.clone())
         };
-        Ok(Attempt::new(self.verifier.clone(), submission.transfers, self.send(request).await?))
+        Ok(Attempt::new(
+            self.verifier.clone(),
+            self.clone(),
+            submission.transfers,
+            self.send(request).await?,
+        ))
     }
 
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {

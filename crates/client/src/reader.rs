@@ -34,7 +34,7 @@ impl Reader {
         Self {
             nodes,
             first: 0.into(),
-            faults: spec.newest_epoch().faults(),
+            faults: spec.faults(),
             timing: Timing::new(spec.newest_epoch().rules()),
         }
     }

@@ -29,6 +29,7 @@ use tollway_protocol::Timestamp;
 use crate::{
     Pools, Watch,
     disk::{self, Disk},
+    watch::or_never,
 };
 
 /// A Commonware runtime's context.
@@ -58,7 +59,14 @@ pub enum Workers {
 }
 
 #[derive(Clone)]
-pub struct Host(Arc<Shared>);
+pub struct Host(Arc<Shared>, Option<Scope>);
+
+/// Tasks that end together, while the rest of the node goes on.
+#[derive(Clone, Default)]
+struct Scope {
+    has_ended: Watch<bool>,
+    tasks: Watch<usize>,
+}
 
 struct Shared {
     context: Box<dyn Context>,
@@ -96,17 +104,45 @@ impl Host {
         wall_clock: impl Fn() -> SystemTime + Send + Sync + 'static,
         clock: impl Fn() -> SystemTime + Send + Sync + 'static,
     ) -> Self {
-        Self(Arc::new(Shared {
-            rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
-            evidence: disk::partition(context.child("evidence"), "evidence"),
-            context: Box::new(context),
-            wall_clock: Box::new(wall_clock),
-            clock: Box::new(clock),
-            workers,
-            registry: Mutex::new(Registry::with_prefix("tollway")),
-            collected: Mutex::default(),
-            failure: Watch::default(),
-        }))
+        Self(
+            Arc::new(Shared {
+                rng: Mutex::new(ChaCha8Rng::from_rng(&mut context)),
+                evidence: disk::partition(context.child("evidence"), "evidence"),
+                context: Box::new(context),
+                wall_clock: Box::new(wall_clock),
+                clock: Box::new(clock),
+                workers,
+                registry: Mutex::new(Registry::with_prefix("tollway")),
+                collected: Mutex::default(),
+                failure: Watch::default(),
+            }),
+            None,
+        )
+    }
+
+    /// The same machine, but what is spawned through it stops at [`Self::end`].
+    pub fn scoped(&self) -> Self {
+        Self(self.0.clone(), Some(Scope::default()))
+    }
+
+    /// The same machine, for tasks that outlast this scope.
+    pub fn unscoped(&self) -> Self {
+        Self(self.0.clone(), None)
+    }
+
+    /// Returns once every task of this scope has been dropped.
+    pub async fn end(&self) {
+        let scope = self.1.as_ref().expect("only a scope ends");
+        scope.has_ended.set(true);
+        scope.tasks.until(|&tasks| tasks == 0).await;
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.1.as_ref().is_some_and(|scope| scope.has_ended.get())
+    }
+
+    pub async fn until_ended(&self) {
+        or_never(self.1.as_ref().map(|scope| scope.has_ended.until(|&has| has))).await;
     }
 
     /// The time of day, for block times and expiries. It can jump either way.
@@ -138,6 +174,16 @@ impl Host {
 
     /// `label` is a lower-case word, or several joined by underscores.
     pub fn spawn(&self, label: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        let Some(Scope { has_ended, tasks }) = self.1.clone() else {
+            return self.0.context.start(label, task.boxed());
+        };
+        tasks.update(|tasks| *tasks += 1);
+        let (counted, task) =
+            (scopeguard::guard(tasks, |tasks| tasks.update(|tasks| *tasks -= 1)), task.boxed());
+        let task = async move {
+            select! { () = has_ended.until(|&has| has) => {}, () = task => {} }
+            drop(counted);
+        };
         self.0.context.start(label, task.boxed());
     }
 

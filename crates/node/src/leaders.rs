@@ -9,16 +9,20 @@ use commonware_consensus::{
 };
 use commonware_cryptography::certificate::Scheme;
 use tollway_core::term::{TERM_VIEWS, Term};
-use tollway_protocol::{ChainSpec, ValidatorIndex, VoteScheme};
+use tollway_protocol::{ChainSpec, Epoch, ValidatorIndex, VoteScheme};
 
-use crate::consensus::{ENGINE_START, view_timeout};
+use crate::consensus::view_timeout;
 
 #[derive(Clone)]
 pub struct Leaders(Arc<[ValidatorIndex]>);
 
 impl Leaders {
+    /// The sitting committee's.
     pub fn new(spec: &ChainSpec) -> Self {
-        let epoch = spec.epoch_at(ENGINE_START);
+        Self::of_epoch(spec, spec.sitting())
+    }
+
+    pub fn of_epoch(spec: &ChainSpec, epoch: &Epoch) -> Self {
         let participants = epoch.vote_verifier().participants();
         let elector = Config::<VoteScheme>::build(elector(spec), participants);
         let leader = |term| {
@@ -46,7 +50,7 @@ impl Leaders {
 /// The same order, for the engine.
 pub fn elector(spec: &ChainSpec) -> RoundRobin {
     let length = TermLength::new(const { NonZeroU32::new(TERM_VIEWS as u32).unwrap() });
-    let rules = spec.epoch_at(ENGINE_START).rules();
+    let rules = spec.sitting().rules();
     let (stall_timeout, optimistic_views) = (view_timeout(rules), ViewDelta::zero());
     RoundRobin::shuffled(&spec.id().0).with_term(length, stall_timeout, optimistic_views)
 }

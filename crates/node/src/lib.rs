@@ -34,6 +34,7 @@ mod vote_store;
 mod watch;
 
 pub use disk::{Disk, partition};
+pub use epochs::files::Saved as SavedEpochs;
 pub use host::{Host, Priority, Runtime, Workers};
 pub use leaders::Leaders;
 pub use metrics::Stages;

@@ -136,6 +136,7 @@ impl Testbed {
         let followers = has_follower.then_some(follower);
         let directory = Directory::new(&self.spec, followers.as_slice()).unwrap();
         Peers::start(self.host.clone(), Link { directory, outbox, inboxes }, me, &self.spec)
+            .seat(&self.host, self.spec.sitting())
     }
 
     /// Has every peer heard from all the time, as on a real network. Silent ones would be asked last.

@@ -6,10 +6,11 @@ use crate::{ChainSpec, ProofError, SecretKey, Signature, SignedTransfer, encode}
 
 /// One validator's signed statement that some transfers expired without being ordered.
 ///
-/// It may be a lie. Signing a payment again is safe once f + 1 validators have given theirs.
+/// It may be a lie. Signing a payment again is safe once f + 1 validators of the epoch that has
+/// [begun](ChainSpec::begun_epoch) have given theirs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Absence {
-    /// The validator's number in genesis.
+    /// The validator's [number](crate::Epoch::number_of).
     pub validator: u16,
     pub signature: Signature,
 }
@@ -26,7 +27,7 @@ impl Absence {
     }
 
     pub fn verify(&self, spec: &ChainSpec, transfers: &[SignedTransfer]) -> Result<(), ProofError> {
-        let validator = spec.newest_epoch().validators().get(usize::from(self.validator));
+        let validator = spec.epochs().find_map(|epoch| epoch.numbered(self.validator));
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         identity
             .verify(&spec.namespace("absence"), &encode(&transfers), &self.signature)

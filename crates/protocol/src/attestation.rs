@@ -11,7 +11,7 @@ use crate::{AccountId, Amount, ChainSpec, Height, ProofError, SecretKey, Signatu
 /// It may be a lie. It covers several blocks so that validators who are not level have one in common.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attestation {
-    /// The validator's number in genesis.
+    /// The validator's [number](crate::Epoch::number_of).
     pub validator: u16,
     pub balances: Vec<(Height, Amount)>,
     pub signature: Signature,
@@ -30,7 +30,7 @@ impl Attestation {
     }
 
     pub fn verify(&self, spec: &ChainSpec, account: AccountId) -> Result<(), ProofError> {
-        let validator = spec.newest_epoch().validators().get(usize::from(self.validator));
+        let validator = spec.begun_epoch().numbered(self.validator);
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         let message = encode(&(account, &self.balances));
         if !identity.verify(&spec.namespace("balance"), &message, &self.signature) {
@@ -52,7 +52,7 @@ impl Tally {
     const COUNTED_MAX: usize = 64;
 
     pub fn new(spec: &ChainSpec, min_height: Height) -> Self {
-        Self { min_height, needed: spec.newest_epoch().faults() + 1, signers: BTreeMap::new() }
+        Self { min_height, needed: spec.faults() + 1, signers: BTreeMap::new() }
     }
 
     /// Counts a verified attestation. Returns the latest of its balances that f + 1 validators have signed.

@@ -71,7 +71,17 @@ impl Boundary {
         EpochMark { first_height: self.first_height, change: self.signed.hash() }
     }
 
-    /// Whether a committed block has its mark. [`ChainSpec::extend`] checks the change too.
+    /// Whether the operators of the epoch before approved it, and no earlier validators recorded it.
+    pub fn verify(&self, spec: &ChainSpec) -> Result<(), BoundaryError> {
+        let ended = spec.ended_by(&self.signed.change)?;
+        self.signed.verify(spec, ended)?;
+        if self.finality.header.height < ended.first_height() {
+            return Err(ProofError::Headers.into());
+        }
+        Ok(self.verify_record(spec)?)
+    }
+
+    /// Whether a committed block has its mark.
     pub fn verify_record(&self, spec: &ChainSpec) -> Result<(), ProofError> {
         let header = &self.finality.header;
         let last = usize::from(header.lanes).checked_sub(1).ok_or(ProofError::Path)?;

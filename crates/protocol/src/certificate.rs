@@ -54,6 +54,10 @@ impl Finality {
     }
 
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
+        // Otherwise retired validators could prove any block, by a child that claims one of their heights.
+        if self.finalized_header().height < self.header.height {
+            return Err(ProofError::Headers);
+        }
         let mut hash = self.header.hash();
         for descendant in self.descendants.iter() {
             if descendant.parent != hash {
@@ -64,7 +68,7 @@ impl Finality {
         if spec.epoch_at(self.finalized_header().height).finalized(&self.finalization)? != hash {
             return Err(ProofError::Headers);
         }
-        spec.note_proved(self.header.height);
+        spec.note_proved(self);
         Ok(&self.header)
     }
 }

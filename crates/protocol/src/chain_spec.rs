@@ -3,13 +3,16 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{
+            AtomicU64,
+            Ordering::{Acquire, Relaxed, Release},
+        },
     },
     time::Duration,
 };
 
 use crate::{
-    Amount, Boundary, BoundaryError, Change, ChangeError, CompactBlock, Epoch, Genesis,
+    Amount, Boundary, BoundaryError, Change, ChangeError, CompactBlock, Epoch, Finality, Genesis,
     GenesisError, Hash, Header, Height, Payee, Timestamp, Version,
 };
 
@@ -22,6 +25,8 @@ pub struct ChainSpec {
     first_epoch: Arc<Epoch>,
     /// The highest block whose finality has been verified.
     proved_height: AtomicU64,
+    /// The first height of [`Self::sitting`].
+    sitting: AtomicU64,
 }
 
 impl ChainSpec {
@@ -41,6 +46,7 @@ impl ChainSpec {
             id,
             first_epoch,
             proved_height: 0.into(),
+            sitting: 0.into(),
         })
     }
 
@@ -70,6 +76,33 @@ impl ChainSpec {
     /// have no height to ask by.
     pub fn newest_epoch(&self) -> &Arc<Epoch> {
         self.last_epoch(|_| true)
+    }
+
+    /// For a node: the first epoch of the committee that it works with.
+    pub fn sitting(&self) -> &Arc<Epoch> {
+        self.epoch_at(Height(self.sitting.load(Acquire)))
+    }
+
+    pub fn seat(&self, epoch: &Epoch) {
+        self.sitting.store(epoch.first_height().0, Release);
+    }
+
+    /// A copy that shares all epochs, later ones too, but whose sitting committee stays that of `epoch`.
+    pub fn pinned(&self, epoch: &Epoch) -> Self {
+        let sitting = epoch.first_height().0.into();
+        Self { first_epoch: self.first_epoch.clone(), sitting, ..self.at_genesis() }
+    }
+
+    /// The first epoch of each committee.
+    pub fn committees(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        self.epochs()
+            .filter(|epoch| epoch.boundary().is_none_or(|it| it.signed.change.is_handover()))
+    }
+
+    /// The epoch that follows this block, if another committee takes over with it.
+    pub fn successors_of(&self, height: Height) -> Option<&Arc<Epoch>> {
+        let next = self.epoch_at(height.next());
+        (next.committee() != self.epoch_at(height).committee()).then_some(next)
     }
 
     /// The newest epoch that the chain had recorded by this height. It may begin later.
@@ -108,8 +141,7 @@ impl ChainSpec {
         let (number, mark) = (boundary.signed.change.epoch, boundary.mark());
         let ended = self.ended_by(&boundary.signed.change)?;
         if ended.next.get().is_none() {
-            boundary.signed.verify(self, ended)?;
-            boundary.verify_record(self)?;
+            boundary.verify(self)?;
         }
         if ended.next.get_or_init(|| ended.after(boundary).into()).mark() != Some(mark) {
             return Err(BoundaryError::Conflict(number));
@@ -125,6 +157,7 @@ impl ChainSpec {
             transfer_namespace: self.transfer_namespace.clone(),
             first_epoch: self.first_epoch.restart().into(),
             proved_height: 0.into(),
+            sitting: 0.into(),
         }
     }
 
@@ -133,7 +166,15 @@ impl ChainSpec {
         self.epoch_at(Height(self.proved_height.load(Relaxed)))
     }
 
-    pub(crate) fn note_proved(&self, height: Height) {
+    /// For a client: the largest f of the epoch that has begun and any later one.
+    pub fn faults(&self) -> usize {
+        let open = self.epochs().skip(self.begun_epoch().number() as usize);
+        open.map(|epoch| epoch.faults()).max().unwrap_or(0)
+    }
+
+    pub(crate) fn note_proved(&self, finality: &Finality) {
+        let height = finality.header.height;
+        self.epoch_at(height).proof.get_or_init(|| finality.clone());
         if self.proved_height.load(Relaxed) < height.0 {
             self.proved_height.fetch_max(height.0, Relaxed);
         }

@@ -4,12 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ChainSpec, Epoch, EpochMark, Hash, Height, PublicKey, SecretKey, Signature, Timestamp,
-    Verifier, Version, encode,
-    limits::{CHANGE_EDITS_MAX, NOTICE_MAX_MS},
+    Amount, ChainSpec, Epoch, EpochMark, Hash, Height, PublicKey, Rules, SecretKey, Signature,
+    Timestamp, Validator, ValidatorSecret, Verifier, Version, encode,
+    limits::{CHANGE_EDITS_MAX, EDITS_BYTES_MAX, NOTICE_MAX_MS},
 };
 
 const APPROVAL: &str = "change";
+const JOINING: &str = "join";
 const APPOINTMENT: &str = "operator";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,12 +23,20 @@ pub enum ChangeError {
     Expired,
     #[error("its notice must be from 1 to {0} blocks")]
     Notice(u64),
-    #[error("it has more than {CHANGE_EDITS_MAX} edits, or two of one thing")]
+    #[error("it has too many edits, or two of one thing")]
     Edits,
     #[error("the protocol version can only rise, and is {0} already")]
     Version(Version),
     #[error("the operator's key {0} is not signed by itself and by a validator of this network")]
     Appointment(PublicKey),
+    #[error("{0} cannot join: its keys are not proved, or a validator has or once had them")]
+    Joiner(PublicKey),
+    #[error("{0} is no validator")]
+    NoValidator(PublicKey),
+    #[error("at most {0} of these validators may leave at once")]
+    Leavers(usize),
+    #[error("`{0}` would be out of range")]
+    Range(&'static str),
     #[error("validator {0} has no operator's key that could approve it")]
     NoOperator(u16),
     #[error("an approval is repeated, out of order, or not signed by its validator's operator")]
@@ -60,6 +69,77 @@ pub enum Edit {
     OpeningFee(Amount),
     /// Any later one is valid, so that a program that lacks it can still tell why it must stop.
     Version(Version),
+    Join(Box<Joiner>),
+    /// The validator with this identity leaves.
+    Leave(PublicKey),
+    /// Peers call this validator at another address.
+    Address {
+        identity: PublicKey,
+        address: String,
+    },
+    Limits(Limits),
+}
+
+/// The [`Rules`] of the same names.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    pub block_transfers_max: u32,
+    pub block_batches_max: u32,
+    pub block_transfers_floor: u32,
+    pub lanes_transfers_max: u32,
+}
+
+impl From<&Rules> for Limits {
+    fn from(rules: &Rules) -> Self {
+        Self {
+            block_transfers_max: rules.block_transfers_max,
+            block_batches_max: rules.block_batches_max,
+            block_transfers_floor: rules.block_transfers_floor,
+            lanes_transfers_max: rules.lanes_transfers_max,
+        }
+    }
+}
+
+/// A new validator.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Joiner {
+    pub keys: Validator,
+    /// Where its peers call it, unless their own settings say otherwise.
+    pub address: String,
+    pub operator: Appointment,
+    /// By its identity, so that the proposer cannot give it another vote key or address.
+    pub consent: Signature,
+}
+
+impl Joiner {
+    pub fn sign(
+        spec: &ChainSpec,
+        secret: &ValidatorSecret,
+        address: String,
+        operator: &SecretKey,
+    ) -> Self {
+        let keys = secret.public();
+        let consent = secret.identity.sign(&spec.namespace(JOINING), &encode(&(&keys, &address)));
+        Self {
+            keys,
+            address,
+            operator: Appointment::sign(spec, &secret.identity, operator),
+            consent,
+        }
+    }
+
+    fn is_genuine(&self, spec: &ChainSpec) -> bool {
+        let Self { keys, address, operator, consent } = self;
+        operator.identity == keys.identity
+            && !keys.identity.is_weak()
+            && operator.is_genuine(spec)
+            && keys.identity.verify(&spec.namespace(JOINING), &encode(&(keys, address)), consent)
+            && keys.engine_keys().is_some()
+    }
 }
 
 /// Names the offline key with which one validator's operator approves changes.
@@ -78,6 +158,7 @@ pub struct Appointment {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
+    /// Its place in the epoch that the change ends.
     pub validator: u16,
     pub signature: Signature,
 }
@@ -98,11 +179,10 @@ impl Appointment {
         Self { identity: identity.public(), key: key.public(), consent, possession }
     }
 
-    fn is_genuine(&self, spec: &ChainSpec, epoch: &Epoch) -> bool {
+    fn is_genuine(&self, spec: &ChainSpec) -> bool {
         let (namespace, identity) = (spec.namespace(APPOINTMENT), self.identity);
         let message = encode(&(identity, self.key));
-        epoch.index_of(&identity).is_some()
-            && self.key != identity
+        self.key != identity
             && !self.key.is_weak()
             && identity.verify(&namespace, &message, &self.consent)
             && self.key.verify(&namespace, &message, &self.possession)
@@ -110,10 +190,19 @@ impl Appointment {
 }
 
 impl Edit {
+    fn validator(&self) -> Option<PublicKey> {
+        match self {
+            Self::Operator(appointment) => Some(appointment.identity),
+            Self::Join(joiner) => Some(joiner.keys.identity),
+            Self::Leave(identity) | Self::Address { identity, .. } => Some(*identity),
+            Self::Fee(_) | Self::OpeningFee(_) | Self::Version(_) | Self::Limits(_) => None,
+        }
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Operator(one), Self::Operator(other)) => one.identity == other.identity,
-            _ => std::mem::discriminant(self) == std::mem::discriminant(other),
+        match self.validator() {
+            Some(identity) => other.validator() == Some(identity),
+            None => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }
 }
@@ -128,6 +217,34 @@ impl Change {
         Self { epoch: ended.number() + 1, replaces: ended.mark(), notice_blocks, expires_at, edits }
     }
 
+    /// Whether a new committee takes over. New limits need one too, since they set the size of the lanes.
+    pub fn is_handover(&self) -> bool {
+        self.edits
+            .iter()
+            .any(|edit| matches!(edit, Edit::Join(_) | Edit::Leave(_) | Edit::Limits(_)))
+    }
+
+    pub(crate) fn rules_after(&self, before: &Rules) -> Rules {
+        let mut rules = *before;
+        for edit in &self.edits {
+            match *edit {
+                Edit::Fee(fee) => rules.fee = fee,
+                Edit::OpeningFee(fee) => rules.opening_fee = fee,
+                Edit::Version(version) => rules.version = version,
+                Edit::Limits(limits) => {
+                    rules.block_transfers_max = limits.block_transfers_max;
+                    rules.block_batches_max = limits.block_batches_max;
+                    rules.block_transfers_floor = limits.block_transfers_floor;
+                    rules.lanes_transfers_max = limits.lanes_transfers_max;
+                }
+                Edit::Operator(_) | Edit::Join(_) | Edit::Leave(_) | Edit::Address { .. } => {}
+            }
+        }
+        let genesis_fees = before.least_fee_limits();
+        rules.genesis_fees = (rules.fees() != genesis_fees).then_some(genesis_fees);
+        rules
+    }
+
     /// What operators compare, and sign.
     pub fn id(&self) -> Hash {
         Hash::tagged("tollway/change", self)
@@ -136,7 +253,7 @@ impl Change {
     /// All that can be checked before anyone has approved it. `ended` is the epoch that it ends.
     pub fn check(&self, spec: &ChainSpec, ended: &Epoch) -> Result<(), ChangeError> {
         self.check_form(ended)?;
-        self.check_appointments(spec, ended)
+        self.check_edits(spec, ended)
     }
 
     /// The key with which a validator's operator approves this change.
@@ -179,7 +296,10 @@ impl Change {
         }
         let is_repeated =
             |(index, edit): (usize, &Edit)| self.edits[..index].iter().any(|it| it.overlaps(edit));
-        if self.edits.len() > CHANGE_EDITS_MAX || self.edits.iter().enumerate().any(is_repeated) {
+        if self.edits.len() > CHANGE_EDITS_MAX
+            || encode(&self.edits).len() > EDITS_BYTES_MAX
+            || self.edits.iter().enumerate().any(is_repeated)
+        {
             return Err(ChangeError::Edits);
         }
         let version = ended.rules().version;
@@ -189,13 +309,46 @@ impl Change {
         Ok(())
     }
 
-    fn check_appointments(&self, spec: &ChainSpec, ended: &Epoch) -> Result<(), ChangeError> {
+    fn check_edits(&self, spec: &ChainSpec, ended: &Epoch) -> Result<(), ChangeError> {
+        // A key that has left stays retired, so it can be destroyed, and its number names it for good.
+        let earlier = spec.committees().take_while(|it| it.committee() <= ended.committee());
+        let mut used = Vec::from_iter(earlier.flat_map(|epoch| epoch.validators()));
+        let (mut joiners, mut leavers) = (0, 0);
         for edit in &self.edits {
-            if let Edit::Operator(appointment) = edit
-                && !appointment.is_genuine(spec, ended)
-            {
-                return Err(ChangeError::Appointment(appointment.key));
+            let is_validator = edit.validator().is_some_and(|it| ended.index_of(&it).is_some());
+            match edit {
+                Edit::Operator(appointment) if !is_validator || !appointment.is_genuine(spec) => {
+                    return Err(ChangeError::Appointment(appointment.key));
+                }
+                Edit::Join(joiner) => {
+                    let keys = &joiner.keys;
+                    let is_used = used
+                        .iter()
+                        .any(|it| it.identity == keys.identity || it.vote_key == keys.vote_key);
+                    if is_used || !joiner.is_genuine(spec) {
+                        return Err(ChangeError::Joiner(keys.identity));
+                    }
+                    used.push(keys);
+                    joiners += 1;
+                }
+                Edit::Leave(identity) | Edit::Address { identity, .. } if !is_validator => {
+                    return Err(ChangeError::NoValidator(*identity));
+                }
+                Edit::Leave(_) => leavers += 1,
+                _ => {}
             }
+        }
+        // So an honest validator that has the epoch's last block is among those that stay.
+        let leavers_max = ended.faults().max(1).min(ended.validators().len() - 1);
+        if leavers > leavers_max {
+            return Err(ChangeError::Leavers(leavers_max));
+        }
+        if usize::from(ended.next_validator_number()) + joiners > usize::from(u16::MAX) {
+            return Err(ChangeError::Range("validators"));
+        }
+        let validators = ended.validators().len() + joiners - leavers;
+        if let Some(name) = self.rules_after(ended.rules()).out_of_range(validators) {
+            return Err(ChangeError::Range(name));
         }
         Ok(())
     }
@@ -228,7 +381,7 @@ impl SignedChange {
         // Anyone may send a change. One approval is checked alone, so that a forgery costs little.
         self.check_approvals(spec, ended, &self.approvals[..1])?;
         self.check_approvals(spec, ended, &self.approvals)?;
-        self.change.check_appointments(spec, ended)
+        self.change.check_edits(spec, ended)
     }
 
     /// Whether each of `approvals` is genuine, however few they are.

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use commonware_codec::{Copying, Decode, DecodeExt, Encode};
+use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
     simplex::{self, scheme::bls12381_multisig},
     types::{self, Round, View},
@@ -19,8 +19,8 @@ use commonware_parallel::Sequential;
 use commonware_utils::{Participant, ordered::BiMap};
 
 use crate::{
-    Boundary, Edit, EpochMark, Finalization, GenesisError, Hash, Height, ProofError, PublicKey,
-    Rules, Validator, ValidatorIndex, ValidatorSecret,
+    Boundary, Edit, EpochMark, Finality, Finalization, GenesisError, Hash, Height, ProofError,
+    PublicKey, Rules, Validator, ValidatorIndex, ValidatorSecret,
 };
 
 /// How the consensus engine signs and checks votes: BLS multisignatures.
@@ -40,15 +40,74 @@ pub struct Epoch {
     /// Epoch 0 has none.
     start: Option<(EpochMark, Boundary)>,
     pub(crate) next: OnceLock<Arc<Epoch>>,
+    /// The first of its blocks that was verified, which shows that it has begun.
+    pub(crate) proof: OnceLock<Finality>,
 }
 
 /// The validators. Epochs that have the same ones share them, and one run of the engine.
 struct Committee {
+    /// The engine calls this its epoch, and puts it in every vote.
+    number: u64,
+    /// By place: the number that a validator keeps for as long as it stays. None is used twice.
+    validator_numbers: Vec<u16>,
+    next_validator_number: u16,
     validators: Vec<Validator>,
     vote_namespace: Vec<u8>,
     vote_keys: BiMap<ed25519::PublicKey, G2>,
     verifier: VoteScheme,
     proved: Mutex<VecDeque<(Hash, Finalization)>>,
+}
+
+impl Committee {
+    /// As the first committee. Each validator that is not among the `proved` costs a pairing.
+    fn new(
+        vote_namespace: Vec<u8>,
+        validators: Vec<Validator>,
+        proved: Option<&Self>,
+    ) -> Result<Self, GenesisError> {
+        let known = |validator: &Validator| {
+            let mut keys = proved?.vote_keys.iter_pairs();
+            let (identity, key) = keys.find(|(it, _)| it.as_ref() == validator.identity.0)?;
+            Some((identity.clone(), *key))
+        };
+        let keys = validators.iter().enumerate().map(|(number, validator)| {
+            known(validator)
+                .or_else(|| validator.engine_keys())
+                .ok_or(GenesisError::Possession(number))
+        });
+        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
+        let vote_keys = BiMap::try_from(keys).map_err(|_| GenesisError::SharedKey)?;
+        Ok(Self {
+            number: 0,
+            validator_numbers: (0..validators.len() as u16).collect(),
+            next_validator_number: validators.len() as u16,
+            verifier: VoteScheme::verifier(&vote_namespace, vote_keys.clone()),
+            validators,
+            vote_namespace,
+            vote_keys,
+            proved: Mutex::default(),
+        })
+    }
+
+    /// Those that stay keep their order, and joiners follow them.
+    fn after(&self, edits: &[Edit]) -> Self {
+        let members = self.validators.iter().cloned().zip(self.validator_numbers.iter().copied());
+        let (mut members, mut next) = (Vec::from_iter(members), self.next_validator_number);
+        for edit in edits {
+            match edit {
+                Edit::Leave(identity) => members.retain(|(keys, _)| keys.identity != *identity),
+                Edit::Join(joiner) => {
+                    members.push((joiner.keys.clone(), next));
+                    next += 1;
+                }
+                _ => {}
+            }
+        }
+        let (validators, validator_numbers) = members.into_iter().unzip();
+        let new = Self::new(self.vote_namespace.clone(), validators, Some(self))
+            .expect("the change is verified");
+        Self { number: self.number + 1, validator_numbers, next_validator_number: next, ..new }
+    }
 }
 
 impl Epoch {
@@ -57,21 +116,19 @@ impl Epoch {
         rules: Rules,
         validators: Vec<Validator>,
     ) -> Result<Self, GenesisError> {
-        let keys = validators.iter().enumerate().map(|(number, validator)| {
-            let identity = ed25519::PublicKey::decode(Copying(&validator.identity.0[..])).ok();
-            identity.zip(validator.proven_vote_key()).ok_or(GenesisError::Possession(number))
-        });
-        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
-        let vote_keys = BiMap::try_from(keys).map_err(|_| GenesisError::SharedKey)?;
-        let verifier = VoteScheme::verifier(&vote_namespace, vote_keys.clone());
-        let committee =
-            Committee { validators, vote_namespace, vote_keys, verifier, proved: Mutex::default() };
-        Ok(Self::first(rules, committee.into()))
+        Ok(Self::first(rules, Committee::new(vote_namespace, validators, None)?.into()))
     }
 
     fn first(rules: Rules, committee: Arc<Committee>) -> Self {
         let operators = vec![None; committee.validators.len()];
-        Self { rules, operators, committee, start: None, next: OnceLock::new() }
+        Self {
+            rules,
+            operators,
+            committee,
+            start: None,
+            next: OnceLock::new(),
+            proof: OnceLock::new(),
+        }
     }
 
     /// A copy of epoch 0 that knows of no later one.
@@ -81,26 +138,53 @@ impl Epoch {
 
     /// The epoch that a verified boundary begins.
     pub(crate) fn after(&self, boundary: Boundary) -> Self {
-        let (mut rules, mut operators) = (self.rules, self.operators.clone());
-        for edit in &boundary.signed.change.edits {
-            match edit {
-                Edit::Operator(new) => {
-                    let validator = self.index_of(&new.identity).expect("the change is verified");
-                    operators[validator.index()] = Some(new.key);
-                }
-                Edit::Fee(fee) => rules.fee = *fee,
-                Edit::OpeningFee(fee) => rules.opening_fee = *fee,
-                Edit::Version(version) => rules.version = *version,
-            }
-        }
-        let genesis_fees = self.rules.least_fee_limits();
-        rules.genesis_fees = (rules.fees() != genesis_fees).then_some(genesis_fees);
-        let (committee, start) = (self.committee.clone(), Some((boundary.mark(), boundary)));
-        Self { rules, operators, committee, start, next: OnceLock::new() }
+        let change = &boundary.signed.change;
+        let rules = change.rules_after(&self.rules);
+        let appointed = Vec::from_iter(change.edits.iter().filter_map(|edit| match edit {
+            Edit::Operator(new) => Some(new),
+            Edit::Join(joiner) => Some(&joiner.operator),
+            _ => None,
+        }));
+        let committee: Arc<Committee> = match change.is_handover() {
+            true => self.committee.after(&change.edits).into(),
+            false => self.committee.clone(),
+        };
+        let operator = |Validator { identity, .. }: &Validator| {
+            let new = appointed.iter().find(|it| it.identity == *identity);
+            new.map(|it| it.key).or_else(|| self.operator_of(identity))
+        };
+        let operators = committee.validators.iter().map(operator).collect();
+        let start = Some((boundary.mark(), boundary));
+        Self { rules, operators, committee, start, next: OnceLock::new(), proof: OnceLock::new() }
     }
 
     pub fn number(&self) -> u32 {
         self.boundary().map_or(0, |boundary| boundary.signed.change.epoch)
+    }
+
+    /// How many handovers there have been since genesis.
+    pub fn committee(&self) -> u64 {
+        self.committee.number
+    }
+
+    /// The number by which clients and operators know a validator. In genesis it is its place.
+    pub fn number_of(&self, validator: ValidatorIndex) -> u16 {
+        self.committee.validator_numbers[validator.index()]
+    }
+
+    /// By place, and ascending.
+    pub fn numbers(&self) -> &[u16] {
+        &self.committee.validator_numbers
+    }
+
+    /// The number that the next joiner gets.
+    pub fn next_validator_number(&self) -> u16 {
+        self.committee.next_validator_number
+    }
+
+    /// `None` unless the validator with this number is one of this epoch's.
+    pub fn numbered(&self, number: u16) -> Option<&Validator> {
+        Some(&self.validators()[self.committee.validator_numbers.binary_search(&number).ok()?])
     }
 
     pub fn first_height(&self) -> Height {
@@ -159,10 +243,9 @@ impl Epoch {
         self.validators().len() - self.faults()
     }
 
-    /// The engine's name for one of this epoch's views. The engine numbers each epoch's views afresh,
-    /// where headers and the rest of a node count on from genesis.
+    /// The engine's name for a view. Views count on from one committee to the next.
     pub fn round(&self, view: u64) -> Round {
-        Round::new(types::Epoch::zero(), View::new(view))
+        Round::new(types::Epoch::new(self.committee()), View::new(view))
     }
 
     pub fn vote_verifier(&self) -> &VoteScheme {
@@ -184,8 +267,10 @@ impl Epoch {
         finalization: &Finalization,
     ) -> Result<EngineFinalization, ProofError> {
         let limits = self.committee.verifier.certificate_codec_config();
-        EngineFinalization::decode_cfg(finalization.0.clone(), &limits)
-            .map_err(|_| ProofError::Finalization)
+        let decoded = EngineFinalization::decode_cfg(finalization.0.clone(), &limits).ok();
+        decoded
+            .filter(|it| it.proposal.round.epoch().get() == self.committee())
+            .ok_or(ProofError::Finalization)
     }
 
     /// The hash of the header that a quorum finalized.

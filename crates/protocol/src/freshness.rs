@@ -8,7 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChainSpec, Finality, Hash, Header, Height, ProofError, SecretKey, Signature, encode,
+    ChainSpec, Epoch, Finality, Hash, Header, Height, ProofError, SecretKey, Signature, encode,
     hash::hex_bytes, keys::system_random, merkle::root_from,
 };
 
@@ -31,7 +31,7 @@ impl Nonce {
 /// One validator's statement that, when it saw a challenge, it had voted to finalize nothing above `voted`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedHeight {
-    /// The validator's number in genesis.
+    /// The validator's [number](crate::Epoch::number_of).
     pub validator: u16,
     pub voted: Height,
     pub signature: Signature,
@@ -49,8 +49,13 @@ impl SignedHeight {
         Self { validator, voted, signature }
     }
 
-    pub fn verify(&self, spec: &ChainSpec, challenge: Hash) -> Result<(), ProofError> {
-        let validator = spec.newest_epoch().validators().get(usize::from(self.validator));
+    pub fn verify(
+        &self,
+        spec: &ChainSpec,
+        epoch: &Epoch,
+        challenge: Hash,
+    ) -> Result<(), ProofError> {
+        let validator = epoch.numbered(self.validator);
         let identity = validator.ok_or(ProofError::Signer)?.identity;
         let message = encode(&(challenge, self.voted));
         if !identity.verify(&spec.namespace("height"), &message, &self.signature) {
@@ -82,10 +87,14 @@ impl Survey {
         let challenge =
             root_from(self.nonces as usize, leaf, &self.siblings).ok_or(ProofError::Path)?;
         let are_distinct = self.heights.is_sorted_by(|one, next| one.validator < next.validator);
-        if !are_distinct || self.heights.len() < spec.newest_epoch().quorum() {
+        // Validators that have voted for their last block say a height that no block has. So only a
+        // quorum of stolen keys could make a survey for a committee that has handed over.
+        let epoch = spec.epoch_at(self.bound());
+        let has_handed_over = epoch.committee() < spec.begun_epoch().committee();
+        if !are_distinct || self.heights.len() < epoch.quorum() || has_handed_over {
             return Err(ProofError::Stale);
         }
-        self.heights.iter().try_for_each(|signed| signed.verify(spec, challenge))?;
+        self.heights.iter().try_for_each(|signed| signed.verify(spec, epoch, challenge))?;
         Ok(self.bound())
     }
 }

@@ -80,29 +80,10 @@ impl Genesis {
         if self.version != limits::PROTOCOL_VERSION {
             return Err(GenesisError::Version(self.version));
         }
-        let rules = &self.rules;
-        let block_transfers = limits::BATCH_TRANSFERS_MAX as u32..=limits::BLOCK_TRANSFERS_MAX;
+        if let Some(name) = self.rules.out_of_range(self.validators.len()) {
+            return Err(GenesisError::Range(name));
+        }
         let ranges = [
-            ("k", rules.k <= limits::K_MAX),
-            ("block_interval_ms", (10..=60_000).contains(&rules.block_interval_ms)),
-            ("clock_tolerance_ms", rules.clock_tolerance_ms <= 60_000),
-            (
-                "lifetime_max_ms",
-                (rules.block_interval_ms..=600_000).contains(&rules.lifetime_max_ms),
-            ),
-            ("block_transfers_max", block_transfers.contains(&rules.block_transfers_max)),
-            (
-                "block_batches_max",
-                (self.validators.len() as u32..=limits::BLOCK_BATCHES_MAX)
-                    .contains(&rules.block_batches_max),
-            ),
-            ("block_transfers_floor", rules.block_transfers_floor <= limits::BLOCK_TRANSFERS_MAX),
-            (
-                "lanes_transfers_max",
-                (self.validators.len() as u32..=limits::LANES_TRANSFERS_MAX)
-                    .contains(&rules.lanes_transfers_max),
-            ),
-            ("validators", (1..=limits::VALIDATORS_MAX).contains(&self.validators.len())),
             ("accounts", (1..=limits::ACCOUNTS_MAX).contains(&self.state.accounts)),
             ("height", self.state.height == Height::GENESIS),
         ];

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChainSpec, Hash, ProofError, PublicKey, SecretKey, Signature, Timestamp, ValidatorIndex,
-    Verifier, encode, merkle::Tree,
+    ChainSpec, Hash, ProofError, PublicKey, SecretKey, Signature, Timestamp, Verifier, encode,
+    merkle::Tree,
 };
 
 /// How far a lane has got. The default is that of an empty one.
@@ -95,10 +95,10 @@ impl ForkProof {
         if !is_fork {
             return Err(ProofError::NoConflict);
         }
-        match spec.newest_epoch().index_of(&first.gateway) {
-            Some(ValidatorIndex(number)) if SignedBatchHeader::are_signed(spec, &self.0) => {
-                Ok(number)
-            }
+        let numbers =
+            spec.epochs().filter_map(|it| Some(it.number_of(it.index_of(&first.gateway)?)));
+        match numbers.last() {
+            Some(number) if SignedBatchHeader::are_signed(spec, &self.0) => Ok(number),
             _ => Err(ProofError::Signer),
         }
     }

@@ -41,7 +41,7 @@ pub use block::{Block, CompactBlock, Entry, Header};
 pub use boundary::{Boundary, BoundaryError, EpochMark};
 pub use certificate::{Certificate, Finality, Finalization, Inclusion, ProofError};
 pub use chain_spec::ChainSpec;
-pub use change::{Appointment, Approval, Change, ChangeError, Edit, SignedChange};
+pub use change::{Appointment, Approval, Change, ChangeError, Edit, Joiner, Limits, SignedChange};
 pub use code::Code;
 pub use epoch::{EngineFinalization, Epoch, VoteScheme};
 pub use freshness::{FreshnessProof, Nonce, SignedHeight, Survey};

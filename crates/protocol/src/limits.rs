@@ -70,8 +70,11 @@ pub const VALIDATORS_MAX: usize = 1024;
 /// Edits in one change.
 pub const CHANGE_EDITS_MAX: usize = 128;
 
-/// The longest encoding of a valid signed change: that many appointments, and every approval.
-pub const CHANGE_BYTES_MAX: usize = 65 + 193 * CHANGE_EDITS_MAX + 66 * VALIDATORS_MAX;
+/// Their encoding, which has room for that many appointments.
+pub const EDITS_BYTES_MAX: usize = 4 + 193 * CHANGE_EDITS_MAX;
+
+/// The longest encoding of a valid signed change.
+pub const CHANGE_BYTES_MAX: usize = 61 + EDITS_BYTES_MAX + 66 * VALIDATORS_MAX;
 
 /// The longest notice of a change, going by the block interval. No other can be made meanwhile.
 pub const NOTICE_MAX_MS: u64 = 24 * 60 * 60 * 1000;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Height, Payee, Timestamp, Version,
-    limits::{BATCH_LIFETIME_INTERVALS, BATCH_LIFETIME_MIN},
+    limits::{self, BATCH_LIFETIME_INTERVALS, BATCH_LIFETIME_MIN},
 };
 
 /// Every number that all nodes must agree on.
@@ -92,6 +92,30 @@ impl Default for Rules {
 }
 
 impl Rules {
+    /// The name of the first number that no network of so many validators may have.
+    pub(crate) fn out_of_range(&self, validators: usize) -> Option<&'static str> {
+        let block_transfers = limits::BATCH_TRANSFERS_MAX as u32..=limits::BLOCK_TRANSFERS_MAX;
+        let ranges = [
+            ("k", self.k <= limits::K_MAX),
+            ("block_interval_ms", (10..=60_000).contains(&self.block_interval_ms)),
+            ("clock_tolerance_ms", self.clock_tolerance_ms <= 60_000),
+            ("lifetime_max_ms", (self.block_interval_ms..=600_000).contains(&self.lifetime_max_ms)),
+            ("block_transfers_max", block_transfers.contains(&self.block_transfers_max)),
+            (
+                "block_batches_max",
+                (validators as u32..=limits::BLOCK_BATCHES_MAX).contains(&self.block_batches_max),
+            ),
+            ("block_transfers_floor", self.block_transfers_floor <= limits::BLOCK_TRANSFERS_MAX),
+            (
+                "lanes_transfers_max",
+                (validators as u32..=limits::LANES_TRANSFERS_MAX)
+                    .contains(&self.lanes_transfers_max),
+            ),
+            ("validators", (1..=limits::VALIDATORS_MAX).contains(&validators)),
+        ];
+        ranges.into_iter().find(|(_, holds)| !holds).map(|(name, _)| name)
+    }
+
     pub fn fees(&self) -> Fees {
         Fees { fee: self.fee, opening_fee: self.opening_fee }
     }

@@ -9,6 +9,7 @@ use commonware_cryptography::bls12381::primitives::{
     ops,
     variant::MinSig,
 };
+use commonware_cryptography::ed25519;
 use commonware_math::algebra::Random;
 use rand::{SeedableRng, rngs::ChaCha20Rng};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,11 @@ pub struct Validator {
 }
 
 impl Validator {
+    /// Its keys as the engine has them, if both are sound.
+    pub(crate) fn engine_keys(&self) -> Option<(ed25519::PublicKey, G2)> {
+        ed25519::PublicKey::decode(Copying(&self.identity.0[..])).ok().zip(self.proven_vote_key())
+    }
+
     /// The vote key, if its proof of possession holds.
     pub(crate) fn proven_vote_key(&self) -> Option<G2> {
         let key = G2::decode(Copying(&self.vote_key[..])).ok()?;

@@ -46,6 +46,16 @@ fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
     assert!(missed.is_empty(), "missed {missed:?}\n{tally}");
 }
 
+#[test]
+fn every_promise_is_kept_under_faults_and_lies_while_validators_come_and_go() {
+    let handovers = Mutex::new(0);
+    let tally = simulate((0..16).map(Plan::with_handovers), None, |Outcome { events, .. }| {
+        *handovers.lock() += events.get("handed_over").unwrap_or(&0);
+    });
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    assert!(handovers.into_inner() > 100);
+}
+
 /// Each plan sets up a situation that once went wrong. That it still does is shown by a rare path,
 /// or by a planted bug that undoes the fix and that the plan has to catch.
 #[test]

@@ -8,7 +8,10 @@ use std::{
 
 use anyhow::Result;
 use serde::Serialize;
-use tollway_protocol::{ChainSpec, Edit, Epoch, Hash, Height, PublicKey, SignedChange, Timestamp};
+use tollway_protocol::{
+    ChainSpec, Edit, Epoch, Hash, Height, Joiner, PublicKey, SignedChange, Timestamp,
+    ValidatorIndex,
+};
 
 #[derive(Serialize)]
 pub struct Described {
@@ -54,11 +57,18 @@ impl Described {
         Ok(Self {
             id: change.id(),
             epoch: change.epoch,
-            differences: change.edits.iter().map(|edit| Difference::new(ended, edit)).collect(),
+            differences: change
+                .edits
+                .iter()
+                .flat_map(|edit| Difference::new(ended, edit))
+                .collect(),
             notice_blocks: change.notice_blocks,
             notice_ms: u64::from(change.notice_blocks) * ended.rules().block_interval_ms,
             expires_at: change.expires_at,
-            approved_by: approvals.iter().map(|approval| approval.validator).collect(),
+            approved_by: approvals
+                .iter()
+                .map(|approval| ended.number_of(ValidatorIndex(approval.validator)))
+                .collect(),
             approvals_needed: ended.quorum(),
             first_height: recorded.map(|boundary| boundary.first_height),
             in_force: recorded.is_some() && spec.begun_epoch().number() >= change.epoch,
@@ -67,18 +77,51 @@ impl Described {
 }
 
 impl Difference {
-    fn new(ended: &Epoch, edit: &Edit) -> Self {
+    fn new(ended: &Epoch, edit: &Edit) -> Vec<Self> {
         let rules = ended.rules();
-        match edit {
+        let number = |identity| {
+            ended.number_of(ended.index_of(identity).expect("the change has been checked"))
+        };
+        let difference = match edit {
             Edit::Fee(fee) => Self::of("fee", Some(rules.fee), Some(*fee)),
             Edit::OpeningFee(fee) => Self::of("opening fee", Some(rules.opening_fee), Some(*fee)),
             Edit::Version(new) => Self::of("protocol version", Some(rules.version), Some(*new)),
             Edit::Operator(new) => {
-                let validator = ended.index_of(&new.identity).expect("the change has been checked");
-                let what = format!("operator of validator {validator}");
+                let what = format!("operator of validator {}", number(&new.identity));
                 Self::of(&what, ended.operator_of(&new.identity), Some(new.key))
             }
-        }
+            Edit::Leave(identity) => {
+                Self::of(&format!("validator {}", number(identity)), Some(identity), None)
+            }
+            Edit::Join(joiner) => {
+                let Joiner { keys, address, operator, .. } = &**joiner;
+                let new =
+                    format!("{} at {address:?}, with the operator {}", keys.identity, operator.key);
+                Self::of("new validator", None, Some(new))
+            }
+            Edit::Address { identity, address } => Self::of(
+                &format!("new address of validator {}", number(identity)),
+                None,
+                Some(format!("{address:?}")),
+            ),
+            Edit::Limits(new) => {
+                let limits = [
+                    ("block_transfers_max", rules.block_transfers_max, new.block_transfers_max),
+                    ("block_batches_max", rules.block_batches_max, new.block_batches_max),
+                    (
+                        "block_transfers_floor",
+                        rules.block_transfers_floor,
+                        new.block_transfers_floor,
+                    ),
+                    ("lanes_transfers_max", rules.lanes_transfers_max, new.lanes_transfers_max),
+                ];
+                let changed = limits.into_iter().filter(|(_, from, to)| from != to);
+                return changed
+                    .map(|(what, from, to)| Self::of(what, Some(from), Some(to)))
+                    .collect();
+            }
+        };
+        vec![difference]
     }
 
     fn of<T: ToString>(what: &str, from: Option<T>, to: Option<T>) -> Self {

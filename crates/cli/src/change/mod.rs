@@ -14,17 +14,18 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_node::process::{
-    Config, Folder,
+    Address, Config, Folder,
     durable::{NewFile, Readers},
     secret_file,
 };
 use tollway_protocol::{
-    Appointment, ChangeError, Hash, SecretKey, SignedChange, Timestamp, ValidatorSecret,
+    Appointment, ChangeError, Hash, Joiner, SecretKey, SignedChange, Timestamp, ValidatorSecret,
 };
 
 use self::{
     describe::{Appointed, Described, History},
     draft::Wanted,
+    network::Caution,
 };
 use crate::{
     output::Output,
@@ -45,6 +46,8 @@ pub struct Options {
     #[command(flatten)]
     wanted: Wanted,
     #[command(flatten)]
+    caution: Caution,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -61,13 +64,17 @@ enum Command {
         /// Where to write the card, for `propose --operator`.
         #[arg(long, value_name = "FILE")]
         card: PathBuf,
+        /// For a node that is to become a validator: where its peers will call it. The card is then for
+        /// `propose --add`.
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Option<Address>,
     },
     /// Write a change for the operators to approve.
     Propose {
         /// The file to write.
         file: PathBuf,
         #[command(flatten)]
-        wanted: Wanted,
+        wanted: Box<Wanted>,
         #[command(flatten)]
         connection: Connection,
     },
@@ -95,6 +102,8 @@ enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
         #[command(flatten)]
+        caution: Caution,
+        #[command(flatten)]
         connection: Connection,
     },
     /// List the changes that the network has made, and save their proofs beside genesis.
@@ -107,12 +116,16 @@ enum Command {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(options: Options, output: Output) -> Result<()> {
     match options.command {
-        None => output.print_done(&network::make(&options.wanted, &options.connection).await?),
-        Some(Command::Keygen { dir, key, card }) => output.print(&keygen(&dir, key, card)?),
+        None => output.print_done(
+            &network::make(&options.wanted, &options.caution, &options.connection).await?,
+        ),
+        Some(Command::Keygen { dir, key, card, address }) => {
+            output.print(&keygen(&dir, key, card, address)?)
+        }
         Some(Command::Propose { file, wanted, connection }) => {
             let client = network::connect(&connection).await?;
             let spec = client.spec();
-            let change = wanted.draft(spec, wanted.edits(spec)?, None)?;
+            let change = wanted.draft(spec, wanted.edits(spec, &connection.trust)?, None)?;
             ensure!(!change.edits.is_empty(), "the network has all of that already");
             let signed = SignedChange { change, approvals: Vec::new() };
             write_json(&file, &draft::File::new(spec, signed.clone()))?;
@@ -125,8 +138,8 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
         Some(Command::Approve { file, id, key, trust }) => {
             output.print(&approve(&file, id, &key, &trust)?)
         }
-        Some(Command::Submit { files, connection }) => {
-            output.print_done(&network::submit(&files, &connection).await?)
+        Some(Command::Submit { files, caution, connection }) => {
+            output.print_done(&network::submit(&files, &caution, &connection).await?)
         }
         Some(Command::List { connection }) => {
             let client = network::connect(&connection).await?;
@@ -136,14 +149,22 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
     }
 }
 
-fn keygen(dir: &Path, key_file: PathBuf, card: PathBuf) -> Result<Appointed> {
+fn keygen(
+    dir: &Path,
+    key_file: PathBuf,
+    card: PathBuf,
+    address: Option<Address>,
+) -> Result<Appointed> {
     let config = Config::read(dir)?;
     let spec = Folder::new(dir.join(config.network)).spec()?;
-    let identity = ValidatorSecret::from_seed(secret_file::read(&dir.join(config.key))?).identity;
+    let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(config.key))?);
     ensure!(!card.try_exists()?, "{} exists", card.display());
     let key = SecretKey::generate();
     secret_file::create(&key_file, &key.seed())?;
-    write_json(&card, &Appointment::sign(&spec, &identity, &key))?;
+    match address.as_ref().map(Address::to_string) {
+        Some(address) => write_json(&card, &Joiner::sign(&spec, &secret, address, &key))?,
+        None => write_json(&card, &Appointment::sign(&spec, &secret.identity, &key))?,
+    }
     Ok(Appointed { key: key.public(), key_file, card })
 }
 

@@ -2,8 +2,12 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::join_all;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
 use tokio::time::{sleep, timeout};
 use tollway_client::{Client, Node};
 use tollway_protocol::{ChainSpec, Change, ChangeError, Header, SignedChange, api};
@@ -16,6 +20,19 @@ use super::{
 use crate::{exit::Exit, output::note, payments::Connection};
 
 const TEST_NETWORK_NOTICE: Duration = Duration::from_secs(5);
+
+/// How long a node has to say what a change would put at risk.
+const RISK_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Caution {
+    /// Go ahead although nodes say that the change would stop a node or the chain, or lose history.
+    //
+    // It lets operators act while a node is down for good. It is off because a change cannot be withdrawn. Give it
+    // once they have accepted the risk that the refusal names. There is no gain to measure. See `journal/handovers.md`.
+    #[arg(long)]
+    force: bool,
+}
 
 /// A client that knows the network's epochs.
 pub async fn connect(connection: &Connection) -> Result<Client> {
@@ -33,16 +50,15 @@ async fn catch_up(client: &Client, limit: Duration) -> Result<Header> {
 }
 
 /// Makes a whole change on a test network, after appointing its operators if that has not been done.
-pub async fn make(wanted: &Wanted, connection: &Connection) -> Result<History> {
+pub async fn make(wanted: &Wanted, caution: &Caution, connection: &Connection) -> Result<History> {
     let seed = connection.trust.folder().context("give --dir")?.test_seed().context(
         "only a test network is changed by one command: see `tollway change propose --help`",
     )?;
-    wanted.edits(&connection.trust.spec()?)?;
     let client = connect(connection).await?;
     let (spec, mut changes) = (client.spec(), Vec::new());
     loop {
         until_in_force(&client, connection).await?;
-        let (ended, edits) = (spec.newest_epoch(), wanted.edits(spec)?);
+        let (ended, edits) = (spec.newest_epoch(), wanted.edits(spec, &connection.trust)?);
         if edits.is_empty() {
             let changes = changes.iter().map(|signed| Described::new(spec, signed));
             return Ok(History { changes: changes.collect::<Result<_>>()? });
@@ -52,12 +68,16 @@ pub async fn make(wanted: &Wanted, connection: &Connection) -> Result<History> {
             appointments => Change { notice_blocks: 1, ..wanted.draft(spec, appointments, None)? },
         };
         let signed = seed.approve(spec, ended, change);
-        record(&client, &signed, connection).await?;
+        record(&client, &signed, caution, connection).await?;
         changes.push(signed);
     }
 }
 
-pub async fn submit(files: &[PathBuf], connection: &Connection) -> Result<Described> {
+pub async fn submit(
+    files: &[PathBuf],
+    caution: &Caution,
+    connection: &Connection,
+) -> Result<Described> {
     let client = connection.client()?;
     let mut signed = draft::read(&files[0], client.spec())?;
     for file in &files[1..] {
@@ -65,17 +85,25 @@ pub async fn submit(files: &[PathBuf], connection: &Connection) -> Result<Descri
         ensure!(copy.change == signed.change, "{} holds another change", file.display());
         signed.add(copy.approvals);
     }
-    record(&client, &signed, connection).await?;
+    record(&client, &signed, caution, connection).await?;
     Described::new(client.spec(), &signed)
 }
 
 /// Returns once the chain has recorded the change. No node's refusal is believed.
-async fn record(client: &Client, signed: &SignedChange, connection: &Connection) -> Result<()> {
+async fn record(
+    client: &Client,
+    signed: &SignedChange,
+    caution: &Caution,
+    connection: &Connection,
+) -> Result<()> {
     let (spec, limit, change) = (client.spec(), *connection.timeout, &signed.change);
     let ended = spec.ended_by(change)?;
     signed.verify(spec, ended).context("the change cannot be submitted")?;
     let interval = ended.rules().block_interval();
     let recorded = || spec.boundaries().find(|it| it.signed.change.epoch == change.epoch);
+    if !caution.force && recorded().is_none() {
+        ensure_no_risk(client, signed, ended.faults()).await?;
+    }
     let send = async {
         loop {
             let latest = catch_up(client, limit).await.context(Exit::Unknown)?;
@@ -101,6 +129,30 @@ async fn record(client: &Client, signed: &SignedChange, connection: &Connection)
     sent.map_err(|_| anyhow!(advice).context(Exit::Unknown))??;
     save_epochs(spec, connection);
     Ok(())
+}
+
+/// Up to `faults` nodes may invent a risk, so it takes more than that, or all that answer.
+async fn ensure_no_risk(client: &Client, signed: &SignedChange, faults: usize) -> Result<()> {
+    let ask =
+        async |node: &Node| timeout(RISK_TIMEOUT, node.risk_of_change(signed)).await.ok()?.ok();
+    let asked = FuturesUnordered::from_iter(client.nodes().iter().map(ask));
+    let answers: Vec<_> = asked.filter_map(ready).take(2 * faults + 1).collect().await;
+    if answers.is_empty() {
+        return Err(
+            anyhow!("no node says what the change would put at risk").context(Exit::Unknown)
+        );
+    }
+    let risks = Vec::from_iter(answers.iter().flatten());
+    let commonest = risks.iter().max_by_key(|&risk| risks.iter().filter(|&it| it == risk).count());
+    match commonest {
+        Some(risk) if risks.len() > faults || risks.len() == answers.len() => {
+            bail!(
+                "the change is not submitted: {}. To go ahead all the same, give --force",
+                risk.replace(char::is_control, " ")
+            )
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The time limit is for each block, since the notice may be longer.

@@ -223,8 +223,11 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let is_unused =
         node_folder::take_new_key_note(&options.dir, keys.identity)? || options.first_time;
     match listed {
-        Some(number) if is_unused => {
-            data_folder::mark_key_as_unused(&options.dir, UnusedKey::new(&spec, number))?;
+        _ if is_unused => {
+            data_folder::mark_key_as_unused(
+                &options.dir,
+                UnusedKey::of_joiner(&spec, keys.identity),
+            )?;
             note("Noted that this key has not voted. Keep data/.");
         }
         Some(_) => eprintln!(

@@ -8,12 +8,13 @@ use std::{
 
 use tempfile::tempdir;
 use tokio::task::spawn_blocking;
-use tollway_client::OrderOutcome;
-use tollway_protocol::{AccountId, Amount, Order, Payee, ProofError};
+use tollway_client::{OrderOutcome, Outcome};
+use tollway_node::process::Config;
+use tollway_protocol::{AccountId, Amount, Order, Payee, ProofError, Version};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
-    program::{BALANCE, REFUSED, exit_with, fail, running_network, succeed},
+    program::{BALANCE, REFUSED, eventually, exit_with, fail, running_network, succeed},
     traffic,
 };
 
@@ -101,7 +102,7 @@ async fn operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_
     };
     refuse("propose early.json --fee 2", "only 0 are appointed");
     refuse("propose none.json", "give --fee");
-    refuse("--remove 3", "cannot change the validators");
+    refuse("--remove 4", "there is no validator 4");
 
     for node in 0..3 {
         succeed(
@@ -139,4 +140,70 @@ async fn operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_
     assert!(once["first_height"].is_u64() && once["first_height"] == again["first_height"]);
     exit_with(root, "change submit rival.json --dir network", REFUSED, "another change");
     assert_eq!(change("list")["changes"][1]["differences"], shown);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_replaces_a_validator_under_load_and_a_wiped_node_and_a_new_client_follow() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let mut network = crate::program::network(root, "--followers 1");
+    let configs = [0, 1, 2, 3]
+        .map(|node| network.folder().node_path(node))
+        .map(|dir| (Config::read(&dir).unwrap(), dir));
+    for (config, dir) in &configs {
+        Config { followers: Vec::new(), ..config.clone() }.write(dir).unwrap();
+    }
+    network.start_all().unwrap();
+    network.wait_for(0, |status| status.ordered_height.0 > 3).await.unwrap();
+    assert_eq!(network.wait_for(4, |_| true).await.unwrap().ordered_height.0, 0);
+    // Running nodes take a new follower from their files.
+    configs.iter().for_each(|(config, dir)| config.write(dir).unwrap());
+    network.wait_for(4, |status| status.executed_height.0 > 3).await.unwrap();
+    let (files, client) = (network.folder().clone(), traffic::client(network.folder(), 0..5));
+    let mut ledger = traffic::send(&files, &client, 9).await;
+    let address = Config::read(&files.node_path(4)).unwrap().listen;
+    succeed(
+        root,
+        &format!(
+            "change keygen --dir network/node-4 --key 4.key --card 4.json --address {address}"
+        ),
+    );
+    let (root_path, arguments) = (root.to_owned(), "change --dir network --remove 1 --add 4.json");
+    let change = spawn_blocking(move || succeed(&root_path, arguments));
+    while !change.is_finished() {
+        ledger.extend(traffic::send(&files, &client, 9).await);
+    }
+    change.await.unwrap();
+    network.wait_for(4, |status| status.voting).await.unwrap();
+    network.wait_for(1, |status| !status.voting).await.unwrap();
+
+    // Two of the first four are gone, so every block now needs the new validator.
+    network.kill(1);
+    network.kill(2);
+    ledger.extend(traffic::send(&files, &traffic::client(&files, [0, 3, 4]), 9).await);
+    network.erase(2).unwrap();
+    network.start(2).unwrap();
+    network.wait_for(2, |status| status.voting).await.unwrap();
+    let (positions, transfers): (Vec<_>, Vec<_>) = ledger.into_iter().unzip();
+    let outcomes = traffic::client(&files, [2]).resolve(&transfers, TIMEOUT).await;
+    for (outcome, certified) in outcomes.iter().zip(positions) {
+        assert!(matches!(outcome, Outcome::Certified { position, .. } if *position == certified));
+    }
+    succeed(root, "balance --dir network 1");
+
+    network.kill(3);
+    fail(root, "change --dir network --remove 0", "no answer from validator 3");
+    // Validator 3 moves to the port that validator 1 had, and only the chain tells the others.
+    let (address, (moved, dir)) = (configs[1].0.listen, configs[3].clone());
+    succeed(root, &format!("change --dir network --move 3={address} --block-transfers-max 2048"));
+    Config { listen: address, ..moved }.write(&dir).unwrap();
+    network.start(3).unwrap();
+    let hears_all = async || {
+        let status = network.probe(3).full_status().await.ok()?;
+        let versions = Vec::from_iter(status.peers.iter().map(|it| it.newest_protocol_version));
+        (status.voting && versions == [Some(Version::NEWEST); 4]).then_some(())
+    };
+    eventually("the moved validator hears every other", hears_all).await;
+    network.kill(0);
+    traffic::send(&files, &traffic::client(&files, [3]), 9).await;
 }

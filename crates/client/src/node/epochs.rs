@@ -1,8 +1,10 @@
 //! Learning a network's changes from one node, and sending it a new one.
 
+use std::time::Instant;
+
 use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use tollway_protocol::{
-    Height, SignedChange,
+    Code, Height, SignedChange,
     api::{self, EPOCH_HEADER, EPOCHS_MAX, Hex, NEWEST_EPOCH_HEADER},
 };
 
@@ -31,7 +33,20 @@ impl Node {
 
     /// Has the node pass an approved change to the leaders. Sending it again is safe.
     pub async fn submit_change(&self, signed: &SignedChange) -> Result<(), Error> {
-        let body = serde_json::to_vec(&api::NewChange { change: Hex(signed.clone()) });
+        self.post_change(&api::NewChange { change: Hex(signed.clone()), dry_run: false }).await
+    }
+
+    /// Why the node advises against an approved change, if it does. The change is not passed on.
+    pub async fn risk_of_change(&self, signed: &SignedChange) -> Result<Option<String>, Error> {
+        match self.post_change(&api::NewChange { change: Hex(signed.clone()), dry_run: true }).await
+        {
+            Err(Error::Refused(problem)) if problem.code == Code::BadChange => Ok(problem.detail),
+            answer => answer.map(|()| None),
+        }
+    }
+
+    async fn post_change(&self, change: &api::NewChange) -> Result<(), Error> {
+        let body = serde_json::to_vec(change);
         let body = body.expect("it has only a string");
         let request = |http: &reqwest::Client| {
             http.post(format!("{}/v1/changes", self.url))
@@ -40,6 +55,16 @@ impl Node {
                 .body(body.clone())
         };
         self.send(request).await.map(drop)
+    }
+
+    /// Has a quorum show that the validators which this client knows were still sitting after `moment`.
+    /// Otherwise f + 1 keys that have since retired could sign a false absence, and have it pay twice.
+    pub(crate) async fn confirm_committee(&self, moment: Instant) -> Result<(), Error> {
+        let fresh_at = *self.verifier.fresh_at.lock().expect("nothing panics under it");
+        if fresh_at < Some(moment) {
+            self.latest_block().await?;
+        }
+        Ok(())
     }
 
     /// A false announcement holds up only the liar's own answers.

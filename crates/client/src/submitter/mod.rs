@@ -84,7 +84,7 @@ impl<T: Ticket> Submitter<T> {
             (Timing::new(spec.newest_epoch().rules()), ChaCha8Rng::seed_from_u64(seed));
         Self {
             gateways: Gateways::new(nodes, spec.newest_epoch(), &mut rng),
-            overtaking: Overtaking::new(timing, spec.newest_epoch().faults()),
+            overtaking: Overtaking::new(timing, spec.faults()),
             policy: *policy,
             spec,
             timing,
@@ -516,10 +516,10 @@ impl<T: Ticket> Submitter<T> {
     /// A node says that a transfer can never be ordered.
     fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Denial) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
-        let (node, faults) = (self.requests[&id].node, self.spec.newest_epoch().faults());
+        let (node, epoch) = (self.requests[&id].node, self.spec.begun_epoch());
         transfer.note_failure(id, &self.requests[&id]);
         let is_progress = transfer.is_news(node, denial);
-        match transfer.note_denial((node, self.gateways.count()), denial, faults) {
+        match transfer.note_denial((node, self.gateways.count()), denial, epoch) {
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}
             None if is_progress => self.retry_now(now, key),

@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 
 use rand::{Rng, RngExt};
-use tollway_protocol::{Code, SignedTransfer, Timestamp};
+use tollway_protocol::{Code, Epoch, SignedTransfer, Timestamp};
 
 use super::{
     Action, Kind, Now, Order, RequestId, Ticket,
@@ -229,14 +229,15 @@ impl<T: Ticket> Pending<T> {
         self.denials.iter().any(|&(by, _)| by == node)
     }
 
-    /// Takes the word of one of so many `nodes`. It has expired once more than `faults` validators have
+    /// Takes the word of one of so many `nodes`. It has expired once more than f of the epoch's validators have
     /// signed so. Once every node has called it foreign, there is nothing more to learn.
     pub fn note_denial(
         &mut self,
         (node, nodes): (usize, usize),
         denial: Denial,
-        faults: usize,
+        epoch: &Epoch,
     ) -> Option<Outcome> {
+        let faults = epoch.faults();
         self.is_turned_away = true;
         let is_alike = |(_, known): &&(usize, Denial)| discriminant(known) == discriminant(&denial);
         let is_repeat = self.denials.iter().filter(is_alike).any(|&(by, _)| by == node);
@@ -256,7 +257,7 @@ impl<T: Ticket> Pending<T> {
             }
             return (agreeing.len() == nodes).then(|| self.unknown());
         }
-        agreeing.retain(|known| known.is_signed());
+        agreeing.retain(|known| matches!(known, Denial::Absent { validator: Some(number) } if epoch.numbered(*number).is_some()));
         agreeing.sort_unstable();
         agreeing.dedup();
         (agreeing.len() > faults).then_some(Outcome::Expired { last_refusal: self.last_refusal })

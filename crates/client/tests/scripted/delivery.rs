@@ -154,6 +154,16 @@ async fn the_word_of_f_validators_is_not_an_expiry_however_many_nodes_repeat_it(
 }
 
 #[tokio::test]
+async fn more_than_f_retired_keys_forge_no_expiry_for_a_client_that_has_not_heard_of_the_handover()
+{
+    let stage = Stage::new(&[Retired(0), Retired(1), Honest, Honest]).await;
+    let paid = stage.payments(1);
+    stage.client_of(2..4).deliver(&paid, PLENTY).await;
+    let outcomes = stage.client_of(0..2).resolve(&paid, BRIEF).await;
+    assert!(matches!(outcomes[0], Outcome::Unknown { .. }), "{outcomes:?}");
+}
+
+#[tokio::test]
 async fn a_liar_under_many_names_cannot_have_a_paid_transfer_called_unpaid() {
     let stage = Stage::new(&[OrderAndRefuse(Code::BadSignature), Honest, Honest, Honest]).await;
     let transfers = stage.payments(1);

@@ -50,6 +50,8 @@ pub enum Script {
     OrderAndRefuse(Code),
     /// Drops transfers, and signs as this validator that they expired.
     ClaimExpired(u16),
+    /// The same with a key that has retired, so it can only play back an old proof of freshness.
+    Retired(u16),
     /// Honest, but for what this does to each event.
     Tamper(fn(&mut Event)),
     /// Reports one more unit of money than it proves.
@@ -219,7 +221,9 @@ impl World {
         if let Script::Refuse(code, hint) = script {
             return Some((code, hint));
         }
-        if !submits || matches!(script, Script::Censor | Script::ClaimExpired(_)) {
+        if !submits
+            || matches!(script, Script::Censor | Script::ClaimExpired(_) | Script::Retired(_))
+        {
             return None;
         }
         let verdict = self.judge(&signed);
@@ -237,7 +241,9 @@ impl World {
         };
         match (self.scripts[node], self.chain.position(&signed)) {
             (Script::Censor | Script::OrderAndRefuse(_), _) => None,
-            (Script::ClaimExpired(validator), _) => Some(expired(validator)),
+            (Script::ClaimExpired(validator) | Script::Retired(validator), _) => {
+                Some(expired(validator))
+            }
             (_, Some(position)) => {
                 let inclusion = self.chain.certificate(position).inclusion.into();
                 Some(Event::Certified { rows: vec![row], inclusion })
@@ -297,7 +303,7 @@ async fn freshness(
     let (nonce, height) = match script {
         Script::Paused => std::future::pending().await,
         Script::Refuse(code, _) => return problem(code),
-        Script::Stale => (Nonce([1; 16]), Height(1)),
+        Script::Stale | Script::Retired(_) => (Nonce([1; 16]), Height(1)),
         _ => (nonce, stage.world().chain.tip().height),
     };
     let chain = &stage.world().chain;

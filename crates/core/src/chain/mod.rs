@@ -348,11 +348,12 @@ impl Chain {
     }
 
     /// Whether a child of `parent` has to wait for a commit: it would make the run of uncommitted blocks
-    /// too long, or its rules are not known.
+    /// too long, its rules are not known, or it is for other validators to make.
     pub fn is_run_full(&self, parent: Hash) -> bool {
         let ends = self.get(parent).zip(self.ordered());
         ends.is_some_and(|(parent, ordered)| {
             parent.header().height.above(ordered.height) >= UNCOMMITTED_MAX
+                || self.spec.successors_of(parent.header().height).is_some()
         }) || !self.knows_rules_after(parent)
     }
 

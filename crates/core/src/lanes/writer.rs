@@ -19,6 +19,8 @@ pub struct Writer<T> {
     lane: ValidatorIndex,
     /// Before this start, the gateway saw no block of a later view committed.
     earlier_view: u64,
+    /// Whether it can have written in this lane before this start.
+    may_have_written: bool,
     /// None of the batches that it signed then was born after this.
     earlier_birth: Timestamp,
     /// The last committed block, and this lane's tip in it.
@@ -46,6 +48,7 @@ impl<T> Writer<T> {
             limits,
             lane,
             earlier_view,
+            may_have_written: true,
             earlier_birth: Timestamp(0),
             last: None,
             uncommitted: VecDeque::new(),
@@ -53,6 +56,11 @@ impl<T> Writer<T> {
             pace: Bucket::new(limits.rate(), limits.batch_length),
             paced_at: Timestamp(0),
         }
+    }
+
+    /// For a lane that began after this start, with a new committee. It need not wait.
+    pub fn unused(self) -> Self {
+        Self { may_have_written: false, ..self }
     }
 
     pub fn lane(&self) -> ValidatorIndex {
@@ -67,7 +75,7 @@ impl<T> Writer<T> {
             let has_skipped = header.height > last.height.next();
             header.view <= self.earlier_view || (has_skipped && last.view < self.earlier_view)
         });
-        if may_have_seen {
+        if may_have_seen && self.may_have_written {
             self.earlier_birth = header.time;
         }
         self.last = Some((header.clone(), tip));

@@ -108,7 +108,28 @@ impl<R: Clone> Mempool<R> {
     /// It then saw no block committed whose view is after `earlier_view`.
     pub fn open_lane(&mut self, epoch: &Epoch, me: ValidatorIndex, earlier_view: u64) {
         let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
-        let mut lane = Lane::new(Writer::new(*epoch.rules(), limits, me, earlier_view));
+        self.use_lane(Lane::new(Writer::new(*epoch.rules(), limits, me, earlier_view)));
+    }
+
+    /// The same for a lane of a committee that took over after this start, which can be written at once.
+    pub fn open_unused_lane(&mut self, epoch: &Epoch, me: ValidatorIndex) {
+        let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
+        self.use_lane(Lane::new(Writer::new(*epoch.rules(), limits, me, 0).unused()));
+    }
+
+    /// Gives up the lanes of a committee that has ended, and queues again all that was sent their way.
+    /// A [`Batching`] that is under way must not be written.
+    pub fn hand_over(&mut self, roster: Roster, seed: u64) {
+        self.roster = roster;
+        self.outlet.reset(seed);
+        for stage in [Stage::InLane, Stage::Forwarded] {
+            for key in self.backlog.pending.at_stage(stage) {
+                self.backlog.requeue(key, stage);
+            }
+        }
+    }
+
+    fn use_lane(&mut self, mut lane: Lane) {
         if let Some(tip) = &self.tip {
             lane.follow(&tip.block);
         }

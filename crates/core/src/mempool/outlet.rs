@@ -55,6 +55,11 @@ impl Outlet {
         }
     }
 
+    /// Forgets all but its counts.
+    pub fn reset(&mut self, seed: u64) {
+        *self = Self { forwarded: self.forwarded, recalled: self.recalled, ..Self::new(seed) };
+    }
+
     pub fn batch<R>(
         &mut self,
         backlog: &mut Backlog<R>,

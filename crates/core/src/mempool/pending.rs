@@ -93,6 +93,14 @@ impl<R> Pending<R> {
         self.entries.len()
     }
 
+    /// The oldest first.
+    pub fn at_stage(&self, stage: Stage) -> Vec<Key> {
+        let entries = self.entries.iter().map(|(_, entry)| entry);
+        let mut found = Vec::from_iter(entries.filter(|entry| entry.stage == stage));
+        found.sort_unstable_by_key(|entry| entry.serial);
+        found.into_iter().map(|entry| key_of(&entry.signed)).collect()
+    }
+
     pub fn handle(&self, key: Key) -> Option<Handle> {
         let slot = *self.slots.get(&key)?;
         Some(Handle { slot, serial: self.entries[slot as usize].serial })

@@ -4,13 +4,18 @@
 //! apart: the chosen chain goes on in a view far above any that either chain can have reached. What
 //! is finalized from that view up came after the choice, and what is below it proves nothing new.
 
-use std::num::NonZeroU8;
+use std::{num::NonZeroU8, time::Duration};
 
 use tollway_protocol::{Block, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, StateSummary};
+
+use crate::term::Term;
 
 /// A term that ends early skips the rest of its views. If one ended every second, this many would last
 /// 34 years.
 const VIEWS_BETWEEN_CHOICES: u64 = 1 << 40;
+
+/// The old validators may repeat their last block for this many views, or six days of failed terms.
+const VIEWS_BETWEEN_COMMITTEES: u64 = 1 << 29;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,12 +25,26 @@ pub struct Choice {
     /// The height and hash of the last block of the chosen chain.
     pub height: Height,
     pub hash: Hash,
+    /// Set for [a handover](Self::handover), in place of the view that `number` gives.
+    #[serde(skip)]
+    pub handover_view: Option<u64>,
 }
 
 impl Choice {
+    /// New validators go on from their predecessors' `last` block in the same way. They too have to leave
+    /// behind whatever else the earlier keys have signed, or may yet sign.
+    ///
+    /// It is in the first view of the first term that `is_wanted`.
+    pub fn handover(last: &Header, is_wanted: impl Fn(Term) -> bool) -> Self {
+        let earliest = Term::of(last.view.saturating_add(VIEWS_BETWEEN_COMMITTEES));
+        let term = (earliest.0..).map(Term).find(|&term| is_wanted(term));
+        let handover_view = term.map(Term::first_view);
+        Self { number: NonZeroU8::MIN, height: last.height, hash: last.hash(), handover_view }
+    }
+
     /// The view in which the chain goes on.
     pub fn view(&self) -> u64 {
-        u64::from(self.number.get()) * VIEWS_BETWEEN_CHOICES
+        self.handover_view.unwrap_or(u64::from(self.number.get()) * VIEWS_BETWEEN_CHOICES)
     }
 
     /// The view of the first choice that could be made after `view`.
@@ -57,7 +76,11 @@ impl Choice {
         let hash = Hash::tagged("tollway/choice", &(self.view(), self.hash));
         let mut lanes = vec![LaneTip { number: 0, hash }; epoch.validators().len()];
         lanes.extend(spec.recorded_by(self.height).mark().map(EpochMark::to_tip));
-        let time = chosen.time.plus(epoch.rules().block_interval());
+        // A handover's block holds no transfers, so it does not use up an interval.
+        let time = chosen.time.plus(match self.handover_view {
+            Some(_) => Duration::from_millis(1),
+            None => epoch.rules().block_interval(),
+        });
         Block::seal(chosen, self.view(), time, carried, Vec::new(), lanes)
     }
 }
@@ -75,7 +98,8 @@ mod tests {
         let header = |height, view| Header { height: Height(height), view, ..genesis.clone() };
         let chosen = header(10, 20);
         let number = NonZeroU8::new(2).unwrap();
-        let choice = Choice { number, height: chosen.height, hash: chosen.hash() };
+        let choice =
+            Choice { handover_view: None, number, height: chosen.height, hash: chosen.hash() };
         for (case, header, is_trusted, is_abandoned) in [
             ("the chosen block", chosen, true, false),
             ("a lower block, of either chain", header(9, 19), false, false),
@@ -99,7 +123,12 @@ mod tests {
             |previous, id| node.batch(0, previous, Timestamp(5000), &[node.payment(id, 10)]).signed;
         let after_choice = |number| {
             let number = NonZeroU8::new(number).unwrap();
-            let choice = Choice { number, height: genesis.height, hash: genesis.hash() };
+            let choice = Choice {
+                handover_view: None,
+                number,
+                height: genesis.height,
+                hash: genesis.hash(),
+            };
             choice.next_block(&node.spec, &genesis, carried).compact().lane(0)
         };
         let convicts = |one, other| {

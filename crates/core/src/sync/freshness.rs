@@ -29,9 +29,30 @@ pub struct Progress {
 pub struct VotedHeight {
     height: Height,
     is_known: bool,
+    /// The view of the latest block that it may have voted to finalize.
+    latest_view: u64,
+    /// Whether that is its committee's last.
+    has_voted_for_last: bool,
 }
 
 impl VotedHeight {
+    /// What a validator answers once it has voted for its committee's last block. It cannot tell how far
+    /// its successors have got, and any real height would prove old balances fresh for ever.
+    pub const HANDED_OVER: Height = Height(1 << 62);
+
+    /// Call it before a *finalize* vote for a block can be signed. `view` is the one in its header.
+    pub fn note_block(&mut self, view: u64, is_last: bool) {
+        // No block of a later view is notarized once the last block is finalized.
+        if view >= self.latest_view {
+            (self.latest_view, self.has_voted_for_last) = (view, is_last);
+        }
+    }
+
+    /// What it tells those who ask how far the chain has got.
+    pub fn answer(self) -> Option<Height> {
+        self.get().map(|height| if self.has_voted_for_last { Self::HANDED_OVER } else { height })
+    }
+
     /// Call it before a *finalize* vote at `height` can be signed.
     pub fn raise(&mut self, height: Height) {
         self.height = self.height.max(height);

@@ -145,6 +145,9 @@ impl Ballot {
         if !chain.knows_rules_after(*parent_hash) {
             return Wait(Need::Commit);
         }
+        if spec.successors_of(parent.header().height).is_some() {
+            return Invalid(Fault::Field("parent"));
+        }
         if let Some(change) = &self.cut.change
             && let Err(error) =
                 judge_change(spec, parent.valid.block.compact(), self.cut.time, change)

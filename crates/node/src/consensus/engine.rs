@@ -27,7 +27,7 @@ use tollway_core::{
 use tollway_protocol::{EngineFinalization, Hash, VoteScheme};
 
 use super::{
-    ENGINE_START, Oversight, Proposer, Voter,
+    Oversight, Proposer, Voter,
     holder::Holder,
     relay::certificate_receivers,
     sealing::Sealing,
@@ -92,13 +92,12 @@ impl Consensus {
         let Voter { host, spec, lanes, .. } = &self.voter;
         let genesis = Floor::Genesis(spec.genesis_header().hash().into());
         // The engine insists that its timeouts differ. The stall timeout, in `elector`, is the longest.
-        let (view_timeout, step) =
-            (view_timeout(spec.epoch_at(ENGINE_START).rules()), Duration::from_millis(1));
+        let (view_timeout, step) = (view_timeout(spec.sitting().rules()), Duration::from_millis(1));
         self.oversight.note_view(floor.as_ref().map_or(0, |floor| floor.view().get()) + 1);
         self.voter.standing.note_started();
         host.spawn("watchdog", self.clone().watch_leaders());
         self.voter.store.write_ahead();
-        let journal = disk::partition(context.child("votes"), Journal::PARTITION);
+        let journal = disk::partition(context.child("votes"), Journal::partition(spec));
         let journal = VoteStore::on_disk(journal, self.voter.standing.disk_waits.clone());
         let (sealing, opened_votes) =
             Sealing::start(host, self.peers.clone(), self.witness.clone());
@@ -109,7 +108,7 @@ impl Consensus {
             self.witness.clone(),
             journal.clone(),
             self.voter.metrics.clone(),
-            spec.epoch_at(ENGINE_START).quorum(),
+            spec.sitting().quorum(),
         );
         holder.start(host);
         let adapter = Adapter {
@@ -134,9 +133,9 @@ impl Consensus {
             // Otherwise a second vote that comes after the view's certificate leaves no proof.
             track_historical_votes: true,
             strategy: Sequential,
-            partition: Journal::PARTITION.into(),
+            partition: Journal::partition(spec),
             mailbox_size: limits::ENGINE_MAILBOX,
-            epoch: Epoch::zero(),
+            epoch: Epoch::new(spec.sitting().committee()),
             floor: floor.map_or(genesis, |floor| Floor::Finalized(guarded(floor))),
             replay_buffer: limits::JOURNAL_BUFFER_BYTES,
             write_buffer: limits::JOURNAL_BUFFER_BYTES,
@@ -303,6 +302,8 @@ impl CertifiableAutomaton for Adapter {
         let consensus = self.consensus.clone();
         self.consensus.answer("certify", async move {
             let block = consensus.voter.certify(payload.into()).await;
+            let is_last = consensus.voter.epochs.ends_committee(block.compact());
+            consensus.freshness.voted.update(|it| it.note_block(block.header().view, is_last));
             consensus.freshness.prepare_vote(block.height()).await;
             Some(true)
         })

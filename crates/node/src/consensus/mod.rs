@@ -11,8 +11,6 @@
 //! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed by
 //! `sync`, on validators and followers alike.
 
-use tollway_protocol::Height;
-
 mod deriver;
 mod engine;
 mod holder;
@@ -35,7 +33,3 @@ pub use self::{
     voter::{Voter, view_timeout},
     watchdog::Oversight,
 };
-
-/// The first block that the engine decides. A node runs one engine, so its journal, its fence and its
-/// leaders are all of this block's epoch.
-pub const ENGINE_START: Height = Height(1);

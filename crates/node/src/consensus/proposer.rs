@@ -11,7 +11,7 @@ use tollway_core::{
 use tollway_ledger::Reserve;
 use tollway_protocol::{Block, Hash, Height, ValidatorIndex};
 
-use super::{ENGINE_START, Oversight, Voter};
+use super::{Oversight, Voter};
 use crate::{executor::Executor, limits};
 
 #[derive(Clone)]
@@ -81,11 +81,9 @@ impl Proposer {
         let hash = deriver.decide(&mut deriver.ballot(view).await, verdict).await.ok()?;
         metrics.stages.observe("propose", host.since(started));
         // A lone validator has no other voter to wait for the block's time.
-        let early_by = || {
-            time.since(standing.now().plus(spec.epoch_at(ENGINE_START).rules().clock_tolerance()))
-        };
-        while spec.epoch_at(ENGINE_START).quorum() == 1 && !early_by().is_zero() {
-            host.sleep(early_by().min(spec.epoch_at(ENGINE_START).rules().block_interval())).await;
+        let early_by = || time.since(standing.now().plus(spec.sitting().rules().clock_tolerance()));
+        while spec.sitting().quorum() == 1 && !early_by().is_zero() {
+            host.sleep(early_by().min(spec.sitting().rules().block_interval())).await;
         }
         Some(hash)
     }
@@ -134,7 +132,7 @@ impl Proposer {
             }
             host.sleep(limits::COMMIT_POLL).await;
         };
-        until(&|past, _| past + 1 >= spec.epoch_at(ENGINE_START).quorum()).await;
+        until(&|past, _| past + 1 >= spec.sitting().quorum()).await;
         // Otherwise the last gateway to commit would miss every block. A liar can only double the wait.
         host.timeout(host.since(started), until(&|_, short| short == 0)).await;
         host.sleep(limits::REWRITE_TIME).await;

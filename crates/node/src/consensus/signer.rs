@@ -23,7 +23,7 @@ use rand::CryptoRng;
 use tollway_core::sync::{Kind, VoteGuard};
 use tollway_protocol::{ChainSpec, EngineFinalization, VoteScheme};
 
-use super::{ENGINE_START, vote_sum::VoteSum};
+use super::vote_sum::VoteSum;
 use crate::{Watch, vote_store::VoteStore};
 
 #[derive(Clone)]
@@ -228,7 +228,7 @@ pub fn unguarded(
         Activity::ConflictingNotarize(_)
         | Activity::ConflictingFinalize(_)
         | Activity::NullifyFinalize(_) => {
-            let bounds = spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config();
+            let bounds = spec.sitting().vote_verifier().certificate_codec_config();
             Activity::decode_cfg(activity.encode(), &bounds).ok()?
         }
     })

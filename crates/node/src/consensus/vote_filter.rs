@@ -25,7 +25,6 @@ use tokio::sync::mpsc;
 use tollway_core::term;
 use tollway_protocol::ChainSpec;
 
-use super::ENGINE_START;
 use crate::{
     Host, Priority, Watch, limits,
     p2p::{Inbox, PeerId, Peers},
@@ -72,7 +71,7 @@ impl VoteFilter {
         view: Watch<u64>,
         votes: Inbox,
     ) -> Inbox {
-        let length = spec.epoch_at(ENGINE_START).validators().len() * limits::VOTES_QUEUED_A_PEER;
+        let length = spec.sitting().validators().len() * limits::VOTES_QUEUED_A_PEER;
         let (to_check, unchecked) = mpsc::channel(length);
         let (checked, mut sound) = mpsc::channel(length);
         host.spawn("check_votes", check(host.clone(), spec.clone(), view, unchecked, checked));

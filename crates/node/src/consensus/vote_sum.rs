@@ -81,15 +81,13 @@ mod tests {
     use commonware_parallel::Sequential;
 
     use super::*;
-    use crate::{consensus::ENGINE_START, testbed::Testbed};
+    use crate::testbed::Testbed;
 
     #[test]
     fn the_sum_is_the_librarys_certificate_and_fails_if_any_vote_is_wrong() {
         Testbed::run(4, 3, async |bed| {
-            let (keys, expected) = (
-                bed.spec.epoch_at(ENGINE_START).vote_verifier().clone(),
-                bed.notarization(&[0, 1, 2], 5),
-            );
+            let (keys, expected) =
+                (bed.spec.sitting().vote_verifier().clone(), bed.notarization(&[0, 1, 2], 5));
             let (sum, votes) = (VoteSum::new(&keys), [0, 1, 2].map(|voter| bed.notarize(voter, 5)));
             // Voter 0's is not known, and voter 2's has been replaced.
             for vote in [&votes[1], &votes[2], &bed.notarize(2, 6)] {

@@ -10,7 +10,7 @@ use tollway_core::{
 };
 use tollway_protocol::{Block, ChainSpec, Hash, Rules};
 
-use super::{Deriver, ENGINE_START, Standing};
+use super::{Deriver, Standing};
 use crate::{
     Host, Watch,
     chain::ChainHandle,
@@ -53,7 +53,7 @@ impl Voter {
         }
         deriver.fetch_cut(proposal.view).await;
         self.adopt(proposal.parent).await;
-        let view_timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
+        let view_timeout = view_timeout(spec.sitting().rules());
         let vote = |ballot: &Ballot, chain: &Chain| {
             ballot.vote(spec, chain, proposal, standing.now(), view_timeout)
         };

@@ -12,7 +12,7 @@ use tollway_core::{
     term::Term,
 };
 
-use super::{Consensus, ENGINE_START, view_timeout};
+use super::{Consensus, view_timeout};
 use crate::{Host, Leaders, Watch, limits::NULLIFY_RETRY, reclocked::Pace, watch::or_never};
 
 /// What passes between the engine and the watchdog.
@@ -102,14 +102,10 @@ impl Consensus {
     pub(super) async fn watch_leaders(self) {
         let (Self { voter, oversight, .. }, leaders) = (&self, Leaders::new(&self.voter.spec));
         let (host, spec, lanes) = (&voter.host, &voter.spec, &voter.lanes);
-        let validators = spec.epoch_at(ENGINE_START).validators().len();
-        let mut watchdog = Watchdog::new(
-            spec.epoch_at(ENGINE_START).rules(),
-            validators,
-            oversight.view(),
-            host.clock(),
-        );
-        let timeout = view_timeout(spec.epoch_at(ENGINE_START).rules());
+        let validators = spec.sitting().validators().len();
+        let mut watchdog =
+            Watchdog::new(spec.sitting().rules(), validators, oversight.view(), host.clock());
+        let timeout = view_timeout(spec.sitting().rules());
         let mut rest = Rest::new(timeout, validators, host.clock());
         let (mut stance, stances) = (Stance::Absent, lanes.stance_changes());
         loop {

@@ -2,12 +2,18 @@
 //!
 //! A file is named after the hash of its change. What is in it is verified, so it needs no checksum.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{Boundary, ChainSpec, Hash, SignedChange, decode, encode};
+use std::future::pending;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_runtime::Storage;
+use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Height, SignedChange, decode, encode};
+
+use super::handover::successors;
 use crate::{
-    disk::{Cache, Disk, DiskError},
+    Host, Watch,
+    disk::{self, Cache, Disk, DiskError},
     limits::MESSAGE_BYTES_MAX,
+    p2p::CommitteeLabel,
 };
 
 pub const PARTITION: &str = "epochs";
@@ -16,19 +22,72 @@ pub const PARTITION: &str = "epochs";
 enum Name {
     Change(Hash),
     Boundary(Hash),
+    Handover(Height),
+}
+
+/// What a node knows of its committee as it starts, besides the boundaries.
+#[derive(Clone, Default)]
+pub struct Saved {
+    /// Those that could follow the newest epoch.
+    pub(crate) changes: Vec<SignedChange>,
+    /// Proves the last block before the sitting committee, unless that is the first.
+    pub(crate) handover: Watch<Option<Finality>>,
+    /// The committee that a checkpoint shows to have begun.
+    pub(crate) least_committee: u64,
+    pub label: CommitteeLabel,
+}
+
+impl Saved {
+    /// Reads a node's `data/epochs` into its spec. Call it before anything asks who the validators are.
+    ///
+    /// The handovers in a `checkpoint` are added, so that retired keys cannot lead the node astray.
+    pub async fn load(
+        storage: impl Storage,
+        host: &Host,
+        spec: &ChainSpec,
+        checkpoint: Option<&ChainSpec>,
+    ) -> Self {
+        let files = Files(disk::partition(storage, PARTITION));
+        let load = async {
+            let saved = files.load(spec).await?;
+            saved.label.set(spec.sitting().committee());
+            let Some(checkpoint) = checkpoint.filter(|it| it.committees().count() > 1) else {
+                return Ok::<_, DiskError>(saved);
+            };
+            let known = spec.boundaries().count() as u32;
+            for boundary in checkpoint.boundaries() {
+                if let Err(error) = spec.extend(boundary.clone()) {
+                    host.fail(format_args!(
+                        "epochs.json and data/epochs are of different chains: {error}"
+                    ));
+                    return pending().await;
+                }
+                if boundary.signed.change.epoch > known {
+                    files.save_boundary(boundary).await?;
+                }
+            }
+            Ok(Self { least_committee: checkpoint.begun_epoch().committee(), ..saved })
+        };
+        match load.await {
+            Ok(saved) => saved,
+            Err(error) => disk::stop(host, "read data/epochs", error).await,
+        }
+    }
 }
 
 pub struct Files(pub Box<dyn Disk>);
 
 impl Files {
-    /// Adds the saved epochs to `spec`, up to the first that is missing or damaged. Returns the saved
-    /// changes that could still follow them.
-    pub async fn load(&self, spec: &ChainSpec) -> Result<Vec<SignedChange>, DiskError> {
+    /// Adds the saved epochs to `spec`, up to the first that is missing or damaged. Seats the last
+    /// committee that has taken over.
+    pub async fn load(&self, spec: &ChainSpec) -> Result<Saved, DiskError> {
+        let mut handovers = Vec::<Finality>::new();
         let (mut boundaries, mut changes) = (Vec::<Boundary>::new(), Vec::<SignedChange>::new());
         for name in self.0.names().await? {
             match decode(&name) {
                 Ok(Name::Boundary(_)) => boundaries.extend(self.read(&name).await),
                 Ok(Name::Change(_)) => changes.extend(self.read(&name).await),
+                Ok(Name::Handover(_)) => handovers.extend(self.read(&name).await),
                 Err(_) => {}
             }
         }
@@ -41,7 +100,15 @@ impl Files {
         }
         let known = spec.epochs().count() as u32;
         changes.retain(|signed| signed.change.epoch >= known);
-        Ok(changes)
+        handovers.sort_by_key(|proof| proof.header.height);
+        let seated = handovers.into_iter().rev().find_map(|it| Some((successors(spec, &it)?, it)));
+        let (epoch, handover) = seated.unzip();
+        epoch.into_iter().for_each(|epoch| spec.seat(&epoch));
+        Ok(Saved { changes, handover: Watch::new(handover), ..Saved::default() })
+    }
+
+    pub async fn save_handover(&self, proof: &Finality) -> Result<(), DiskError> {
+        self.write(Name::Handover(proof.header.height), encode(proof)).await
     }
 
     pub async fn save_change(&self, signed: &SignedChange) -> Result<(), DiskError> {

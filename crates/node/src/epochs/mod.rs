@@ -6,6 +6,7 @@
 //! - No block is given to the chain as committed until every epoch that it has recorded is known.
 
 pub mod files;
+pub mod handover;
 
 use std::{collections::BTreeMap, future::pending, sync::Arc};
 
@@ -16,7 +17,7 @@ use tollway_protocol::{
     SignedChange, Timestamp, Version, encode,
 };
 
-use self::files::Files;
+use self::files::{Files, Saved};
 use crate::{
     Host, Leaders, Priority, Watch,
     chain::ChainHandle,
@@ -28,7 +29,7 @@ use crate::{
 };
 
 const FOREIGN: &str = "data/epochs holds a change that this node's chain has not recorded: move that \
-    folder aside, and the node fetches its own chain's changes again";
+    folder and any epochs.json aside, and the node fetches its own chain's changes again";
 
 #[derive(Clone)]
 pub struct Epochs(Arc<Shared>);
@@ -38,7 +39,10 @@ struct Shared {
     spec: Arc<ChainSpec>,
     peers: Peers,
     chain: ChainHandle,
-    deriver: Deriver,
+    /// The sitting committee's.
+    deriver: Watch<Deriver>,
+    /// Proves the last block before the sitting committee, unless that is the first.
+    handover: Watch<Option<Finality>>,
     /// Locked while one is written, so that a second writer never removes a file that is relied on.
     files: Mutex<Files>,
     /// The changes on disk whose epochs have no boundary yet.
@@ -49,16 +53,15 @@ struct Shared {
 }
 
 impl Epochs {
-    /// `saved` is what [`Files::load`] returned.
     pub fn new(
         host: Host,
         peers: Peers,
         chain: ChainHandle,
         deriver: Deriver,
         files: Files,
-        saved: Vec<SignedChange>,
+        Saved { changes, handover, .. }: Saved,
     ) -> Self {
-        let saved = Watch::new(saved.into_iter().map(|signed| (signed.hash(), signed)).collect());
+        let saved = Watch::new(changes.into_iter().map(|signed| (signed.hash(), signed)).collect());
         let (spec, files) = (chain.snapshot().spec().clone(), Mutex::new(files));
         let (offered, omitted_in) = Default::default();
         Self(Arc::new(Shared {
@@ -66,7 +69,8 @@ impl Epochs {
             spec,
             peers,
             chain,
-            deriver,
+            deriver: Watch::new(deriver),
+            handover,
             files,
             saved,
             offered,
@@ -74,12 +78,24 @@ impl Epochs {
         }))
     }
 
+    pub fn hand_over(&self, deriver: Deriver) {
+        self.0.deriver.set(deriver);
+    }
+
     /// Takes a change from a client or a peer, to be recorded as soon as a leader will. One that has been
     /// recorded already, with whichever approvals, is no error.
     pub async fn offer(&self, signed: SignedChange) -> Result<(), ChangeError> {
-        let Shared { host, spec, chain, offered, .. } = &*self.0;
+        if let Some(signed) = self.verify(signed).await? {
+            self.0.offered.set(Some(signed));
+        }
+        Ok(())
+    }
+
+    /// `None` if it has been recorded already.
+    pub async fn verify(&self, signed: SignedChange) -> Result<Option<SignedChange>, ChangeError> {
+        let Shared { host, spec, chain, .. } = &*self.0;
         if spec.boundaries().any(|boundary| boundary.signed.change == signed.change) {
-            return Ok(());
+            return Ok(None);
         }
         let time = chain.snapshot().ordered().map(|header| header.time);
         if time > Some(signed.change.expires_at) {
@@ -87,8 +103,7 @@ impl Epochs {
         }
         let (spec, ended) = (spec.clone(), self.newest().clone());
         let verify = move || signed.verify(&spec, &ended).map(|()| signed);
-        offered.set(Some(host.compute(Priority::Background, verify).await?));
-        Ok(())
+        host.compute(Priority::Background, verify).await.map(Some)
     }
 
     /// The change that a leader puts in its cut for a child of `parent`.
@@ -110,7 +125,7 @@ impl Epochs {
             let epoch = spec.epochs().find(|it| it.mark().is_some_and(|mark| mark.change == hash));
             Some(epoch?.boundary()?.signed.clone())
         };
-        saved.or_else(recorded).or_else(|| deriver.change(hash))
+        saved.or_else(recorded).or_else(|| deriver.get().change(hash))
     }
 
     pub fn boundary(&self, epoch: u32) -> Option<Boundary> {
@@ -186,7 +201,7 @@ impl Epochs {
                     || time > Some(signed.change.expires_at)
             };
             offered.update(|offered| drop(offered.take_if(is_over)));
-            let (view, signed) = (finalized.lanes.view().get(), offered.get());
+            let (view, signed) = (finalized.lanes.get().view().get(), offered.get());
             let height = chain.snapshot().ordered().map(|header| header.height).unwrap_or_default();
             let debt = signed.as_ref().map(|signed| (Term::of(view), signed.change.epoch));
             if owed.map(|(debt, _)| debt) != debt {
@@ -295,7 +310,11 @@ impl Epochs {
     async fn add(&self, boundary: Boundary) {
         let Shared { host, spec, files, saved, .. } = &*self.0;
         let (epoch, first_height) = (boundary.signed.change.epoch, boundary.first_height);
-        if let Err(error) = files.lock().await.save_boundary(&boundary).await {
+        let files = files.lock().await;
+        if self.knows(boundary.mark()) {
+            return;
+        }
+        if let Err(error) = files.save_boundary(&boundary).await {
             stop(host, "save an epoch", error).await
         }
         let spec = spec.clone();

@@ -49,6 +49,8 @@ impl Lanes {
     async fn follow_commits(self, mut updates: mpsc::Receiver<Update>) {
         let Shared { host, spec, metrics, .. } = &*self.0;
         while let Some(Update { tip, commit, .. }) = updates.recv().await {
+            // An earlier committee's block lists other lanes.
+            let tip = tip.filter(|tip| tip.ordered.height >= spec.sitting().first_height());
             if let (Some(_), Some(Commit { block, .. })) = (&tip, &commit) {
                 let owed_for = host.since(self.read(|machine, _| machine.owed().since));
                 let lateness =

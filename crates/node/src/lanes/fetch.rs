@@ -20,7 +20,8 @@ use crate::{
 
 #[derive(Clone)]
 pub struct Fetcher {
-    lanes: Lanes,
+    /// The sitting committee's.
+    lanes: Watch<Lanes>,
     /// The oldest first.
     prefetched: Watch<VecDeque<Prefetched>>,
 }
@@ -51,7 +52,11 @@ impl Urgency {
 
 impl Fetcher {
     pub fn new(lanes: &Lanes) -> Self {
-        Self { lanes: lanes.clone(), prefetched: Watch::default() }
+        Self { lanes: Watch::new(lanes.clone()), prefetched: Watch::default() }
+    }
+
+    pub fn hand_over(&self, lanes: &Lanes) {
+        self.lanes.set(lanes.clone());
     }
 
     /// Starts on a block that has just been finalized, while the node is busy with earlier ones. So the
@@ -63,7 +68,7 @@ impl Fetcher {
             all.drain(..all.len().saturating_sub(limits::PREFETCHED_MAX));
         });
         let this = self.clone();
-        self.lanes.0.host.spawn("prefetch", async move {
+        self.lanes.get().0.host.unscoped().spawn("prefetch", async move {
             let compact = this.fetch_compact(hash, None, Urgency::CatchUp).await;
             this.prefetched.update(|all| match compact {
                 None => all.retain(|it| it.hash != hash),
@@ -146,7 +151,8 @@ impl Fetcher {
         header: Option<&Header>,
         urgency: Urgency,
     ) -> Option<CompactBlock> {
-        let Shared { host, peers, executor, .. } = &*self.lanes.0;
+        let lanes = self.lanes.get();
+        let Shared { host, peers, executor, .. } = &*lanes.0;
         if let Some(compact) = self.own_compact(hash).await {
             return Some(compact);
         }
@@ -174,7 +180,8 @@ impl Fetcher {
 
     /// The compact block, if this node has it anywhere.
     pub async fn own_compact(&self, hash: Hash) -> Option<CompactBlock> {
-        let Shared { executor, store, .. } = &*self.lanes.0;
+        let lanes = self.lanes.get();
+        let Shared { executor, store, .. } = &*lanes.0;
         let held = executor.chain.snapshot().get(hash).map(|it| it.valid.block.compact().clone());
         match held {
             Some(compact) => Some(compact),
@@ -184,7 +191,8 @@ impl Fetcher {
 
     /// `None` if some batch cannot be had just now, or is not what the compact block says.
     pub async fn assemble(&self, compact: CompactBlock, urgency: Urgency) -> Option<Arc<Block>> {
-        let (Shared { peers, store, .. }, hash) = (&*self.lanes.0, compact.header.hash());
+        let (lanes, hash) = (self.lanes.get(), compact.header.hash());
+        let Shared { peers, store, .. } = &*lanes.0;
         let fetch = async {
             if let Some(block) = store.block(hash).await {
                 return Some(block);
@@ -212,19 +220,30 @@ impl Fetcher {
     }
 
     pub async fn block(&self, header: &Header, urgency: Urgency) -> Option<Arc<Block>> {
-        let _hold = self.lanes.0.store.hold(header.height).await;
+        let _hold = self.lanes.get().0.store.hold(header.height).await;
         self.assemble(self.compact_of(header.hash(), Some(header), urgency).await?, urgency).await
     }
 
     /// The block, once it is in the tree.
     async fn derived(&self, hash: Hash) -> Arc<Block> {
-        self.lanes.0.executor.chain.find(|chain| Some(chain.get(hash)?.valid.block.clone())).await
+        self.lanes
+            .get()
+            .0
+            .executor
+            .chain
+            .find(|chain| Some(chain.get(hash)?.valid.block.clone()))
+            .await
     }
 
     /// By entry: the batches that came unasked. Their signatures need no check, since a quorum has voted
     /// for their digests.
     async fn in_lanes(&self, compact: &CompactBlock, urgency: Urgency) -> Vec<Option<Arc<Batch>>> {
-        let copies = self.lanes.read(|machine, _| machine.copies(compact));
+        let lanes = self.lanes.get();
+        let spec = &lanes.0.spec;
+        if spec.epoch_at(compact.header.height).committee() != spec.sitting().committee() {
+            return vec![None; compact.entries.len()];
+        }
+        let copies = lanes.read(|machine, _| machine.copies(compact));
         let is_undecoded = copies.iter().any(|copy| matches!(copy, Some(BatchCopy::Unchecked(_))));
         let digests = Vec::from_iter(compact.entries.iter().map(|entry| entry.batch));
         let decode = move || {
@@ -233,8 +252,8 @@ impl Fetcher {
         };
         match urgency {
             _ if !is_undecoded => decode(),
-            Urgency::Recent => self.lanes.0.host.compute(Priority::Vote, decode).await,
-            _ => self.lanes.0.host.compute(Priority::Intake, decode).await,
+            Urgency::Recent => self.lanes.get().0.host.compute(Priority::Vote, decode).await,
+            _ => self.lanes.get().0.host.compute(Priority::Intake, decode).await,
         }
     }
 
@@ -245,7 +264,8 @@ impl Fetcher {
         wanted: Vec<u32>,
         urgency: Urgency,
     ) -> Option<Vec<(u32, Arc<Batch>)>> {
-        let Shared { host, peers, metrics, .. } = &*self.lanes.0;
+        let lanes = self.lanes.get();
+        let Shared { host, peers, metrics, .. } = &*lanes.0;
         if let Urgency::Recent = urgency {
             metrics.event("batches_fetched");
         }

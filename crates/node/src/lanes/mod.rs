@@ -151,7 +151,10 @@ impl Lanes {
             Action::Closed(validator, proof) => {
                 self.count_closed();
                 peers.send(To::All, Channel::Gaps, encode(&Repair::Fork(proof.clone())));
-                recorder.report(validator.0, Accusation::ForkedLane(Box::new(Hex(*proof))));
+                recorder.report(
+                    peers.epoch().number_of(validator),
+                    Accusation::ForkedLane(Box::new(Hex(*proof))),
+                );
             }
             Action::StanceChanged => self.0.stance_changes.update(|count| *count += 1),
             Action::Disconnect(peer, offence) => peers.block(peer, offence),

@@ -65,3 +65,6 @@ pub const TIMED_VIEWS_MAX: usize = 16;
 
 /// A validator sends each certificate to at least so many others. Sending to fewer would save too little.
 pub const CERTIFICATE_RECEIVERS_MIN: usize = 16;
+
+/// How soon a node asks again when validators that are handing over were not ready to answer.
+pub const HANDOVER_RETRY: Duration = Duration::from_millis(20);

@@ -11,6 +11,12 @@ use std::{
 /// Followers that one node serves.
 pub const FOLLOWERS_MAX: usize = 64;
 
+/// Followers and validators that can be added while a node runs.
+pub const PEERS_ADDED_MAX: usize = 128;
+
+/// How long a validator that has left stays a peer, so that it hears of that and can pass its shares on.
+pub const LEAVER_KEPT: Duration = Duration::from_hours(1);
+
 /// Messages waiting for one peer's socket, for urgent ones and for the rest.
 pub const PEER_QUEUE_MESSAGES_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 

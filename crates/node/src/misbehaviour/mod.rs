@@ -12,10 +12,10 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tollway_protocol::{ChainSpec, ForkProof, ProofError, api::Hex};
+use tollway_protocol::{ChainSpec, Epoch, ForkProof, ProofError, api::Hex};
 
 pub(crate) use self::recorder::Recorder;
-use crate::{consensus::ENGINE_START, sync::fence::Activity};
+use crate::sync::fence::Activity;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,7 +36,7 @@ pub enum Accusation {
 impl Accusation {
     /// `None` unless the engine reports a conflict. It has not checked the signatures.
     pub(crate) fn of_votes(spec: &ChainSpec, activity: &Activity) -> Option<(u16, Self)> {
-        let voter = voter(spec, activity)?;
+        let voter = voter(spec.sitting(), activity)?;
         Some((voter, Self::ConflictingVotes(Hex(activity.encode().to_vec()))))
     }
 
@@ -47,15 +47,26 @@ impl Accusation {
         }
     }
 
-    /// The number in genesis of the validator that it convicts.
+    /// The number of the validator that it convicts.
     pub fn verify(&self, spec: &ChainSpec, rng: &mut impl CryptoRng) -> Result<u16, ProofError> {
         let bytes = match self {
             Self::ForkedLane(proof) => return proof.0.verify(spec),
             Self::ConflictingVotes(Hex(bytes)) => bytes,
         };
-        let keys = spec.epoch_at(ENGINE_START).vote_verifier();
+        let mut committees = Vec::from_iter(spec.epochs());
+        committees.dedup_by_key(|epoch| epoch.committee());
+        let verdicts = committees.into_iter().map(|epoch| Self::verify_votes(epoch, bytes, rng));
+        verdicts.reduce(Result::or).expect("genesis has a committee")
+    }
+
+    fn verify_votes(
+        epoch: &Epoch,
+        bytes: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Result<u16, ProofError> {
+        let keys = epoch.vote_verifier();
         // Decoding refuses votes of two validators or two views, and one vote given twice.
-        let activity = Activity::decode_cfg(Copying(&bytes[..]), &keys.certificate_codec_config());
+        let activity = Activity::decode_cfg(Copying(bytes), &keys.certificate_codec_config());
         let activity = activity.map_err(|_| ProofError::NoConflict)?;
         let are_signed = match &activity {
             Activity::ConflictingNotarize(votes) => votes.verify(rng, keys, &Sequential),
@@ -63,7 +74,7 @@ impl Accusation {
             Activity::NullifyFinalize(votes) => votes.verify(rng, keys, &Sequential),
             _ => return Err(ProofError::NoConflict),
         };
-        voter(spec, &activity).filter(|_| are_signed).ok_or(ProofError::Signer)
+        voter(epoch, &activity).filter(|_| are_signed).ok_or(ProofError::Signer)
     }
 
     /// One line of JSON. It starts a new line, because the runtime puts a header before it on disk.
@@ -78,13 +89,13 @@ impl Accusation {
     }
 }
 
-/// The number in genesis of the validator whose votes conflict.
-fn voter(spec: &ChainSpec, activity: &Activity) -> Option<u16> {
+/// The number of the validator whose votes conflict.
+fn voter(epoch: &Epoch, activity: &Activity) -> Option<u16> {
     let signer = match activity {
         Activity::ConflictingNotarize(votes) => votes.signer(),
         Activity::ConflictingFinalize(votes) => votes.signer(),
         Activity::NullifyFinalize(votes) => votes.signer(),
         _ => return None,
     };
-    Some(spec.epoch_at(ENGINE_START).voter(signer)?.0)
+    Some(epoch.number_of(epoch.voter(signer)?))
 }

@@ -1,5 +1,9 @@
 //! A running node, as one handle on all its parts for its gateway.
 
+mod handovers;
+mod quorum;
+mod risks;
+mod seat;
 mod start;
 mod status;
 
@@ -8,18 +12,18 @@ use std::{sync::Arc, time::SystemTime};
 use tokio::sync::mpsc;
 use tollway_core::{
     chain::{Chain, Tip, Update},
-    sync::{Join, Signed},
+    sync::Join,
 };
 use tollway_ledger::{DamagedKey, LiveIds};
 use tollway_protocol::{
-    ChainSpec, ChangeError, Epoch, Hash, Header, Height, Nonce, SecretKey, SignedChange, Survey,
+    ChainSpec, ChangeError, Epoch, Hash, Header, Height, SecretKey, SignedChange,
 };
 
+pub(crate) use self::seat::Seat;
 pub use self::start::{Setup, start};
 use crate::{
-    Host, Leaders, Watch,
+    Host, Watch,
     chain::ChainHandle,
-    consensus::{Oversight, Standing},
     epochs::Epochs,
     executor::Executor,
     history::Reader,
@@ -28,7 +32,7 @@ use crate::{
     old_blocks::OldBlocks,
     p2p::Peers,
     store::Store,
-    sync::{Finalizations, Freshness, Retention, Surveys, Witness},
+    sync::{Finalizations, Retention},
 };
 
 #[derive(Clone)]
@@ -36,36 +40,25 @@ pub struct Node {
     pub host: Host,
     pub spec: Arc<ChainSpec>,
     pub identity: SecretKey,
-    /// This node's number in genesis, unless it is a follower.
-    pub validator: Option<u16>,
     pub store: Store,
     pub(crate) old_blocks: Arc<dyn OldBlocks>,
     pub(crate) retention: Retention,
     pub history: Arc<Reader>,
+    pub(crate) seat: Watch<Arc<Seat>>,
+    handed_over_at: Watch<Option<SystemTime>>,
     pub live_ids: Arc<LiveIds>,
     /// `None` while the node is recovering or diverged.
     pub tip: Watch<Option<Arc<Tip>>>,
     pub stages: Stages,
     chain: ChainHandle,
     pub(crate) peers: Peers,
-    pub lanes: Lanes,
     executor: Executor,
     epochs: Epochs,
     /// Whether the gateway leaves its own lane alone, and forwards every transfer as a follower's does.
     pub forwards_all: Watch<bool>,
-    /// On a validator: no block that it saw committed before this start is of a later view.
-    pub(crate) earlier_view: Watch<Option<u64>>,
     /// Why the validator would not begin a chain even with consent.
     pub(crate) objection_to_begin: Watch<Option<String>>,
-    leaders: Leaders,
-    oversight: Oversight,
-    standing: Standing,
-    freshness: Freshness,
-    surveys: Surveys,
     finalized: Finalizations,
-    witness: Witness,
-    /// A vote that it had sent before this start, and that its `data` lacked.
-    lost_vote: Option<Signed>,
     may_begin: Watch<bool>,
     join: Watch<Join>,
     is_behind: Watch<bool>,
@@ -78,6 +71,25 @@ fn ordered_height(chain: &Chain, store: &Store) -> Height {
 }
 
 impl Node {
+    pub(crate) fn seat(&self) -> Arc<Seat> {
+        self.seat.get()
+    }
+
+    /// This node's number as a validator, unless it is a follower.
+    pub fn validator(&self) -> Option<u16> {
+        self.seat.read(|seat| seat.validator)
+    }
+
+    /// The sitting committee's.
+    pub fn lanes(&self) -> Lanes {
+        self.seat.read(|seat| seat.lanes.clone())
+    }
+
+    /// Waits until the node works with a later committee than this, and returns its number.
+    pub async fn committee_after(&self, committee: u64) -> u64 {
+        self.seat.find(|seat| Some(seat.epoch().committee()).filter(|&it| it > committee)).await
+    }
+
     /// The commit stream, starting with the present tip. Its reader must keep up with it.
     pub fn updates(&self) -> mpsc::Receiver<Update> {
         self.chain.subscribe()
@@ -102,41 +114,6 @@ impl Node {
         self.chain.clone()
     }
 
-    /// An answer from this height or later is fresh for a read that began before the call.
-    pub async fn fresh_height(&self) -> Option<Height> {
-        self.freshness.height().await.filter(|_| !self.is_halted())
-    }
-
-    /// No block above this had a certificate before the call. It takes a round trip to a quorum.
-    pub async fn certified_bound(&self) -> Option<Height> {
-        self.freshness.bound().await.filter(|_| !self.is_halted())
-    }
-
-    /// The same, for a caller that is in no hurry.
-    pub(crate) async fn unhurried_bound(&self) -> Option<Height> {
-        self.freshness.unhurried_bound().await.filter(|_| !self.is_halted())
-    }
-
-    /// A looser bound, at once. It rests on this node's clock, so no answer may rest on it.
-    pub fn promised_bound(&self) -> Option<Height> {
-        self.freshness.promised_bound()
-    }
-
-    /// The same bound with the quorum's signatures, for the client that drew `nonce`.
-    pub async fn survey(&self, nonce: Nonce) -> Option<Survey> {
-        self.surveys.survey(nonce).await.filter(|_| !self.is_halted())
-    }
-
-    /// How far a quorum had lately committed, at once. `None` if the node is out of touch with one.
-    pub fn quorum_height(&self) -> Option<Height> {
-        self.freshness.quorum_height().filter(|_| !self.is_halted())
-    }
-
-    /// How many validators have lately answered this node that their votes count, itself included.
-    pub fn validators_voting(&self) -> usize {
-        self.freshness.voters()
-    }
-
     /// Whether the node has met a conflicting chain. If so it only serves the blocks that it has.
     pub fn is_halted(&self) -> bool {
         self.finalized.conflicts.is_halted()
@@ -144,24 +121,27 @@ impl Node {
 
     /// Whether this is a validator that knows of no block, and has no consent to make the first.
     pub fn waits_to_begin(&self) -> bool {
-        let has_begun = self.knows_a_block() || self.lost_vote.is_some();
-        self.validator.is_some() && !self.may_begin.get() && !has_begun
+        let has_begun = self.knows_a_block() || self.seat().lost_vote.is_some();
+        self.validator().is_some() && !self.may_begin.get() && !has_begun
     }
 
     /// The view of a vote that its `data` lacked at the start, until the others have gone beyond it.
     pub fn lost_view(&self) -> Option<u64> {
         let is_fenced = matches!(self.join.get(), Join::Asking | Join::Fenced(_));
-        self.lost_vote.filter(|_| is_fenced).map(|vote| vote.view)
+        self.seat().lost_vote.filter(|_| is_fenced).map(|vote| vote.view)
     }
 
     /// Whether the node has seen proof that some block is committed, or its operator has chosen one.
     pub fn knows_a_block(&self) -> bool {
-        self.finalized.view() > 0 || self.finalized.conflicts.choice.is_some()
+        self.finalized.view() > 0 || self.finalized.conflicts.choice().is_some()
     }
 
     /// Whether the operator has chosen a chain, and no block is known to follow the chosen one.
     fn waits_for_choice(&self) -> bool {
-        self.finalized.conflicts.choice.is_some_and(|choice| self.finalized.view() < choice.view())
+        self.finalized
+            .conflicts
+            .choice()
+            .is_some_and(|choice| self.finalized.view() < choice.view())
     }
 
     /// Lets the validator begin from genesis, unless some node proves that the chain has begun.
@@ -198,12 +178,12 @@ impl Node {
 
     /// When the oldest work that the leader owes became owed, by the clock that never jumps.
     pub fn owed_since(&self) -> SystemTime {
-        let since = self.lanes.read(|lanes, _| lanes.owed().since);
-        self.oversight.report.get().beat_at.map_or(since, |beat_at| beat_at.min(since))
+        let since = self.lanes().read(|lanes, _| lanes.owed().since);
+        self.seat().oversight.report.get().beat_at.map_or(since, |beat_at| beat_at.min(since))
     }
 
     /// When the leader's first cut was due, by the same clock.
     pub fn leads_from(&self) -> Option<SystemTime> {
-        self.oversight.report.read(|report| report.leads_from)
+        self.seat().oversight.report.read(|report| report.leads_from)
     }
 }

@@ -11,31 +11,31 @@ use tollway_core::{
 use tollway_ledger::{GenesisKeys, LiveIds};
 use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
 
-use super::{Node, ordered_height};
+use super::{Node, handovers::Handovers, seat::Seats};
 use crate::{
-    Host, Leaders, Runtime, Watch,
+    Host, Runtime, SavedEpochs, Watch,
     chain::ChainHandle,
-    consensus::{Consensus, Deriver, ENGINE_START, Oversight, Proposer, Standing, Voter},
     disk,
-    epochs::{self, Epochs, files::Files},
+    epochs::{self, Epochs, files::Files, handover::choice_after},
     executor::Executor,
     history::{self, Reader, Shelves},
-    lanes::{Fetcher, Lanes},
+    lanes::Fetcher,
     limits,
     metrics::Metrics,
     misbehaviour::Recorder,
     p2p::{Link, Peers},
     store::Store,
     sync::{
-        Backfill, BlockSource, Committer, Conflicts, Finalizations, Freshness, Joiner, Journal,
-        Proofs, Resumer, Retention, Server, Snapshots, Surveys, Syncer, Upkeep, Witness,
-        stop_if_abandoned,
+        Backfill, BlockSource, Committer, Conflicts, Finalizations, Proofs, Retention, Server,
+        Snapshots, Syncer, Upkeep, stop_if_abandoned,
     },
 };
 
 pub struct Setup {
     /// The node adds epochs to it, so no other node may share it.
     pub spec: Arc<ChainSpec>,
+    /// What was loaded into the spec.
+    pub epochs: SavedEpochs,
     pub secret: ValidatorSecret,
     /// The first accounts' keys, which have been compared with genesis.
     pub genesis_keys: GenesisKeys,
@@ -70,13 +70,10 @@ pub struct Setup {
 pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Setup) -> Node {
     let spec = setup.spec.clone();
     let epoch_files = Files(disk::partition(context.child("epochs"), epochs::files::PARTITION));
-    let saved_changes = match epoch_files.load(&spec).await {
-        Ok(changes) => changes,
-        Err(error) => disk::stop(&host, "read data/epochs", error).await,
-    };
     let identity = setup.secret.identity.clone();
     let me = link.directory.peer_with_identity(&identity.public()).expect("a node lists itself");
-    let peers = Peers::start(host.clone(), link, me, &spec);
+    let peers = Peers::start(host.clone(), setup.epochs.label.apply(link), me, &spec);
+    setup.epochs.label.charge_through(&peers);
     let metrics = Metrics::new(&host);
 
     let log =
@@ -94,11 +91,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let store = log.start().await;
     if let Some(choice) = setup.choice {
         let folder = |name| disk::partition(context.child("choice"), name);
-        stop_if_abandoned(choice, &host, &spec, &store, &snapshots, folder).await;
+        let handover = setup.epochs.handover.get().map(|last| last.header);
+        stop_if_abandoned(choice, &host, &spec, &store, &snapshots, handover, folder).await;
     }
-    let mut journal = Journal::inspect(context.child("inspect"), &host, &spec, me).await;
-    let lost_vote =
-        journal.compare_with(setup.last_vote.get()).filter(|_| !journal.is_unreadable());
 
     let live_ids = Arc::new(LiveIds::default());
     let chain = Chain::new(spec.clone(), live_ids.clone());
@@ -106,109 +101,66 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone());
     let recorder =
         Recorder::start(context.child("misbehaviour"), host.clone(), spec.clone(), metrics.clone());
-    let lanes = Lanes::start(
-        host.clone(),
-        spec.clone(),
-        peers.clone(),
-        store.clone(),
-        executor.clone(),
-        metrics.clone(),
-        recorder.clone(),
-    );
-    let fetcher = Fetcher::new(&lanes);
+    let seats = Seats {
+        host: host.clone(),
+        setup,
+        peers: peers.clone(),
+        store: store.clone(),
+        snapshots: snapshots.clone(),
+        executor: executor.clone(),
+        metrics: metrics.clone(),
+        recorder,
+    };
+    let (opened, setup) =
+        (seats.open(context.child("inspect"), spec.sitting()).await, &seats.setup);
+    let fetcher = Fetcher::new(&opened.lanes);
     let folder = |name| disk::partition(context.child("conflicts"), name);
     let conflicts =
         Conflicts::start(folder, &host, &spec, &peers, &store, &chain, setup.choice).await;
+    conflicts
+        .handover
+        .set(setup.epochs.handover.get().map(|last| choice_after(&spec, &last.header)));
+    conflicts.least_committee.set(setup.epochs.least_committee);
     conflicts.disown_foreign(&snapshots).await;
-    let latest = conflicts.finalized.clone();
-    let finalized = Finalizations { latest, lanes: lanes.clone(), conflicts: conflicts.clone() };
-    let committed = {
-        let (chain, store, conflicts) = (chain.clone(), store.clone(), conflicts.clone());
-        move || (!conflicts.is_halted()).then(|| ordered_height(&chain.snapshot(), &store))
-    };
-    let freshness = Freshness::new(host.clone(), peers.clone(), spec.clone(), committed);
-    let surveys = Surveys {
-        host: host.clone(),
-        peers: peers.clone(),
-        spec: spec.clone(),
-        identity: identity.clone(),
-        freshness: freshness.clone(),
-        waiting: Watch::default(),
-    };
-    let witness = Witness::new(spec.clone(), &journal);
-    // What the disk proves has to be known before this node reports on votes, or asks others to.
-    let proofs = [conflicts.own_finality(Height(u64::MAX)).await, snapshots.newest_finality()];
-    for proof in proofs.iter().flatten().filter(|proof| proof.verify(&spec).is_ok()) {
-        witness.saw(&proof.finalization);
-        proof.decode_finalization(&spec).iter().for_each(|it| finalized.learn(it));
-    }
-    let signer = spec.epoch_at(ENGINE_START).vote_signer(&setup.secret);
-    let deriver = Deriver::start(
-        host.clone(),
-        spec.clone(),
-        chain.clone(),
-        lanes.clone(),
-        peers.clone(),
-        metrics.clone(),
-    );
+    let (latest, lanes) = (conflicts.finalized.clone(), Watch::new(opened.lanes.clone()));
+    let finalized = Finalizations { latest, lanes, conflicts: conflicts.clone() };
     let epochs = Epochs::new(
         host.clone(),
         peers.clone(),
         chain.clone(),
-        deriver.clone(),
+        opened.deriver.clone(),
         epoch_files,
-        saved_changes,
+        setup.epochs.clone(),
     );
+    let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
+    let (seat, journal) = seats.finish(opened, &source, &finalized, None).await;
+    let BlockSource { spec, peers, store, chain, fetcher, conflicts, .. } = source.clone();
     let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelves);
-    history::start(&history, &fetcher, &chain, &setup);
+    history::start(&history, &fetcher, &chain, setup);
     let node = Node {
         epochs: epochs.clone(),
         host: host.clone(),
         spec: spec.clone(),
         identity,
-        validator: peers.index_of(me).filter(|_| signer.is_some()).map(|index| index.0),
         store: store.clone(),
+        seat: Watch::new(seat),
         old_blocks: Arc::new(history.clone()),
         retention,
         history: history.clone(),
+        handed_over_at: Watch::default(),
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),
         stages: metrics.stages.clone(),
         chain: chain.clone(),
         peers: peers.clone(),
-        lanes: lanes.clone(),
         executor: executor.clone(),
         forwards_all: Watch::default(),
-        earlier_view: Watch::default(),
-        leaders: Leaders::new(&spec),
-        oversight: Oversight::default(),
-        standing: Standing::new(host.clone(), chain.clone(), freshness.clone(), store.disk_waits()),
-        freshness: freshness.clone(),
-        surveys: surveys.clone(),
         finalized: finalized.clone(),
-        witness: witness.clone(),
-        lost_vote,
         objection_to_begin: Watch::default(),
         may_begin: Watch::new(setup.may_begin),
         join: Watch::default(),
         is_behind: Watch::default(),
     };
-    let voter = Voter {
-        saving: Watch::default(),
-        unclaimed: Watch::default(),
-        host: host.clone(),
-        spec: spec.clone(),
-        chain: chain.clone(),
-        lanes,
-        deriver: deriver.clone(),
-        epochs: epochs.clone(),
-        fetcher: fetcher.clone(),
-        store: store.clone(),
-        finalized: finalized.clone(),
-        standing: node.standing.clone(),
-        metrics: metrics.clone(),
-    };
-    let source = BlockSource { host: host.clone(), spec, peers, store, fetcher, chain, conflicts };
 
     let interval = setup.snapshot_interval.max(1);
     let burn = Duration::from_micros(node.epoch().rules().burn_us);
@@ -220,83 +172,36 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
             source.clone(),
             epochs.clone(),
             live_ids,
-            node.standing.disk_waits.clone(),
+            store.disk_waits(),
             setup.first_height,
         ),
         catch_up: CatchUp::new(interval, burn / host.parallelism().max(1) as u32),
-        genesis_keys: setup.genesis_keys,
-        genesis_balances: setup.genesis_balances,
+        genesis_keys: setup.genesis_keys.clone(),
+        genesis_balances: setup.genesis_balances.clone(),
         is_behind: node.is_behind.clone(),
         metrics: metrics.clone(),
         view: 0,
         fetch: None,
     };
-    let resumer = Resumer {
-        source: source.clone(),
-        finalized: finalized.clone(),
-        witness: witness.clone(),
-        signer: signer.clone(),
-        vote: Watch::default(),
-    };
     let server = Server {
         source: source.clone(),
         snapshots: snapshots.clone(),
-        resumer: resumer.clone(),
-        deriver,
-        surveys,
-        epochs: epochs.clone(),
+        seat: node.seat.clone(),
+        epochs,
         history: history.clone(),
         write_sets: executor.write_sets.clone(),
     };
     let retention = node.retention.clone();
     let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };
-    host.spawn("serve", server.run(witness.clone(), freshness.clone()));
-    host.spawn("freshness", freshness.clone().run(node.chain.clone()));
-    host.spawn("epochs", epochs.run(finalized.clone()));
+    host.spawn("serve", server.run());
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.snapshot_and_prune(interval));
     host.spawn("backfill", Backfill { source: source.clone(), retention, history }.run());
     let lineage = source.conflicts.lineage.clone();
-    let BlockSource { spec, peers, store, chain, .. } = source.clone();
     host.spawn("proofs", Proofs { host: host.clone(), spec, peers, store }.run(chain));
-
-    let consensus = Consensus {
-        proposer: Proposer {
-            voter: voter.clone(),
-            executor,
-            oversight: node.oversight.clone(),
-            me: node.peers.index_of(me),
-        },
-        voter,
-        peers: node.peers.clone(),
-        freshness: freshness.clone(),
-        witness: witness.clone(),
-        last_vote: setup.last_vote,
-        recorder,
-        oversight: node.oversight.clone(),
-    };
-    let engine = context.child("engine");
-    let start_engine = signer.map(|signer| {
-        move |floor, guard, certificates| {
-            consensus.start_engine(engine, signer, floor, guard, certificates)
-        }
-    });
-    let (may_begin, stage) = (node.may_begin.clone(), node.join.clone());
-    let earlier_view = node.earlier_view.clone();
-    let joiner = Joiner {
-        source,
-        finalized,
-        freshness,
-        witness,
-        resumer,
-        may_begin,
-        stage,
-        is_behind: node.is_behind.clone(),
-        earlier_view,
-    };
-    host.spawn("join", joiner.run(context, journal, start_engine));
+    host.spawn("join", Handovers { node: node.clone(), seats, source }.run(context, journal));
     host.spawn("show_voting", node.clone().show_voting(metrics));
-    if node.validator.is_none() {
+    if node.validator().is_none() {
         // A follower is where backups are restored, and it would serve them as soon as this returns.
         host.timeout(limits::INFORMED_WAIT, lineage.until_one_chain()).await;
     }

@@ -7,16 +7,17 @@ use tollway_core::{
     term::Term,
 };
 use tollway_ledger::State;
-use tollway_protocol::{Height, ValidatorIndex, api};
+use tollway_protocol::{Height, ValidatorIndex, Version, api};
 
-use super::{Node, ordered_height};
+use super::{Node, Seat, ordered_height};
 use crate::{limits, metrics::Metrics};
 
 impl Node {
     /// `pending` is left at 0: only the gateway knows it.
     pub fn status(&self) -> api::Status {
-        let Self { chain, peers, lanes, .. } = self;
-        let chain = chain.snapshot();
+        let (seat, chain) = (self.seat(), self.chain.snapshot());
+        let Seat { peers, lanes, leaders, oversight, .. } = &*seat;
+        let number = |place| seat.epoch().number_of(place);
         let (executed, settled) = (chain.executed().map(State::height), chain.settled_height());
         let load = lanes.read(|machine, now| machine.load(now));
         let ordered = ordered_height(&chain, &self.store);
@@ -25,7 +26,12 @@ impl Node {
         let describe = |(validator, peer): (ValidatorIndex, _)| {
             let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
             api::Peer {
-                validator: validator.0,
+                validator: number(validator),
+                newest_protocol_version: if peer == peers.me() {
+                    Some(Version::NEWEST)
+                } else {
+                    peers.directory().newest_version(peer)
+                },
                 silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
                 executed_height: executed
                     .filter(|_| peer == peers.me())
@@ -33,17 +39,18 @@ impl Node {
             }
         };
         let gaps = self.retention.gaps().into_iter().take(limits::GAPS_SHOWN_MAX);
-        let (view, report) = (lanes.view().get(), self.oversight.report.get());
+        let (view, report) = (lanes.view().get(), oversight.report.get());
         let describe_ending = |ending: &Ending| api::Eviction {
             term: ending.term.0,
-            leader: self.leaders.of_term(ending.term).0,
+            leader: number(leaders.of_term(ending.term)),
             time_ms: now.minus(self.host.since(ending.at)),
             reason: ending.cause.to_string(),
         };
         api::Status {
             network: self.spec.id(),
             version: Some(crate::VERSION.to_owned()),
-            validator: self.validator,
+            protocol_version: Some(self.spec.version_at(ordered.next())),
+            validator: seat.validator,
             ordered_height: ordered,
             executed_height: executed.unwrap_or_default(),
             settled_height: settled.unwrap_or_default(),
@@ -60,7 +67,7 @@ impl Node {
             backlog: load.own + load.others,
             budget: load.budget,
             term: Term::of(view).0,
-            leaders: self.leaders.from(view).take(3).map(|leader| leader.0).collect(),
+            leaders: leaders.from(view).take(3).map(number).collect(),
             leader_bound_ms: report.bound.map(|bound| bound.as_millis() as u64),
             evictions: report.endings.iter().map(describe_ending).collect(),
             peers: (0..).map(ValidatorIndex).zip(peers.validators()).map(describe).collect(),
@@ -70,28 +77,33 @@ impl Node {
     /// `ordered` counts a commit that is in the store and not yet in `chain`.
     fn condition(&self, chain: &Chain, ordered: Height) -> Condition {
         let executed = chain.executed().map(State::height).unwrap_or_default();
-        let view = self.finalized.view();
+        let (view, seat) = (self.finalized.view(), self.seat());
         Condition {
-            is_validator: self.validator.is_some(),
+            is_validator: seat.validator.is_some(),
             is_halted: self.is_halted(),
             waits_for_choice: self.waits_for_choice(),
             waits_to_begin: self.waits_to_begin(),
             has_old_data: self.lost_view().is_some(),
-            has_lost_votes: self.witness.has_lost_votes(),
+            has_lost_votes: seat.witness.has_lost_votes(),
             has_latest_block: view > 0 && chain.ordered_view() >= Some(view),
             sync: chain.status().clone(),
             join: self.join.get(),
             is_behind: self.is_behind.get(),
             unexecuted_blocks: ordered.above(executed),
             k: self.spec.k(),
-            hindrance: self.standing.hindrance(),
-            is_cut_off: self.standing.is_cut_off(),
+            hindrance: seat.standing.hindrance(),
+            is_cut_off: seat.standing.is_cut_off(),
         }
+    }
+
+    fn is_handing_over(&self) -> bool {
+        self.finalized.conflicts.choice().is_some_and(|choice| choice.handover_view.is_some())
     }
 
     fn describe(&self, activity: Activity) -> String {
         match activity {
             Activity::Halted => "halted".into(),
+            Activity::WaitingForChoice if self.is_handing_over() => "waiting for a quorum of the new validators".into(),
             Activity::WaitingForChoice => "waiting for a quorum to sign the same `choice`".into(),
             Activity::WaitingToBegin => match self.objection_to_begin.get() {
                 Some(reason) => format!("it will not begin a chain: {reason}"),
@@ -124,15 +136,16 @@ impl Node {
 
     pub(super) async fn show_voting(self, metrics: Metrics) {
         loop {
-            let chain = self.chain.snapshot();
+            let (seat, chain) = (self.seat(), self.chain.snapshot());
             let condition = self.condition(&chain, ordered_height(&chain, &self.store));
             let is_voting = condition.is_voting();
             drop(chain);
-            self.freshness.is_voting.set(is_voting);
+            seat.freshness.is_voting.set(is_voting);
             metrics.voting.set(is_voting.into());
-            let clock_behind = self.standing.clock_behind().unwrap_or_default();
+            let clock_behind = seat.standing.clock_behind().unwrap_or_default();
             metrics.clock_behind_ms.set(clock_behind.as_millis() as i64);
-            metrics.leader.set(self.leaders.of(self.lanes.view().get()).0.into());
+            let leader = seat.leaders.of(seat.lanes.view().get());
+            metrics.leader.set(seat.epoch().number_of(leader).into());
             metrics.in_touch.set(self.quorum_height().is_some().into());
             self.host.sleep(self.epoch().rules().block_interval()).await;
         }

@@ -7,7 +7,7 @@
 use std::{future::ready, sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc};
 use tollway_core::lanes::LaneLimits;
 use tollway_protocol::limits::TRANSFER_BYTES_MAX;
@@ -24,20 +24,24 @@ pub struct Inbound {
 }
 
 struct Peer {
-    rate: RateLimit,
-    lanes_rate: RateLimit,
+    rates: RwLock<Rates>,
     blocked_until: Mutex<SystemTime>,
 }
 
-impl Inbound {
-    pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, lanes: LaneLimits) -> Self {
+struct Rates {
+    rate: RateLimit,
+    lanes_rate: RateLimit,
+}
+
+impl Rates {
+    fn new(host: &Host, lanes: LaneLimits) -> Self {
         let (total, burst) = (limits::UNASKED_BYTES_A_SECOND, limits::UNASKED_BURST_BYTES);
         let windows =
             limits::LANES_WINDOWS_MAX as usize * lanes.window as usize * TRANSFER_BYTES_MAX;
         let messages = limits::LANES_MESSAGES_A_TICK_MAX as usize * limits::MESSAGE_COST_BYTES;
         let lanes_bytes_a_second = windows as f64 / lanes.interval.as_secs_f64()
             + messages as f64 / lanes.tick().as_secs_f64();
-        let peer = |_| Peer {
+        Self {
             rate: RateLimit::new(host.clone(), total, lanes.lanes as usize, burst),
             lanes_rate: RateLimit::new(
                 host.clone(),
@@ -45,9 +49,23 @@ impl Inbound {
                 1,
                 burst + windows,
             ),
+        }
+    }
+}
+
+impl Inbound {
+    pub fn new(host: Host, outbox: Arc<dyn Outbox>, peers: usize, lanes: LaneLimits) -> Self {
+        let peer = |_| Peer {
+            rates: RwLock::new(Rates::new(&host, lanes)),
             blocked_until: Mutex::new(SystemTime::UNIX_EPOCH),
         };
         Self { peers: (0..peers).map(peer).collect(), host, outbox }
+    }
+
+    /// Gives every peer the rates of a committee, and returns what screens its channels with `host`.
+    pub fn for_committee(&self, host: Host, lanes: LaneLimits) -> Self {
+        self.peers.iter().for_each(|peer| *peer.rates.write() = Rates::new(&self.host, lanes));
+        Self { host, ..self.clone() }
     }
 
     /// The messages of `inbox` that are within their sender's bounds.
@@ -67,7 +85,7 @@ impl Inbound {
 
     /// Counts a message of this length against the peer's rate limit. Returns whether it fitted.
     pub fn charge(&self, peer: PeerId, bytes: usize) -> bool {
-        self.charge_to(&self.peers[peer.index()].rate, peer, bytes)
+        self.charge_to(&self.peers[peer.index()].rates.read().rate, peer, bytes)
     }
 
     fn charge_to(&self, rate: &RateLimit, peer: PeerId, bytes: usize) -> bool {
@@ -94,7 +112,7 @@ impl Inbound {
         self.host.clock() < *self.peers[peer.index()].blocked_until.lock()
     }
 
-    fn admits(&self, peer: PeerId, channel: Channel, bytes: usize) -> bool {
+    pub fn admits(&self, peer: PeerId, channel: Channel, bytes: usize) -> bool {
         if bytes > channel.message_bytes_max() {
             self.block(peer, "a message too long for its channel");
         }
@@ -102,7 +120,7 @@ impl Inbound {
             // Their reader charges for those that were not asked for.
             Channel::Responses => !self.is_blocked(peer),
             _ if channel.is_for_lanes() => {
-                self.charge_to(&self.peers[peer.index()].lanes_rate, peer, bytes)
+                self.charge_to(&self.peers[peer.index()].rates.read().lanes_rate, peer, bytes)
             }
             _ => self.charge(peer, bytes),
         }

@@ -2,20 +2,18 @@
 //!
 //! A [`Link`] is a plain value, so whoever starts a node can put something in between.
 
-use std::{collections::HashMap, num::NonZeroU32, sync::Arc};
+use std::{num::NonZeroU32, sync::Arc};
 
 use bytes::Bytes;
-use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::ed25519;
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_runtime::Quota;
 use futures::{StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 pub use tollway_core::PeerId;
-use tollway_core::Roster;
-use tollway_protocol::{ChainSpec, Epoch, Height, PublicKey, Validator, limits::CHANGE_BYTES_MAX};
+use tollway_protocol::limits::CHANGE_BYTES_MAX;
 
-use super::unsent::BoundedOutbox;
+use super::{Directory, unsent::BoundedOutbox};
 use crate::limits;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,6 +94,21 @@ impl Channel {
         }
     }
 
+    /// Whether its messages mean something only among one committee. Each committee then reads it afresh.
+    pub(super) fn is_for_one_committee(self) -> bool {
+        match self {
+            Self::Votes
+            | Self::Certificates
+            | Self::Repairs
+            | Self::Cuts
+            | Self::Frames
+            | Self::Gaps
+            | Self::Entered
+            | Self::SealedVotes => true,
+            Self::Forwards | Self::Requests | Self::Responses => false,
+        }
+    }
+
     /// Whether it carries transfers that are not ordered yet.
     pub(super) fn is_for_lanes(self) -> bool {
         matches!(self, Self::Frames | Self::Gaps | Self::Forwards)
@@ -134,54 +147,6 @@ pub struct Link {
     pub inboxes: [Inbox; Channel::ALL.len()],
 }
 
-/// Every node that this one may talk to.
-#[derive(Clone)]
-pub struct Directory {
-    keys: Arc<[ed25519::PublicKey]>,
-    peers: Arc<HashMap<ed25519::PublicKey, PeerId>>,
-}
-
-impl Directory {
-    /// A follower lists itself among `followers`. `None` if one of them is not a valid key.
-    pub fn new(spec: &ChainSpec, followers: &[PublicKey]) -> Option<Self> {
-        let identities =
-            spec.epoch_at(Height::GENESIS).validators().iter().map(|validator| &validator.identity);
-        let keys = identities.chain(followers).map(transport_key).collect::<Option<Arc<[_]>>>()?;
-        let peers = keys.iter().cloned().zip((0..).map(PeerId)).collect();
-        Some(Self { keys, peers: Arc::new(peers) })
-    }
-
-    /// By [`PeerId`].
-    pub fn keys(&self) -> &[ed25519::PublicKey] {
-        &self.keys
-    }
-
-    pub fn peer(&self, key: &ed25519::PublicKey) -> Option<PeerId> {
-        self.peers.get(key).copied()
-    }
-
-    /// # Panics
-    /// If one of the epoch's validators is not listed.
-    pub fn roster(&self, epoch: &Epoch) -> Roster {
-        let peer = |validator: &Validator| {
-            self.peer_with_identity(&validator.identity).expect("every validator is listed")
-        };
-        Roster::new(epoch.validators().iter().map(peer), self.keys.len())
-    }
-
-    pub fn identity_of(&self, peer: PeerId) -> PublicKey {
-        PublicKey(self.keys[peer.index()].as_ref().try_into().expect("both are Ed25519 keys"))
-    }
-
-    pub fn peer_with_identity(&self, identity: &PublicKey) -> Option<PeerId> {
-        self.peer(&transport_key(identity)?)
-    }
-}
-
-fn transport_key(identity: &PublicKey) -> Option<ed25519::PublicKey> {
-    DecodeExt::decode(Copying(&identity.0[..])).ok()
-}
-
 /// Makes a [`Link`] of a Commonware network's channels, given in the order of [`Channel::ALL`].
 pub fn bridge<S, R, B>(
     directory: Directory,
@@ -206,7 +171,7 @@ where
         known.fuse().boxed()
     });
     let outbox = Transport { directory: directory.clone(), senders, blocker: Mutex::new(blocker) };
-    let outbox = BoundedOutbox::new(outbox, directory.keys().len());
+    let outbox = BoundedOutbox::new(outbox, directory.keys().len()).growing_with(&directory);
     Link { directory, outbox: Arc::new(outbox), inboxes }
 }
 
@@ -226,7 +191,7 @@ where
         if bytes.len() > limits::MESSAGE_BYTES_MAX {
             return;
         }
-        let key = |peer: PeerId| self.directory.keys[peer.index()].clone();
+        let key = |peer: PeerId| self.directory.key(peer).expect("every peer is listed");
         let recipients = match to {
             To::All => Recipients::All,
             To::One(peer) => Recipients::One(key(peer)),
@@ -237,6 +202,6 @@ where
     }
 
     fn block(&self, peer: PeerId) {
-        self.blocker.lock().block(self.directory.keys[peer.index()].clone());
+        self.blocker.lock().block(self.directory.key(peer).expect("every peer is listed"));
     }
 }

@@ -98,9 +98,23 @@ pub enum Request {
         offset: u32,
         length: u32,
     },
+    /// The last block before the peer's committee, if that is a later one than this.
+    Handover(u64),
 }
 
 impl Request {
+    /// Whether the answer holds only if both nodes work with the same committee.
+    pub fn is_for_one_committee(&self) -> bool {
+        matches!(
+            self,
+            Self::VoteReport
+                | Self::EnteredView
+                | Self::Progress
+                | Self::SignedHeight(_)
+                | Self::Cut(_)
+        )
+    }
+
     /// The height at which the answer is read from the block log, if the request names one.
     pub fn height(&self) -> Option<Height> {
         match self {
@@ -142,6 +156,7 @@ impl Request {
             | Self::Holdings
             | Self::ManifestHash(..)
             | Self::Choice
+            | Self::Handover(_)
             | Self::Record(_) => limits::ROUTINE_ANSWER_BYTES_MAX,
         }
     }

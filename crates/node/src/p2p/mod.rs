@@ -1,5 +1,7 @@
 //! Talking to other nodes: one-way messages, and requests that expect an answer.
 
+mod committees;
+mod directory;
 mod download;
 mod fetch;
 mod inbound;
@@ -11,42 +13,69 @@ mod unsent;
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, oneshot};
 use tollway_core::{Roster, lanes::LaneLimits};
-use tollway_protocol::{ChainSpec, Epoch, Height, Timestamp, ValidatorIndex, decode, encode};
+use tollway_protocol::{ChainSpec, Epoch, Timestamp, ValidatorIndex, decode, encode};
 
+pub use self::{
+    committees::CommitteeLabel,
+    directory::Directory,
+    fetch::Urgency,
+    link::{Channel, Inbox, Link, Outbox, PeerId, To, bridge},
+    message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
+    rate_limit::RateLimit,
+};
 use self::{
     download::Downloads,
     fetch::Conduct,
     inbound::Inbound,
     unanswered::{Asked, Unanswered},
 };
-pub use self::{
-    fetch::Urgency,
-    link::{Channel, Directory, Inbox, Link, Outbox, PeerId, To, bridge},
-    message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
-    rate_limit::RateLimit,
-};
 use crate::{Host, limits};
 
+/// It follows the node from one committee to the next, unless it came from [`Self::seat`].
 #[derive(Clone)]
-pub struct Peers(Arc<Shared>);
+pub struct Peers(Arc<Shared>, Option<Arc<Seated>>);
+
+/// One committee. Each links to the next that this node works with.
+struct Members {
+    epoch: Arc<Epoch>,
+    roster: Roster,
+    next: OnceLock<Arc<Members>>,
+}
+
+struct Seated {
+    host: Host,
+    members: Arc<Members>,
+    inboxes: Mutex<Vec<Option<Inbox>>>,
+}
+
+impl Members {
+    fn new(directory: &Directory, epoch: &Arc<Epoch>) -> Arc<Self> {
+        Arc::new(Self {
+            epoch: epoch.clone(),
+            roster: directory.roster(epoch),
+            next: OnceLock::new(),
+        })
+    }
+}
 
 struct Shared {
     host: Host,
     me: PeerId,
-    epoch: Arc<Epoch>,
-    roster: Roster,
+    first_members: Arc<Members>,
+    /// The channels that each committee reads in its turn.
+    passed_on: Vec<Option<Arc<Mutex<Inbox>>>>,
     directory: Directory,
     outbox: Arc<dyn Outbox>,
     inbound: Inbound,
@@ -61,10 +90,10 @@ struct Shared {
 
 impl Peers {
     pub fn start(host: Host, link: Link, me: PeerId, spec: &ChainSpec) -> Self {
-        // A directory lists the validators of genesis.
-        let epoch = spec.epoch_at(Height::GENESIS).clone();
+        let epoch = spec.sitting();
         let Link { directory, outbox, inboxes } = link;
-        let last_heard_ms: Arc<[_]> = directory.keys().iter().map(|_| AtomicU64::new(0)).collect();
+        let last_heard_ms: Arc<[_]> =
+            (0..directory.capacity()).map(|_| AtomicU64::new(0)).collect();
         let received = host.metric("received_bytes", "Bytes from peers", <Counter>::default());
         let inbound = Inbound::new(
             host.clone(),
@@ -79,28 +108,60 @@ impl Peers {
                 received.inc_by(bytes.len() as u64);
                 last_heard_ms[peer.index()].store(host.now().0, Relaxed);
             };
-            Some(inbound.screen(channel, inbox.inspect(record).boxed()))
+            let inbox = inbox.inspect(record).boxed();
+            if channel.is_for_one_committee() {
+                (None, Some(Arc::new(Mutex::new(inbox))))
+            } else {
+                (Some(inbound.screen(channel, inbox)), None)
+            }
         });
-        let inboxes = Mutex::new(screened.collect());
-        let peers = Self(Arc::new(Shared {
-            host: host.clone(),
-            me,
-            roster: directory.roster(&epoch),
-            epoch,
-            directory,
-            outbox,
-            inbound,
-            inboxes,
-            conduct: Mutex::new(vec![Conduct::default(); last_heard_ms.len()]),
-            downloads: Mutex::new(Downloads::new(&host, last_heard_ms.len())),
-            downloads_changed: Notify::new(),
-            last_heard_ms,
-            unanswered: Mutex::new(Unanswered::new(host.clock())),
-            sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
-        }));
+        let (inboxes, passed_on) = screened.unzip();
+        let peers = Self(
+            Arc::new(Shared {
+                host: host.clone(),
+                me,
+                first_members: Members::new(&directory, epoch),
+                passed_on,
+                directory,
+                outbox,
+                inbound,
+                inboxes: Mutex::new(inboxes),
+                conduct: Mutex::new(vec![Conduct::default(); last_heard_ms.len()]),
+                downloads: Mutex::new(Downloads::new(&host, last_heard_ms.len())),
+                downloads_changed: Notify::new(),
+                last_heard_ms,
+                unanswered: Mutex::new(Unanswered::new(host.clock())),
+                sent: host.metric("sent_bytes", "Bytes addressed to peers", Counter::default()),
+            }),
+            None,
+        );
         host.spawn("responses", peers.clone().take_responses());
         host.spawn("downloads", peers.clone().run_downloads());
         peers
+    }
+
+    /// Makes `epoch`'s validators the node's. What it returns keeps to them, has their channels, and sends
+    /// nothing on those once `host` has ended.
+    pub fn seat(&self, host: &Host, epoch: &Arc<Epoch>) -> Self {
+        let members = Members::new(self.directory(), epoch);
+        assert!(self.members().next.set(members.clone()).is_ok(), "one task seats committees");
+        let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
+        let inbound = self.0.inbound.for_committee(host.clone(), limits);
+        let inboxes = Channel::ALL.into_iter().zip(&self.0.passed_on).map(|(channel, inbox)| {
+            let inbox = inbox.clone()?;
+            let messages = stream::poll_fn(move |context| inbox.lock().poll_next_unpin(context));
+            Some(inbound.screen(channel, messages.boxed()))
+        });
+        let seated = Seated { host: host.clone(), members, inboxes: Mutex::new(inboxes.collect()) };
+        Self(self.0.clone(), Some(seated.into()))
+    }
+
+    fn members(&self) -> &Members {
+        if let Some(seated) = &self.1 {
+            return &seated.members;
+        }
+        let all = std::iter::successors(Some(&self.0.first_members), |members| members.next.get());
+        all.last().expect("there is a first")
     }
 
     pub fn me(&self) -> PeerId {
@@ -113,20 +174,24 @@ impl Peers {
 
     /// The epoch whose validators are [`Self::validators`]. Their answers count towards its quorum.
     pub fn epoch(&self) -> &Arc<Epoch> {
-        &self.0.epoch
+        &self.members().epoch
     }
 
     pub fn roster(&self) -> &Roster {
-        &self.0.roster
+        &self.members().roster
     }
 
     /// `None` for a follower.
     pub fn index_of(&self, peer: PeerId) -> Option<ValidatorIndex> {
-        self.0.roster.index_of(peer)
+        self.members().roster.index_of(peer)
+    }
+
+    pub fn own_index(&self) -> Option<ValidatorIndex> {
+        self.index_of(self.me())
     }
 
     pub fn peer_of(&self, validator: ValidatorIndex) -> PeerId {
-        self.0.roster.peer_of(validator)
+        self.members().roster.peer_of(validator)
     }
 
     pub fn is_validator(&self, peer: PeerId) -> bool {
@@ -135,13 +200,13 @@ impl Peers {
 
     /// Every validator, this node included if it is one.
     pub fn validators(&self) -> impl Iterator<Item = PeerId> + use<> {
-        self.0.roster.validators()
+        self.members().roster.validators()
     }
 
     /// Every other node, followers included.
     pub fn others(&self) -> impl Iterator<Item = PeerId> + use<> {
         let me = self.me();
-        (0..self.0.last_heard_ms.len() as u16).map(PeerId).filter(move |&peer| peer != me)
+        self.0.directory.peers().into_iter().filter(move |&peer| peer != me)
     }
 
     pub fn last_heard(&self, peer: PeerId) -> Timestamp {
@@ -155,17 +220,22 @@ impl Peers {
     /// # Panics
     /// If it was taken before: a channel has one reader.
     pub fn take_inbox(&self, channel: Channel) -> Inbox {
-        self.0.inboxes.lock()[channel as usize].take().expect("a channel has one reader")
+        let seated = self.1.as_ref().filter(|_| channel.is_for_one_committee());
+        let inboxes = seated.map_or(&self.0.inboxes, |seated| &seated.inboxes);
+        inboxes.lock()[channel as usize].take().expect("a channel has one reader")
     }
 
     pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
+        if channel.is_for_one_committee() && self.1.as_ref().is_some_and(|it| it.host.has_ended()) {
+            return;
+        }
         let bytes = bytes.into();
         if bytes.len() > channel.message_bytes_max() {
             tracing::error!(?channel, bytes = bytes.len(), "dropped a message too long to send");
             return;
         }
         let copies = match &to {
-            To::All => self.0.last_heard_ms.len() - 1,
+            To::All => self.0.directory.keys().len() - 1,
             To::One(_) => 1,
             To::Some(peers) => peers.len(),
         };

@@ -11,7 +11,7 @@ use std::sync::{
 
 use bytes::Bytes;
 
-use super::{Channel, Outbox, PeerId, To};
+use super::{Channel, Directory, Outbox, PeerId, To};
 use crate::limits;
 
 pub struct BoundedOutbox<O> {
@@ -19,6 +19,7 @@ pub struct BoundedOutbox<O> {
     /// By [`PeerId`].
     unsent: Vec<Arc<AtomicUsize>>,
     bytes_max: usize,
+    directory: Option<Directory>,
 }
 
 /// One peer's hold on a message, whose bytes may be shared with other peers.
@@ -31,7 +32,18 @@ impl<O> BoundedOutbox<O> {
     pub fn new(transport: O, nodes: usize) -> Self {
         let (least, most) = limits::UNSENT_BYTES_A_PEER.into_inner();
         let bytes_max = (limits::UNSENT_BYTES / nodes).clamp(least, most);
-        Self { transport, unsent: (0..nodes).map(|_| Arc::default()).collect(), bytes_max }
+        Self {
+            transport,
+            unsent: (0..nodes).map(|_| Arc::default()).collect(),
+            bytes_max,
+            directory: None,
+        }
+    }
+
+    /// Makes room for the peers that `directory` may yet list.
+    pub fn growing_with(mut self, directory: &Directory) -> Self {
+        self.unsent.resize_with(directory.capacity(), Arc::default);
+        Self { directory: Some(directory.clone()), ..self }
     }
 }
 
@@ -41,7 +53,10 @@ impl<O: Outbox> Outbox for BoundedOutbox<O> {
             return self.transport.send(to, channel, bytes);
         }
         let peers = match to {
-            To::All => (0..self.unsent.len() as u16).map(PeerId).collect(),
+            To::All => match &self.directory {
+                Some(directory) => directory.peers(),
+                None => (0..self.unsent.len() as u16).map(PeerId).collect(),
+            },
             To::One(peer) => vec![peer],
             To::Some(peers) => peers,
         };

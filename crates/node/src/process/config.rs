@@ -227,7 +227,7 @@ impl fmt::Display for Config {
             }
         };
         let choice = match self.choice {
-            Some(Choice { number, height, hash }) => {
+            Some(Choice { number, height, hash, .. }) => {
                 format!("choice = {{ number = {number}, height = {height}, hash = \"{hash}\" }}")
             }
             None => r#"# choice = { number = 1, height = 1234, hash = "9f86…" }"#.into(),

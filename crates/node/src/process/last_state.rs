@@ -28,7 +28,6 @@ use tollway_protocol::{
 use super::{Config, Folder, data_files, os};
 use crate::{
     Host, Pools, Priority, Runtime, Workers,
-    consensus::ENGINE_START,
     epochs::{self, files::Files},
     store::Store,
     sync::{Journal, Snapshots, highest_header},
@@ -81,8 +80,8 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 None => (genesis(&folder, &spec, keys)?, None),
             };
             let mut journaled = Journaled::default();
-            let votes = data.join(Journal::PARTITION);
-            for names in journal_parts(folder_of(Journal::PARTITION).names().await?) {
+            let votes = data.join(Journal::partition(&spec));
+            for names in journal_parts(folder_of(&Journal::partition(&spec)).names().await?) {
                 let files = Vec::from_iter(names.iter().map(|name| votes.join(hex::encode(name))));
                 let finalizations = finalizations_in(&files, scratch.path(), &context, &spec);
                 if journaled.add(&spec, &store, &finalizations.await?).await.is_break() {
@@ -174,7 +173,7 @@ impl Journaled {
     ) -> ControlFlow<()> {
         for decoded in journal.iter().rev() {
             let finalization = Finalization::from(decoded);
-            let Ok(mut hash) = spec.epoch_at(ENGINE_START).finalized(&finalization) else {
+            let Ok(mut hash) = spec.sitting().finalized(&finalization) else {
                 continue;
             };
             let mut descendants = VecDeque::new();

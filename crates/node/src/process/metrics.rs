@@ -59,7 +59,7 @@ impl Collector for NetworkMetrics {
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
-        let (spec, is_validator) = (&node.spec, node.validator.is_some().into());
+        let (spec, is_validator) = (&node.spec, node.validator().is_some().into());
         let voting = node.validators_voting();
         let losses = node.history.thresholds().losses();
         let segments = node.history.shelves.segments();

@@ -19,6 +19,7 @@ mod metrics;
 pub mod migrate;
 mod monitoring;
 mod os;
+mod peer_list;
 pub mod progress;
 mod refusals;
 mod reloads;
@@ -55,7 +56,7 @@ pub use retention::Retention;
 
 use self::reloads::{Load, Reloads};
 use crate::{
-    Host, Node, Pools, Setup, Watch, Workers, limits,
+    Host, Node, Pools, SavedEpochs, Setup, Watch, Workers, limits,
     p2p::Link,
     reclocked::Reclocked,
     rpc::{Gateway, http, statements::Statements},
@@ -117,6 +118,9 @@ fn run_until_stopped(
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
     let policy = access::load_policy(dir, setup.secret.identity.public(), &mut reloads)?;
+    let latest_config = load_peers(dir, &setup, &mut reloads)?;
+    let checkpoint = setup.spec.at_genesis();
+    add_saved_epochs(&dir.join(&config.network).join(EPOCHS_FILE), &checkpoint)?;
     reloads.start()?;
     let data = dir.join("data");
     let _lock = os::lock_folder(&data)?;
@@ -130,6 +134,8 @@ fn run_until_stopped(
     last_vote.set(progress.last_vote());
     if setup.spec.epoch_at(Height::GENESIS).index_of(&identity).is_some() {
         setup.shares = Some(share_folder::open(dir)?);
+    } else {
+        setup.shares = Some(share_folder::open_when_needed(dir));
     }
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
@@ -156,18 +162,23 @@ fn run_until_stopped(
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
+setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint)).await;
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
             let refusals = refusals::Refusals::default();
-            let link = transport::connect(transport, &config, &setup, refusals.clone())?;
+            let link = transport::connect(transport, &host, latest_config, &setup, refusals.clone())?;
             let link = wrap_link(link, &host, &mut setup);
             Retention::log(setup.retention);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
-            if node.validator.is_some() {
-                host.spawn("progress", progress.keep(host.clone(), last_vote));
-                host.spawn("lost_votes", progress::report_loss(node.clone()));
+            let (voter, keep_progress) = (node.clone(), progress.keep(host.clone(), last_vote));
+            host.spawn("progress", async move {
+                voter.seat.until(|seat| seat.validator.is_some()).await;
+                voter.host.spawn("lost_votes", progress::report_loss(voter.clone()));
+                keep_progress.await;
+            });
+            if node.validator().is_some() {
                 host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
             }
             host.collect(metrics::NetworkMetrics(node.clone(), refusals));
@@ -208,6 +219,16 @@ fn run_until_stopped(
     });
     clients.shutdown_background();
     result
+}
+
+/// Of what is read again, only `validators` and `followers` are used.
+fn load_peers(dir: &Path, setup: &Setup, reloads: &mut Reloads) -> Result<Watch<Arc<Config>>> {
+    let (dir, spec, me) = (dir.to_owned(), setup.spec.clone(), setup.secret.identity.public());
+    reloads.load("followers", vec![Config::path(&dir)], move |_| {
+        let config = Config::read(&dir)?;
+        config.check(&spec, me)?;
+        Ok(config.into())
+    })
 }
 
 fn load_tls(dir: &Path, files: &TlsFiles, reloads: &mut Reloads) -> Result<Watch<http::Tls>> {
@@ -255,6 +276,7 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         Default::default()
     });
     Ok(Setup {
+        epochs: SavedEpochs::default(),
         secret,
         genesis_keys: folder.account_keys(spec.genesis())?,
         genesis_balances,

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::task::spawn_blocking;
+use tokio::{sync::OnceCell, task::spawn_blocking};
 
 use super::durable;
 use crate::disk::{self, Cache, Disk, DiskError, Io};
@@ -38,6 +38,35 @@ pub(super) fn open(dir: &Path) -> Result<Box<dyn Disk>> {
     // A link that leads nowhere fails here. Its volume may only be late, and a rebuild is dear.
     durable::create_folder(&path).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(Box::new(Folder(path)))
+}
+
+/// For a node that gets the folder only if it becomes a validator.
+pub(super) fn open_when_needed(dir: &Path) -> Box<dyn Disk> {
+    Box::new(Unopened(dir.to_owned(), OnceCell::new()))
+}
+
+struct Unopened(PathBuf, OnceCell<Box<dyn Disk>>);
+
+impl Unopened {
+    async fn folder(&self) -> Result<&dyn Disk, DiskError> {
+        let dir = self.0.clone();
+        let open = move || open(&dir).map_err(|error| io::Error::other(format!("{error:#}")));
+        Ok(&**self.1.get_or_try_init(|| blocking(open)).await?)
+    }
+}
+
+impl Disk for Unopened {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn disk::File>, u64)> {
+        Box::pin(async { self.folder().await?.open(name).await })
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        Box::pin(async { self.folder().await?.remove(name).await })
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        Box::pin(async { self.folder().await?.names().await })
+    }
 }
 
 struct Folder(PathBuf);

@@ -1,16 +1,19 @@
-//! Authenticated, encrypted connections to the peers in the configuration.
+//! Authenticated, encrypted connections to the peers in the configuration and on the chain.
 
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
 use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup,
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, Receiver, Recipients, Sender,
+    authenticated::lookup,
 };
 use commonware_runtime::Quota;
 use commonware_stream::{
@@ -18,15 +21,16 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{NZUsize, ordered::Map};
-use tollway_protocol::{ChainSpec, Height, PublicKey, SecretKey};
+use tollway_protocol::{ChainSpec, SecretKey, Version, encode};
 
 use super::{
     Config,
+    peer_list::{Listed, PeerList},
     refusals::{Refusals, Watched},
     sockets::Sockets,
 };
 use crate::{
-    Setup, limits,
+    Host, Setup, Watch, limits,
     p2p::{Channel, Directory, Link, bridge},
     reclocked::Reclocked,
 };
@@ -35,69 +39,89 @@ use crate::{
 /// node from connecting. That includes one that read 1970 at the start, since it is never set again.
 const CLOCK_SKEW_MAX: Duration = Duration::from_hours(24 * 365 * 1000);
 
+/// On which each node says the newest protocol version that its program has. Those below it that no
+/// [`Channel`] uses are kept for later releases.
+const VERSIONS_CHANNEL: u64 = 31;
+
 /// Stands where the transport wants an address that it will not use.
 const NOWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
+/// Keeps to the peers that `config` and the chain name, as either changes.
 pub fn connect(
     context: Reclocked<commonware_runtime::tokio::Context, Sockets>,
-    config: &Config,
+    host: &Host,
+    config: Watch<Arc<Config>>,
     setup: &Setup,
     refusals: Refusals,
 ) -> Result<Link> {
-    let (spec, identity) = (&setup.spec, &setup.secret.identity);
-    let me = identity.public();
-    let mut followers: Vec<_> = config.followers.iter().map(|follower| follower.identity).collect();
-    let is_validator = spec
-        .epoch_at(Height::GENESIS)
-        .validators()
-        .iter()
-        .any(|validator| validator.identity == me);
-    if !is_validator && !followers.contains(&me) {
-        followers.push(me);
-    }
-    let directory = Directory::new(spec, &followers).context("a follower's key is invalid")?;
+    let (spec, identity) = (setup.spec.clone(), &setup.secret.identity);
+    let mut list = PeerList::new(config.clone(), setup);
+    let first = list.if_changed(host.now()).expect("nothing has been listed before");
+    let identities = Vec::from_iter(first.iter().map(|peer| peer.identity));
+    let directory = Directory::new(&spec, &identities).context("a follower's key is invalid")?;
+    let directory = directory.with_room_for(limits::PEERS_ADDED_MAX);
 
-    let peer_count = NonZeroUsize::new(directory.keys().len()).expect("genesis has a validator");
-    let settings = settings(config, spec, identity, peer_count, refusals);
-    let (mut transport, mut oracle) = lookup::Network::new(context, settings);
-    let to_dial = peers_to_dial(config, me, is_validator);
-    let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
-    for key in directory.keys() {
-        let entry = |ingress| (key.clone(), Address::Asymmetric { ingress, egress: NOWHERE });
-        match to_dial.iter().find(|(peer, _)| peer.0 == key.as_ref()) {
-            Some((_, address)) => dialed.push(entry(address.0.clone())),
-            None => awaited.push(entry(Ingress::Socket(NOWHERE))),
+    let peer_count = NonZeroUsize::new(directory.capacity()).expect("genesis has a validator");
+    let settings = settings(&config.get(), &spec, identity, peer_count, refusals);
+    let (mut transport, oracle) = lookup::Network::new(context, settings);
+    let (mut tracker, listed, mut sets) = (oracle.clone(), directory.clone(), 0..);
+    let mut track = move |peers: Vec<Listed>| {
+        let (mut dialed, mut awaited, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        for Listed { identity, address, is_dialed } in peers {
+            let peer = listed.add(&identity)?;
+            // The transport closes a connection whose address changes, so it has that whoever dials.
+            let ingress = address.map_or(Ingress::Socket(NOWHERE), |address| address.0);
+            let entry = (listed.key(peer)?, Address::Asymmetric { ingress, egress: NOWHERE });
+            if is_dialed { &mut dialed } else { &mut awaited }.push(entry);
+            kept.push(peer);
         }
-    }
-    let [dialed, awaited] = [dialed, awaited].map(Map::from_iter_dedup);
-    oracle.track(0, AddressableTrackedPeers::new(dialed, awaited));
+        listed.keep_only(&kept);
+        let [dialed, awaited] = [dialed, awaited].map(Map::from_iter_dedup);
+        tracker.track(sets.next()?, AddressableTrackedPeers::new(dialed, awaited));
+        Some(())
+    };
+    track(first);
+    let clock = host.clone();
+    host.spawn("list_peers", async move {
+        while list.if_changed(clock.now()).is_none_or(|peers| track(peers).is_some()) {
+            clock.sleep(limits::REDIAL_PAUSE).await;
+        }
+        clock.fail(Directory::FULL);
+    });
+
     let channels = Channel::ALL.map(|channel| transport.register(channel as u64, channel.quota()));
+    // The transport closes a connection that uses a channel which it does not know. A later release may have more.
+    let rarely =
+        Quota::per_second(const { NonZeroU32::new(4096).unwrap() }).allow_burst(NonZeroU32::MIN);
+    for spare in Channel::ALL.len() as u64..VERSIONS_CHANNEL {
+        drop(transport.register(spare, rarely));
+    }
+    let (sender, receiver) = transport
+        .register(VERSIONS_CHANNEL, Quota::per_second(const { NonZeroU32::new(8).unwrap() }));
+    host.spawn("say_version", say_version(host.clone(), sender));
+    host.spawn("hear_versions", hear_versions(directory.clone(), receiver));
     transport.start();
     Ok(bridge(directory, channels, oracle))
 }
 
-/// A follower dials every node whose address it has, since it cannot know whether another follower
-/// has its own. Validators dial only validators.
-fn peers_to_dial(
-    config: &Config,
-    me: PublicKey,
-    is_validator: bool,
-) -> Vec<(PublicKey, &super::Address)> {
-    let validators = config.validators.iter().map(|peer| (peer.identity, &peer.address));
-    if is_validator {
-        return validators.filter(|(peer, _)| dials(&me, peer)).collect();
+async fn say_version(host: Host, mut sender: impl Sender<PublicKey = ed25519::PublicKey>) {
+    loop {
+        sender.send(Recipients::All, Bytes::from(encode(&Version::NEWEST)), false);
+        host.sleep(limits::COMPARISON_INTERVAL).await;
     }
-    let others = config.followers.iter().filter(|follower| follower.identity != me);
-    validators.chain(others.filter_map(|it| Some((it.identity, it.address.as_ref()?)))).collect()
 }
 
-/// Of two validators exactly one dials, and each dials about half of the others.
-///
-/// A node that is dialing a peer turns that peer's own call away, so two that both dial can keep
-/// each other out for several rounds.
-fn dials(me: &PublicKey, peer: &PublicKey) -> bool {
-    let is_even = (me.0[0] ^ peer.0[0]) & 1 == 0;
-    me != peer && (me < peer) == is_even
+/// A later release may say more after its version.
+async fn hear_versions(
+    directory: Directory,
+    mut receiver: impl Receiver<PublicKey = ed25519::PublicKey>,
+) {
+    while let Ok((key, bytes)) = receiver.recv().await {
+        let version = Bytes::from(bytes).first_chunk().copied().map(u16::from_le_bytes);
+        if let Some((peer, version)) = directory.peer(&key).zip(version) {
+            directory.note_version(peer, Version(version));
+        }
+    }
 }
 
 fn settings(
@@ -140,21 +164,5 @@ fn settings(
         allowed_handshake_rate_per_subnet: handshake_rate,
         ping_frequency: limits::PING_INTERVAL,
         block_duration: limits::PEER_BAN,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn exactly_one_of_two_validators_dials() {
-        let keys: Vec<_> = (0..40).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
-        for left in &keys {
-            for right in &keys {
-                let callers = u8::from(dials(left, right)) + u8::from(dials(right, left));
-                assert_eq!(callers, u8::from(left != right));
-            }
-        }
     }
 }

@@ -297,7 +297,7 @@ impl Lookup {
     async fn keys_of(&self, rows: &[Asked]) -> Result<State, Code> {
         let mut tip = tips::current(&self.node)?;
         let is_known = |asked| has_sender(&tip.executed, asked);
-        if self.node.validator.is_some() || !rows.iter().all(is_known) {
+        if self.node.validator().is_some() || !rows.iter().all(is_known) {
             tip = tips::executed(&self.node).await?;
         }
         Ok(tip.executed.clone())
@@ -309,7 +309,7 @@ impl Lookup {
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();
         let node = &self.node;
         let sign = |validator| Absence::sign(&node.spec, validator, &node.identity, &transfers);
-        Event::Expired { rows, absence: node.validator.map(sign) }
+        Event::Expired { rows, absence: node.validator().map(sign) }
     }
 }
 

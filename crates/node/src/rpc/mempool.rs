@@ -34,6 +34,7 @@ use super::{
 use crate::{
     Node, Priority,
     limits::MEMPOOL_REQUESTS_QUEUED,
+    node::Seat,
     p2p::{Channel, To},
     watch::or_never,
 };
@@ -90,7 +91,7 @@ impl MempoolHandle {
         let mut inbox = node.peers.take_inbox(Channel::Forwards);
         while let Some((peer, bytes)) = inbox.next().await {
             let Ok(transfers) = decode::<Vec<SignedTransfer>>(&bytes) else { continue };
-            if node.validator.is_none() || check_lasting_lag(&node).is_err() {
+            if node.validator().is_none() || check_lasting_lag(&node).is_err() {
                 continue;
             }
             let (verdicts, notices) = (unbounded().0, unbounded().0);
@@ -143,6 +144,16 @@ impl MempoolHandle {
     }
 }
 
+/// False if the node has no lane in this committee, or may not write it yet.
+fn open_lane(mempool: &mut Machine, seat: &Seat) -> bool {
+    match (seat.peers.own_index(), seat.earlier_view.get()) {
+        (Some(lane), _) if seat.is_new => mempool.open_unused_lane(seat.epoch(), lane),
+        (Some(lane), Some(earlier_view)) => mempool.open_lane(seat.epoch(), lane, earlier_view),
+        _ => return false,
+    }
+    true
+}
+
 /// Sending fails only if the request has gone.
 fn answer(Submission { submitter, verdict, .. }: Submission<Arc<Submitter>>) {
     let _ = submitter.verdicts.unbounded_send(verdict);
@@ -193,10 +204,13 @@ impl Task {
         mut requests: mpsc::Receiver<Request>,
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
+        let mut seat = node.seat();
         let mut mempool =
-            Machine::new(node.peers.roster().clone(), host.parallelism(), host.random());
-        let load = || {
-            let load = node.lanes.read(Lanes::load);
+            Machine::new(seat.peers.roster().clone(), host.parallelism(), host.random());
+        // The last block that was followed, and whether batches that are being signed are for a lane that has ended.
+        let (mut height, mut is_batching_stale) = (Height::GENESIS, false);
+        let load = |seat: &Seat| {
+            let load = seat.lanes.read(Lanes::load);
             lanes::Load { is_closed: load.is_closed || node.forwards_all.get(), ..load }
         };
         let (mut has_lane, mut is_batching, mut shown_queued) = (false, false, None);
@@ -214,34 +228,40 @@ impl Task {
                 request = requests.recv() => Input::Request(request?),
                 _ = or_never(pause.map(|pause| host.sleep(pause))) => Input::Timer,
             };
-            if !has_lane
-                && let Some(earlier_view) = node.earlier_view.get()
-                && let Some(lane) = node.peers.index_of(node.peers.me())
-            {
-                mempool.open_lane(node.epoch(), lane, earlier_view);
-                has_lane = true;
+            // No block of a committee is published before the node has its seat.
+            if node.seat.read(|latest| !Arc::ptr_eq(latest, &seat)) {
+                seat = node.seat();
+                mempool.hand_over(seat.peers.roster().clone(), host.random());
+                (has_lane, shown_queued, is_batching_stale) = (false, None, is_batching);
             }
             let mut decided = Vec::new();
             match input {
                 Input::Update(update) => {
+                    height = update.tip.as_ref().map_or(height, |tip| tip.ordered.height);
                     mempool = self.follow(mempool, update).await;
                     is_taking = check_lasting_lag(node).is_ok();
                 }
                 Input::Request(Request::Submit { submission, .. }) => {
-                    decided.extend(mempool.submit(submission, &load(), host.now()));
+                    decided.extend(mempool.submit(submission, &load(&seat), host.now()));
                 }
                 Input::Request(Request::Get(from, id, to)) => _ = to.send(mempool.get(from, id)),
                 Input::Request(Request::Debits(account, ordered, to)) => {
                     _ = to.send(mempool.debits(account, ordered))
                 }
-                Input::Checked(done) => decided = mempool.accept(done, &load(), host.now()),
+                Input::Checked(done) => decided = mempool.accept(done, &load(&seat), host.now()),
+                Input::Batched(_) if is_batching_stale => {
+                    (is_batching, is_batching_stale) = (false, false)
+                }
                 Input::Batched(batches) => {
                     for OwnBatch { sent, batch, .. } in mempool.write(batches) {
-                        node.lanes.apply(lanes::Event::Written(sent, batch));
+                        seat.lanes.apply(lanes::Event::Written(sent, batch));
                     }
                     is_batching = false;
                 }
                 Input::Timer => {}
+            }
+            if !has_lane && !is_batching_stale && height >= seat.epoch().first_height() {
+                has_lane = open_lane(&mut mempool, &seat);
             }
 
             let now = host.now();
@@ -250,9 +270,9 @@ impl Task {
                 let work = move || Input::Checked(check.run(&spec, now));
                 jobs.push(host.compute(Priority::Intake, work).boxed());
             }
-            let load = load();
+            let load = load(&seat);
             mempool.recall(&load, now, |lane, after| {
-                node.lanes.read(|lanes, now| lanes.ready_batches(lane, after, now))
+                seat.lanes.read(|lanes, now| lanes.ready_batches(lane, after, now))
             });
             if let Some(batching) = mempool.batch(&load, now) {
                 let node = node.clone();
@@ -260,9 +280,9 @@ impl Task {
                 jobs.push(host.compute(Priority::Vote, work).boxed());
                 is_batching = true;
             }
-            for (to, transfers) in mempool.forward(&load, now, || node.lanes.read(Lanes::offers)) {
+            for (to, transfers) in mempool.forward(&load, now, || seat.lanes.read(Lanes::offers)) {
                 node.peers.send(
-                    To::One(node.peers.peer_of(to)),
+                    To::One(seat.peers.peer_of(to)),
                     Channel::Forwards,
                     encode(&transfers),
                 );
@@ -272,7 +292,7 @@ impl Task {
             self.lane_open.set(queued.is_some().into());
             let queued = queued.filter(|_| is_taking);
             if !is_batching && std::mem::replace(&mut shown_queued, queued) != queued {
-                node.lanes.apply(lanes::Event::Queued(queued));
+                seat.lanes.apply(lanes::Event::Queued(queued));
             }
             pause = mempool.wake_at(&load, now).map(|at| at.since(now));
             self.show(&mempool);

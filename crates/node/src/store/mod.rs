@@ -247,7 +247,7 @@ impl Store {
     /// From now on, staged batches are written before a block names them, even if nothing is ever pruned.
     /// Otherwise each vote would wait for a whole block to be written.
     pub fn write_ahead(&self) {
-        let lanes = self.log.spec.epoch_at(Height::GENESIS).validators().len();
+        let lanes = self.log.spec.sitting().validators().len();
         self.log.state.lock().staging.set_credit(STORE_STAGING_CREDIT_BYTES / lanes);
     }
 

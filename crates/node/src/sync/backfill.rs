@@ -127,7 +127,7 @@ impl Backfill {
     /// run the two part. So this goes up, for as long as they agree.
     async fn fetch_shared_headers(&self, run: &Run) -> Option<()> {
         let BlockSource { store, conflicts, .. } = &self.source;
-        let chosen = conflicts.choice?.height;
+        let chosen = conflicts.operators_choice?.height;
         let lacking = overlap(&(*run.start()..=chosen.min(*run.end())), &self.wanted())?;
         let lowest = *lacking.start();
         if store.header(lowest).await.is_some() {
@@ -223,6 +223,7 @@ mod tests {
         let conflicts =
             Conflicts::start(folder, &host, &spec, &peers, &store, &chain, choice).await;
         let setup = Setup {
+            epochs: Default::default(),
             spec: spec.clone(),
             secret: ValidatorSecret::from_seed([0; 32]),
             genesis_keys: Bytes::from(vec![0; 32]).into(),
@@ -278,8 +279,12 @@ mod tests {
         for (fork, held) in [(1, 50), (2, 50), (129, 140), (140, 350), (140, 420), (140, 100)] {
             Testbed::run(4, 3, async |bed| {
                 let (chain, other) = (bed.headers(400, 0), bed.headers(held, fork));
-                let choice =
-                    Choice { number: NonZeroU8::MIN, height: Height(390), hash: chain[390].hash() };
+                let choice = Choice {
+                    handover_view: None,
+                    number: NonZeroU8::MIN,
+                    height: Height(390),
+                    hash: chain[390].hash(),
+                };
                 let prove = |header: &Header| {
                     let is_bare = header.height.0 % 16 != 1;
                     (header.clone(), (!is_bare).then(|| bed.finality(header.clone()).finalization))

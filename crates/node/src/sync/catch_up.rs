@@ -51,7 +51,10 @@ impl Syncer {
         host.spawn("follow", self.source.clone().follow(finalized.clone()));
         self.restart_locally().await;
         // Replaying to an old top is wasted if the real one turns out to be far beyond it.
-        host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
+        // But a node is not informed before it has passed a choice, for which it needs the chosen block.
+        if self.source.conflicts.choice().is_none_or(|choice| finalized.view() >= choice.view()) {
+            host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
+        }
         host.spawn("become_current", become_current(self.source.clone(), finalized.clone(), join));
         loop {
             let target = select! {
@@ -262,7 +265,7 @@ impl Syncer {
             return false;
         }
         // A snapshot from before a choice of one chain would be fetched only to be refused.
-        let above = self.source.conflicts.choice.map_or(above, |choice| above.max(choice.height));
+        let above = self.source.conflicts.choice().map_or(above, |choice| above.max(choice.height));
         let BlockSource { host, peers, chain, conflicts, .. } = self.source.clone();
         let note = move |activity| drop(chain.apply(Event::Progress(activity)));
         let start = || Fetch::start(&self.snapshots, peers, conflicts, above, note);

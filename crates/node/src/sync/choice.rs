@@ -1,10 +1,14 @@
-//! Takes a network past its operators' [`Choice`] of one chain.
+//! Takes a network past its operators' [`Choice`] of one chain, or past a handover to new validators.
 //!
 //! The engine moves at most one term at a time, so the block that leaps to the choice's view is finalized
 //! without it. Each validator signs that block, and collects the others' votes. The result is an
 //! ordinary finalization, from which the engines start.
 
-use std::{collections::BTreeMap, future::pending};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
@@ -17,17 +21,20 @@ use commonware_macros::select;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tollway_core::{chain::Chain, sync::Choice};
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
+use tollway_core::{
+    chain::Chain,
+    sync::{Choice, limits::FENCE_ROUND},
+};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, VoteScheme};
 
 use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
 use crate::{
     Host, Priority, Watch,
-    consensus::ENGINE_START,
     disk::Disk,
     limits,
     p2p::{Request, Response},
     store::Store,
+    watch::or_never,
 };
 
 type Finalize = types::Finalize<VoteScheme, sha256::Digest>;
@@ -40,6 +47,7 @@ pub async fn stop_if_abandoned(
     spec: &ChainSpec,
     store: &Store,
     snapshots: &Snapshots,
+    handover: Option<Header>,
     folder: impl FnOnce(&'static str) -> Box<dyn Disk>,
 ) {
     let top = store.history().map(|kept| *kept.end()).unwrap_or_default();
@@ -47,7 +55,7 @@ pub async fn stop_if_abandoned(
     let carrier = snapshots.newest_finality().map(|proof| proof.header);
     // The log's newest files may be unreadable for now, or gone.
     let noted = lineage::last_header(&*folder(lineage::PARTITION), host, spec).await;
-    let mut committed = [stored, carrier, noted].into_iter().flatten();
+    let mut committed = [stored, carrier, noted, handover].into_iter().flatten();
     if let Some(header) = committed.find(|header| choice.abandons(header)) {
         host.fail(format_args!(
             "`choice` gives up block {}, which this node has committed: name the last block of the \
@@ -98,11 +106,21 @@ impl Resumer {
             let chosen = chain.ordered().filter(|header| header.hash() == choice.hash)?;
             let next = chosen.height.next();
             let base = chain.state_at(choice.hash, chain.rules_at(next).base_height(next))?;
-            let is_sound = chain.lag() == 0 && chain.divergence().is_none();
+            let is_sound = (chain.lag() == 0 || choice.handover_view.is_some())
+                && chain.divergence().is_none();
             (is_sound && chosen.height == choice.height).then(|| (chosen.clone(), base.clone()))
         };
         let (chosen, base) = chain.find(with_base).await;
         let epoch = spec.epoch_at(choice.height.next());
+        if epoch.committee() != spec.sitting().committee() {
+            return pending().await;
+        }
+        if chosen.view >= choice.view() {
+            host.fail(
+                "the chosen block is beyond the views of this `choice`: give it a higher number",
+            );
+            return pending().await;
+        }
         let rules = *epoch.rules();
         // With k = 0 a block carries its own root.
         let time = chosen.time.plus(rules.block_interval());
@@ -114,53 +132,68 @@ impl Resumer {
         let proposal = Proposal::new(round, epoch.round(chosen.view).view(), block.hash().into());
         store.put(block.into()).await;
         self.vote.set(Finalize::sign(signer, proposal));
-        tracing::info!(after = %choice.height, "signed the operators' choice of a chain");
+        if choice.handover_view.is_none() {
+            tracing::info!(after = %choice.height, "signed the operators' choice of a chain");
+        }
         pending().await
     }
 
-    /// Asks every peer, round after round. Never returns.
+    /// Asks each peer again and again, so that a silent one holds up no other. Never returns.
     async fn collect(&self) {
         let BlockSource { host, spec, peers, .. } = &self.source;
-        let ask = async |peer| peers.ask(peer, Request::Choice, limits::COMPARISON_INTERVAL).await;
-        let mut votes = BTreeMap::new();
+        let ask = async |peer| {
+            (peer, peers.ask(peer, Request::Choice, limits::COMPARISON_INTERVAL).await)
+        };
+        // At a handover the chain waits for this, and the others sign within moments.
+        let (mut pause, mut heard) = (limits::HANDOVER_RETRY, BTreeSet::new());
+        let (mut votes, mut answers) = (BTreeMap::new(), FuturesUnordered::new());
+        let mut round_end = host.sleep(Duration::ZERO);
         loop {
-            let mut answers: FuturesUnordered<_> = peers.others().map(ask).collect();
-            while let Some(answer) = answers.next().await {
-                let Some(Response::Choice { finalization, vote }) = answer else { continue };
-                if let Some(finalization) = finalization {
-                    self.learn_if_genuine(&finalization).await;
+            let answer = select! {
+                () = &mut round_end => None,
+                answer = or_never((!answers.is_empty()).then(|| answers.next())) => answer,
+            };
+            match answer {
+                None => {
+                    if pause == FENCE_ROUND {
+                        heard.clear();
+                    }
+                    answers.extend(peers.others().filter(|peer| !heard.contains(peer)).map(ask));
+                    round_end = host.sleep(pause);
+                    pause = (pause * 5 / 4).min(FENCE_ROUND);
                 }
-                if let Some(vote) = vote {
-                    self.add_if_genuine(vote, &mut votes).await;
+                Some((peer, Some(Response::Choice { finalization, vote }))) => {
+                    if let Some(finalization) = finalization {
+                        self.learn_if_genuine(&finalization).await;
+                    }
+                    if let Some(vote) = vote.filter(|_| self.vote.read(Option::is_some)) {
+                        heard.insert(peer);
+                        self.add_if_genuine(vote, &mut votes).await;
+                    }
                 }
+                Some(_) => continue,
             }
             votes.extend(self.vote.get().map(|own| (own.attestation.signer.into(), own)));
-            if votes.len() >= spec.epoch_at(ENGINE_START).quorum() {
-                let (keys, votes) =
-                    (spec.epoch_at(ENGINE_START).vote_verifier(), non_empty![@votes.values()]);
+            if votes.len() >= spec.sitting().quorum() {
+                let (keys, votes) = (spec.sitting().vote_verifier(), non_empty![@votes.values()]);
                 let finalization = EngineFinalization::from_finalizes(keys, votes, &Sequential);
                 let finalization = finalization.expect("a quorum signed the same block");
                 self.learn_if_genuine(&Finalization::from(&finalization)).await;
             }
-            host.sleep(limits::COMPARISON_INTERVAL).await;
         }
     }
 
     /// That of the chosen block brings a node up to it. A later one ends the wait.
     async fn learn_if_genuine(&self, shown: &Finalization) {
         let BlockSource { host, spec, .. } = &self.source;
-        let Ok(finalization) = spec.epoch_at(ENGINE_START).decode_finalization(shown) else {
+        let Ok(finalization) = spec.sitting().decode_finalization(shown) else {
             return;
         };
         if finalization.view().get() <= self.finalized.view() {
             return;
         }
         let (spec, encoded) = (spec.clone(), shown.clone());
-        if host
-            .compute(Priority::Vote, move || spec.epoch_at(ENGINE_START).finalized(&encoded))
-            .await
-            .is_ok()
-        {
+        if host.compute(Priority::Vote, move || spec.sitting().finalized(&encoded)).await.is_ok() {
             self.witness.saw(shown);
             self.finalized.learn(&finalization);
         }

@@ -9,7 +9,8 @@ use crate::{Watch, lanes::Lanes};
 #[derive(Clone)]
 pub struct Finalizations {
     pub latest: Watch<Option<EngineFinalization>>,
-    pub lanes: Lanes,
+    /// The sitting committee's.
+    pub lanes: Watch<Lanes>,
     pub conflicts: Conflicts,
 }
 
@@ -18,10 +19,10 @@ impl Finalizations {
     /// takes one that may be of a chain that its operator has given up.
     pub fn learn(&self, finalization: &EngineFinalization) {
         let view = finalization.view().get();
-        if !self.conflicts.trusts(view, finalization.proposal.payload.into()) {
+        if !self.conflicts.trusts_finalization(finalization) {
             return;
         }
-        self.lanes.enter(view + 1);
+        self.lanes.get().enter(view + 1);
         self.latest.update(|latest| {
             if view_of(latest) < view && !self.conflicts.is_halted() {
                 *latest = Some(finalization.clone());

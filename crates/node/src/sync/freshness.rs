@@ -35,6 +35,8 @@ pub struct Freshness {
     pub is_voting: Watch<bool>,
     /// This node's count of failed terms.
     pub strikes: Watch<u16>,
+    /// Whether some round has shown that the committee had not yet committed its last block.
+    pub was_sitting: Watch<bool>,
     lease: Watch<Lease>,
     /// How long a quorum takes to answer.
     round_trip: Watch<Delay>,
@@ -66,6 +68,7 @@ impl Freshness {
             voted,
             is_voting,
             strikes,
+            was_sitting: Watch::default(),
             lease,
             round_trip,
             reads,
@@ -76,7 +79,7 @@ impl Freshness {
 
     /// This validator's own answer. It has none until it has joined.
     pub fn answer(&self) -> Option<Progress> {
-        let (voted, committed) = (self.voted.get().get()?, (self.committed)()?);
+        let (voted, committed) = (self.voted.get().answer()?, (self.committed)()?);
         let strikes = self.strikes.get();
         Some(Progress { voted, committed, is_voting: self.is_voting.get(), strikes })
     }
@@ -231,6 +234,9 @@ impl Freshness {
             }
         };
         host.timeout(QUORUM_TIMEOUT, tighten).await;
+        if round.bound().is_some_and(|bound| bound < VotedHeight::HANDED_OVER) {
+            self.was_sitting.set(true);
+        }
         match round.bound() {
             Some(bound) => reads.into_iter().for_each(|read| _ = read.send(bound)),
             None => drop(reads),

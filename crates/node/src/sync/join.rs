@@ -8,18 +8,26 @@ use commonware_cryptography::{certificate::Verifier, sha256};
 use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{FutureExt, StreamExt, future::join_all};
-use tollway_core::sync::{Floor, Join, VoteGuard};
+use tollway_core::{
+    sync::{Floor, Join, VoteGuard},
+    term::TermLength,
+};
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
 use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
-    consensus::ENGINE_START,
+    epochs::Epochs,
     limits,
     p2p::{Channel, Inbox},
 };
 
 pub struct Joiner {
+    pub epochs: Epochs,
+    /// Whether the committee took over after this start, so that this key can have signed nothing in it.
+    pub is_new: bool,
+    /// Set once the committee's last block is committed.
+    pub is_over: Watch<bool>,
     pub source: BlockSource,
     pub finalized: Finalizations,
     pub freshness: Freshness,
@@ -34,7 +42,7 @@ pub struct Joiner {
 
 impl Joiner {
     /// `start_engine` is given the finalization to start from. A follower has none, and only ever
-    /// listens. A conflicting chain ends both.
+    /// listens. A conflicting chain ends both, and so does a handover.
     pub async fn run(
         self,
         context: impl Runtime,
@@ -45,11 +53,12 @@ impl Joiner {
     ) {
         let BlockSource { host, peers, conflicts, .. } = &self.source;
         let mut certificates = peers.take_inbox(Channel::Certificates);
+        let until_over = || self.is_over.until(|&is_over| is_over);
         let ready = async {
             if journal.is_unreadable() && start_engine.is_some() {
                 journal = self.read_or_give_up(&context, journal).await;
             }
-            if let Some(choice) = conflicts.choice {
+            if let Some(choice) = conflicts.choice() {
                 // The vote that passes a choice is cast outside the engine, so no journal has it.
                 journal.close_views_up_to(choice.view());
                 self.resumer.pass(choice).await;
@@ -59,12 +68,17 @@ impl Joiner {
                 self.stage.set(Join::Following);
                 return pending().await;
             };
+            if self.is_new {
+                self.catch_up(Join::CatchingUp(self.finalized.view())).await;
+                return (start_engine, Watch::new(VoteGuard::open(TermLength::NODE)));
+            }
             let guard = fence::start_guard(host, peers, &self.witness);
             self.prepare_to_vote(context, &journal).await;
             (start_engine, guard)
         };
         let start_engine = select! {
             () = conflicts.until_halted() => None,
+            () = until_over() => return,
             start_engine = ready => Some(start_engine),
             () = self.overhear(&mut certificates) => return,
         };
@@ -76,6 +90,10 @@ impl Joiner {
             self.stage.set(Join::Voting);
             select! {
                 () = conflicts.until_halted() => engine.abort(),
+                () = until_over() => {
+                    engine.abort();
+                    return drop(engine.await);
+                },
                 _ = &mut engine => return host.fail("the consensus engine stopped"),
             }
         }
@@ -107,7 +125,16 @@ impl Joiner {
             self.hear_what_was_missed().await;
             ordered = self.catch_up(Join::CatchingUp(finalized.view())).await;
         }
-        let height = async |hash| Some(store.compact(hash).await?.header.height);
+        let note_block =
+            |view, is_last| self.freshness.voted.update(|it| it.note_block(view, is_last));
+        if let Some(header) = self.source.chain.snapshot().ordered() {
+            note_block(header.view, self.source.spec.successors_of(header.height).is_some());
+        }
+        let height = async |hash| {
+            let block = store.compact(hash).await?;
+            note_block(block.header.view, self.epochs.ends_committee(&block));
+            Some(block.header.height)
+        };
         let open = join_all(journal.open_votes().into_iter().map(height)).await;
         self.freshness.voted.update(|voted| voted.recover(Join::voted_height(ordered, &open)));
     }
@@ -154,7 +181,7 @@ impl Joiner {
     /// Follows finalizations while no engine runs.
     async fn overhear(&self, certificates: &mut Inbox) {
         let BlockSource { host, spec, peers, .. } = &self.source;
-        let bounds = spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config();
+        let bounds = spec.sitting().vote_verifier().certificate_codec_config();
         while let Some((peer, bytes)) = certificates.next().await {
             let certificate = Certificate::<VoteScheme, sha256::Digest>::decode_cfg(bytes, &bounds);
             let Ok(Certificate::Finalization(finalization)) = certificate else { continue };
@@ -162,10 +189,7 @@ impl Joiner {
                 continue;
             }
             let (spec, encoded) = (spec.clone(), Finalization::from(&finalization));
-            match host
-                .compute(Priority::Vote, move || spec.epoch_at(ENGINE_START).finalized(&encoded))
-                .await
-            {
+            match host.compute(Priority::Vote, move || spec.sitting().finalized(&encoded)).await {
                 Ok(_) => {
                     self.witness.saw(&Finalization::from(&finalization));
                     self.finalized.learn(&finalization);

@@ -9,14 +9,14 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 
-use super::{BlockSource, Freshness, Resumer, Snapshots, Surveys, Witness};
+use super::{BlockSource, Snapshots};
 use crate::{
-    Host,
-    consensus::Deriver,
+    Host, Watch,
     epochs::Epochs,
     executor::WriteSets,
     history::Reader,
     limits,
+    node::Seat,
     p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
     store::Store,
 };
@@ -28,29 +28,37 @@ type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
 pub struct Server {
     pub source: BlockSource,
     pub snapshots: Snapshots,
-    pub resumer: Resumer,
-    pub deriver: Deriver,
-    pub surveys: Surveys,
+    pub seat: Watch<Arc<Seat>>,
     pub epochs: Epochs,
     pub history: Arc<Reader>,
     pub write_sets: Arc<WriteSets>,
 }
 
 impl Server {
-    pub async fn run(self, witness: Witness, freshness: Freshness) {
+    pub async fn run(self) {
         let BlockSource { host, peers, .. } = &self.source;
         let open_queue = |peer| {
             let (queue, requests) = mpsc::channel(limits::REQUESTS_A_PEER);
-            host.spawn("serve_peer", self.clone().serve_peer(PeerId(peer as u16), requests));
+            host.spawn("serve_peer", self.clone().serve_peer(peer, requests));
             queue
         };
-        let queues: Vec<_> = (0..peers.directory().keys().len()).map(open_queue).collect();
+        let mut queues = vec![None; peers.directory().capacity()];
         let mut reported_at = vec![Timestamp(0); queues.len()];
 
         let mut inbox = peers.take_inbox(Channel::Requests);
         while let Some((peer, bytes)) = inbox.next().await {
-            let Ok(Numbered { number, body }) = decode(&bytes) else { continue };
+            let Ok(Numbered { number, body }) = decode(&bytes) else {
+                // It may be of a kind that only a later release has.
+                if let Some(&number) = bytes.first_chunk() {
+                    peers.respond(peer, u64::from_le_bytes(number), Response::Nothing);
+                }
+                continue;
+            };
+            let seat = self.seat.get();
+            let Seat { witness, freshness, surveys, deriver, .. } = &*seat;
             let response = match body {
+                // It may come from the next committee already.
+                _ if body.is_for_one_committee() && seat.host.has_ended() => Response::Nothing,
                 Request::VoteReport => {
                     let (now, last) = (host.now(), &mut reported_at[peer.index()]);
                     if (*last..last.plus(limits::VOTE_REPORT_GAP)).contains(&now) {
@@ -58,21 +66,25 @@ impl Server {
                     }
                     *last = now;
                     let is_voting = freshness.voted.get().get().is_some();
-                    Response::VoteReport(VoteReport { is_voting, ..witness.report(peer) })
+                    Response::VoteReport(VoteReport {
+                        is_voting,
+                        ..witness.report(seat.peers.index_of(peer))
+                    })
                 }
                 Request::EnteredView => witness.answer_entered_view(peer),
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
                 Request::SignedHeight(challenge) => {
-                    self.surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
+                    surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
                 }
-                Request::Cut(view) => match self.deriver.cut(view) {
+                Request::Cut(view) => match deriver.cut(view) {
                     Some(cut) => Response::Cut(Box::new(Cut::clone(&cut))),
                     None => Response::Nothing,
                 },
                 body => {
-                    match queues[peer.index()].try_send((host.clock(), Numbered { number, body })) {
+                    let queue = queues[peer.index()].get_or_insert_with(|| open_queue(peer));
+                    match queue.try_send((host.clock(), Numbered { number, body })) {
                         Ok(()) => continue,
                         Err(_) => Response::Nothing,
                     }
@@ -155,7 +167,10 @@ impl Server {
             Request::WriteSet { block, offset, length } => {
                 self.write_sets.serve(block, offset, length).map(Response::WriteSet)
             }
-            Request::Choice => Some(self.resumer.answer()),
+            Request::Handover(committee) => {
+                self.epochs.handover_after(committee).map(Box::new).map(Response::Compared)
+            }
+            Request::Choice => Some(self.seat.get().resumer.answer()),
             Request::VoteReport
             | Request::EnteredView
             | Request::Progress

@@ -34,7 +34,13 @@ impl Surveys {
     /// This validator's own answer. It has one only while it answers for fresh reads.
     pub fn answer(&self, challenge: Hash) -> Option<SignedHeight> {
         let (me, voted) = (self.peers.index_of(self.peers.me())?, self.freshness.answer()?.voted);
-        Some(SignedHeight::sign(&self.spec, me.0, &self.identity, challenge, voted))
+        Some(SignedHeight::sign(
+            &self.spec,
+            self.peers.epoch().number_of(me),
+            &self.identity,
+            challenge,
+            voted,
+        ))
     }
 
     /// `None` if no quorum answers in time.
@@ -98,8 +104,8 @@ impl Surveys {
         }
         let response = self.peers.ask(peer, Request::SignedHeight(challenge), QUORUM_TIMEOUT);
         let Response::SignedHeight(signed) = response.await? else { return None };
-        (signed.validator == self.peers.index_of(peer)?.0
-            && signed.verify(&self.spec, challenge).is_ok())
+        (signed.validator == self.peers.epoch().number_of(self.peers.index_of(peer)?)
+            && signed.verify(&self.spec, self.peers.epoch(), challenge).is_ok())
         .then_some(signed)
     }
 }

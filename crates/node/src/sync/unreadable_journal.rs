@@ -19,9 +19,13 @@ impl Joiner {
         let read_again = async {
             loop {
                 host.sleep(limits::JOURNAL_REREAD_PAUSE).await;
-                let journal =
-                    Journal::inspect(context.child("inspect"), host, &source.spec, peers.me())
-                        .await;
+                let journal = Journal::inspect(
+                    context.child("inspect"),
+                    host,
+                    &source.spec,
+                    peers.own_index(),
+                )
+                .await;
                 if !journal.is_unreadable() {
                     return journal;
                 }
@@ -51,7 +55,7 @@ impl Joiner {
                 tracing::warn!(
                     "the others have gone on: setting the unreadable vote journal aside"
                 );
-                Journal::set_aside(context, host, None).await;
+                Journal::set_aside(context, host, &source.spec, None).await;
                 Journal::default()
             }
         };

@@ -129,6 +129,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         state: *State::genesis(&balances, keys.clone().into()).summary(),
     };
     Setup {
+        epochs: Default::default(),
         spec: Arc::new(ChainSpec::new(genesis).unwrap()),
         secret: secret(0),
         genesis_keys: keys.into(),

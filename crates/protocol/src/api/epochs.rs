@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Hex;
-use crate::{Amount, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange};
+use crate::{Amount, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange, Version};
 
 /// Once a change has been recorded, every answer has these headers: the number of the newest epoch that
 /// the node knows, and that of its last committed block.
@@ -32,9 +32,13 @@ pub struct Epochs {
 }
 
 impl Epochs {
-    /// All that `spec` knows, as a client saves them beside genesis.
+    /// All that `spec` knows, as a client saves them beside genesis. Whoever starts from them takes no
+    /// word of the validators that had retired by then.
     pub fn known_to(spec: &ChainSpec) -> Self {
-        Self { epochs: spec.epochs().map(|epoch| epoch.as_ref().into()).collect(), latest: None }
+        let latest = spec.epochs().skip(1).filter_map(|epoch| epoch.proof.get()).last();
+        // One that was accepted before a handover was known may be by retired keys.
+        let latest = latest.filter(|proof| proof.verify(spec).is_ok()).cloned().map(Hex);
+        Self { epochs: spec.epochs().map(|epoch| epoch.as_ref().into()).collect(), latest }
     }
 
     /// Verifies them, and adds them to `spec`. It takes a pairing for each that is new.
@@ -55,6 +59,10 @@ pub struct Epoch {
     pub first_height: Height,
     pub fee: Amount,
     pub opening_fee: Amount,
+    pub protocol_version: Option<Version>,
+    /// Their numbers.
+    #[serde(default)]
+    pub validators: Vec<u16>,
     /// Its signed change, and proof that the chain has recorded that. Epoch 0 has none.
     #[schema(value_type = Option<String>)]
     pub boundary: Option<Hex<Boundary>>,
@@ -67,6 +75,8 @@ impl From<&crate::Epoch> for Epoch {
             first_height: epoch.first_height(),
             fee: epoch.rules().fee,
             opening_fee: epoch.rules().opening_fee,
+            protocol_version: Some(epoch.rules().version),
+            validators: epoch.numbers().to_vec(),
             boundary: epoch.boundary().cloned().map(Hex),
         }
     }
@@ -78,4 +88,7 @@ pub struct NewChange {
     /// With the approvals of a quorum of operators.
     #[schema(value_type = String)]
     pub change: Hex<SignedChange>,
+    /// If true, the change is not passed on. It is refused if it would stop a node or the chain, or lose history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
 }

@@ -5,7 +5,7 @@ use std::{fmt, ops::RangeInclusive};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Hash, Height, Timestamp};
+use crate::{Hash, Height, Timestamp, Version};
 
 /// One node's own view. It is never refused, so it may be stale.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -13,6 +13,8 @@ pub struct Status {
     pub network: Hash,
     /// The release that the node runs. 0.1.0 does not say.
     pub version: Option<String>,
+    /// The protocol version of the next block.
+    pub protocol_version: Option<Version>,
     /// The node's number in genesis, or null for a follower.
     pub validator: Option<u16>,
     /// The highest committed block that the node knows.
@@ -100,4 +102,6 @@ pub struct Peer {
     pub silent_ms: Option<u64>,
     /// What it last said of itself.
     pub executed_height: Option<Height>,
+    /// The newest protocol version that its program has. Null if it has not said since this node started.
+    pub newest_protocol_version: Option<Version>,
 }

@@ -1,7 +1,8 @@
 use tollway_protocol::{
     AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, ChainSpec, Change,
-    ChangeError, Code, Edit, Genesis, Height, LaneTip, Order, Payee, ProofError, SecretKey,
-    SignedChange, StateSummary, Timestamp, Transfer, TransferId, Version, decode, encode,
+    ChangeError, Code, Edit, Finality, Genesis, Header, Height, Joiner, LaneTip, Limits, Nonce,
+    Order, Payee, ProofError, SecretKey, SignedChange, SignedHeight, StateSummary, Survey,
+    Timestamp, Transfer, TransferId, ValidatorSecret, Version, api, decode, encode,
     limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
 };
 
@@ -238,4 +239,98 @@ fn the_name_in_genesis_gives_the_first_version_and_is_saved_as_it_was_read() {
         assert_eq!(decode(&encode(&genesis)), Ok(genesis.clone()));
         assert_eq!(ChainSpec::new(genesis).unwrap().version_at(Height(1)), Version(version));
     }
+}
+impl Committee {
+    fn leaver(&self, validator: u16) -> Edit {
+        Edit::Leave(self.identity(validator).public())
+    }
+
+    fn joiner(&self, seed: u8) -> Joiner {
+        let secret = ValidatorSecret::from_seed([seed; 32]);
+        Joiner::sign(&self.spec, &secret, String::new(), &operator(seed.into()))
+    }
+}
+
+/// Validator 4 replaces validator 3 from block 30.
+fn with_a_replacement() -> Committee {
+    let network = with_operators();
+    network.make(vec![network.leaver(3), Edit::Join(network.joiner(4).into())], 20);
+    network
+}
+
+#[test]
+fn a_joiner_needs_keys_of_its_own_and_at_most_f_leave_at_once() {
+    let network = with_operators();
+    let judge = |edits| network.judge(&network.approved(edits));
+    assert_eq!(judge(vec![network.leaver(0), network.leaver(1)]), Err(ChangeError::Leavers(1)));
+    let mut copier = network.joiner(4);
+    copier.keys.vote_key = network.joiner(5).keys.vote_key;
+    let misdirected = Joiner { address: "elsewhere:1".into(), ..network.joiner(4) };
+    for joiner in [copier, misdirected, network.joiner(0)] {
+        let refusal = ChangeError::Joiner(joiner.keys.identity);
+        assert_eq!(judge(vec![Edit::Join(joiner.into())]), Err(refusal));
+    }
+}
+
+#[test]
+fn a_retired_committee_proves_its_own_blocks_and_no_later_one() {
+    let (network, retired) = (with_a_replacement(), with_operators());
+    let at = |height| Header { height: Height(height), ..network.spec.genesis_header() };
+    assert!(retired.finality(at(29)).verify(&network.spec).is_ok());
+    assert_eq!(retired.finality(at(30)).verify(&network.spec), Err(ProofError::Finalization));
+    let child = retired.finality(Header { parent: at(30).hash(), ..at(29) });
+    let by_child = Finality { header: at(30), descendants: [child.header.clone()].into(), ..child };
+    assert_eq!(by_child.verify(&network.spec), Err(ProofError::Headers));
+}
+
+#[test]
+fn a_retired_committee_proves_nothing_fresh_to_a_client_that_has_seen_a_later_block() {
+    let (mut network, nonce) = (with_a_replacement(), Nonce([1; 16]));
+    let survey = |height| {
+        let sign = |it| {
+            SignedHeight::sign(
+                &network.spec,
+                it,
+                &network.identity(it),
+                nonce.leaf(),
+                Height(height),
+            )
+        };
+        Survey {
+            nonces: 1,
+            nonce_number: 0,
+            siblings: Vec::new(),
+            heights: (1..4).map(sign).collect(),
+        }
+    };
+    let [own, later] = [28, 30].map(survey);
+    assert_eq!(own.verify(&network.spec, nonce), Ok(Height(28)));
+    assert_eq!(later.verify(&network.spec, nonce), Err(ProofError::Signer));
+    network.secrets[3] = ValidatorSecret::from_seed([4; 32]);
+    network.prove_height(30);
+    assert_eq!(own.verify(&network.spec, nonce), Err(ProofError::Stale));
+}
+
+#[test]
+fn a_retired_key_never_joins_again_and_limits_keep_to_their_ranges() {
+    let network = with_a_replacement();
+    let (ended, retired) = (network.spec.newest_epoch(), network.joiner(3));
+    let check =
+        |edit| Change::ending(ended, 1, Timestamp(0), vec![edit]).check(&network.spec, ended);
+    let refusal = ChangeError::Joiner(retired.keys.identity);
+    assert_eq!(check(Edit::Join(retired.into())), Err(refusal));
+    let limits = Limits::from(ended.rules());
+    assert_eq!(check(Edit::Limits(limits)), Ok(()));
+    let too_few = Edit::Limits(Limits { block_batches_max: 3, ..limits });
+    assert_eq!(check(too_few), Err(ChangeError::Range("block_batches_max")));
+}
+
+#[test]
+fn saved_epochs_show_which_committee_has_begun() {
+    let mut network = with_a_replacement();
+    network.secrets[3] = ValidatorSecret::from_seed([4; 32]);
+    network.prove_height(30);
+    let restored = network.spec.at_genesis();
+    api::Epochs::known_to(&network.spec).add_to(&restored).unwrap();
+    assert_eq!(restored.begun_epoch().committee(), 1);
 }

@@ -2,7 +2,7 @@
 
 use commonware_consensus::{
     simplex::types::{Finalize, Proposal},
-    types::{Epoch, Round, View},
+    types::View,
 };
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
@@ -42,7 +42,7 @@ impl Committee {
 
     /// Finalized by the first quorum of validators.
     pub fn finality(&self, header: Header) -> Finality {
-        let round = Round::new(Epoch::zero(), View::new(header.view + 1));
+        let round = self.spec.newest_epoch().round(header.view + 1);
         let proposal = Proposal::new(round, View::zero(), header.hash().into());
         let vote = |secret| {
             Finalize::sign(&self.spec.newest_epoch().vote_signer(secret)?, proposal.clone())

@@ -1,6 +1,10 @@
 //! P4 for submissions: a node that is more than k behind, or out of touch with a quorum, takes none.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use tollway_protocol::Height;
 
@@ -16,12 +20,13 @@ use crate::limits::STATUS_GAP_MAX;
 
 pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
     let (k, validators) = (model.rules.k, model.history.genesis.validators.len());
-    let faults = (validators - 1) / 3;
+    let first = Vec::from_iter(0..validators as NodeNumber);
     // How long a node may take to learn that it is cut off, or that others have moved on.
     let grace = moment((model.rules.block_interval() * k as u32).max(Duration::from_secs(1)));
     let is_honest = |node: &NodeNumber| model.history.binds(Some(*node));
-    let witnesses = (0..validators as NodeNumber).filter(is_honest);
-    let witnesses: Vec<_> = witnesses.map(|node| statuses(diary, node)).collect();
+    let witnesses =
+        first.iter().chain(model.history.handovers.values().flatten()).copied().filter(is_honest);
+    let witnesses = BTreeMap::from_iter(witnesses.map(|node| (node, statuses(diary, node))));
 
     let nodes: BTreeSet<_> = diary.exchanges.iter().filter_map(|exchange| exchange.node).collect();
     for node in nodes.into_iter().filter(is_honest) {
@@ -31,15 +36,29 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
         let its = diary.exchanges.iter().filter(|exchange| exchange.node == Some(node));
         for exchange in its.filter(|exchange| admits_something_new(diary, exchange)) {
             let (whence, since) = (|| exchange.whence(), exchange.began.saturating_sub(grace));
+            let seen = around(&statuses, exchange);
+            // Whether at most f are among these, in some committee that the node may have worked with.
+            let are_few = |is_among: &dyn Fn(&NodeNumber) -> bool| {
+                let (low, high) = seen
+                    .map_or((Height::GENESIS, Height(u64::MAX)), |(before, after)| {
+                        (before.ordered, after.ordered.next())
+                    });
+                let handovers = &model.history.handovers;
+                let sitting = handovers.range(..=low).next_back().map_or(&first, |(_, it)| it);
+                let later =
+                    handovers.range(low..).take_while(|(from, _)| **from <= high).map(|(_, it)| it);
+                later
+                    .chain([sitting])
+                    .any(|all| all.iter().filter(|it| is_among(it)).count() <= (all.len() - 1) / 3)
+            };
             if !cuts.is_empty() {
-                let mut lost = cut_off_from(node, &cuts, since..exchange.ended);
-                lost.retain(|&peer| usize::from(peer) < validators);
-                findings.require(Fresh, lost.len() <= faults, || {
+                let lost = cut_off_from(node, &cuts, since..exchange.ended);
+                findings.require(Fresh, are_few(&|peer| lost.contains(peer)), || {
                     format!("{}: admitted though out of touch with validators {lost:?}", whence())
                 });
             }
 
-            let Some((before, after)) = around(&statuses, exchange) else { continue };
+            let Some((before, after)) = seen else { continue };
             let (ordered, executed) = (before.ordered, after.executed);
             findings.require(Fresh, ordered.above(executed) <= k, || {
                 let whence = whence();
@@ -47,8 +66,10 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
             });
             // With k = 0 too, one block may be on its way.
             let far = executed.plus(k.max(1)).next();
-            let ahead = witnesses.iter().filter(|it| stays_at(it, far, since..exchange.ended));
-            findings.require(Fresh, ahead.count() <= faults, || {
+            let is_ahead = |peer: &NodeNumber| {
+                witnesses.get(peer).is_some_and(|it| stays_at(it, far, since..exchange.ended))
+            };
+            findings.require(Fresh, are_few(&is_ahead), || {
                 let whence = whence();
                 format!("{whence}: admitted at block {executed}, long after f + 1 had block {far}")
             });

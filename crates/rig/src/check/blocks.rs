@@ -50,8 +50,12 @@ fn link(model: &Model, LedgerBlock { header, transfers }: &LedgerBlock, findings
     let is_next = (header.height, header.parent) == (height, parent.hash)
         && header.transfers as usize == transfers.len();
     findings.require(Saved, is_next, || format!("{header:?} is not block {height} of this chain"));
-    let is_bounded = header.time >= parent.time.plus(model.rules.block_interval())
-        && header.transfers <= model.rules.block_transfers_max;
+    let is_bounded = if model.history.handovers.contains_key(&height) {
+        header.time > parent.time && header.transfers == 0
+    } else {
+        header.time >= parent.time.plus(model.rules.block_interval())
+            && header.transfers <= model.rules.block_transfers_max
+    };
     findings.require(Admission, is_bounded, || {
         format!("{header:?} is too large, or under an interval after its parent at {}", parent.time)
     });

@@ -35,15 +35,20 @@ pub fn check_cuts(
     sent: &SentBatches,
 ) -> Result<u64, String> {
     let mut model = Model::new(history, spec.genesis_header().hash());
-    let lanes = spec.newest_epoch().validators().len();
+    let lanes = spec.genesis().validators.len();
     let (mut tips, mut over_reserve) = (vec![LaneTip::default(); lanes], 0);
     for (block, in_ledger) in blocks.iter().zip(&history.ledger) {
         let (height, time) = (block.height(), block.header().time);
         let blame = |flaw| format!("a block is what its cut gives: block {height} {flaw}");
+        let lanes = spec.epoch_at(height).validators().len();
         if block.compact().lanes.len() != lanes + block.compact().mark().iter().count() {
             return Err(blame("does not list every lane".to_owned()));
         }
         let mut offered = Vec::new();
+        if spec.successors_of(height.minus(1)).is_some() {
+            // New validators begin with an empty block, and new lanes.
+            tips = block.compact().lanes[..lanes].to_vec();
+        }
         for lane in (0..lanes).map(|rank| (height.0 as usize + rank) % lanes) {
             let tip = block.compact().lanes[lane];
             let start = std::mem::replace(&mut tips[lane], tip);
@@ -81,7 +86,7 @@ fn named(
         let genuine = |(signed, bytes): &(SignedBatchHeader, Bytes)| {
             let (header, batch) = (signed.header, Batch::decode(bytes.clone()).ok()?);
             let is_genuine = header.tip() == tip
-                && header.gateway == spec.newest_epoch().validators()[lane].identity
+                && header.gateway == spec.epoch_at(model.top().next()).validators()[lane].identity
                 && header.root == batch.digest()
                 && usize::from(header.length)
                     == batch.transfers().iter().map(weight).sum::<usize>()

@@ -1,6 +1,10 @@
 //! What was sent, heard and signed during a run: plain values, with no clock or runtime of their own.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{
@@ -28,6 +32,10 @@ pub struct History {
     pub first_balances: Vec<Amount>,
     /// Each epoch after the first: its first height, its fee and its opening fee.
     pub fees: Vec<(Height, Amount, Amount)>,
+    /// The validators of each later committee, by its first height.
+    pub handovers: BTreeMap<Height, Vec<NodeNumber>>,
+    /// The validators of genesis that have left.
+    pub leavers: BTreeSet<NodeNumber>,
     /// Their word and their votes are not judged. Their certificates are.
     pub liars: BTreeSet<NodeNumber>,
     /// The nodes that are set to keep every block.
@@ -206,6 +214,13 @@ pub enum Act {
 
 impl History {
     pub fn note_epochs(&mut self, spec: &ChainSpec) {
+        let first = 0..self.genesis.validators.len() as NodeNumber;
+        self.leavers = first.filter(|&it| spec.newest_epoch().numbered(it).is_none()).collect();
+        self.handovers = spec
+            .committees()
+            .skip(1)
+            .map(|epoch| (epoch.first_height(), epoch.numbers().to_vec()))
+            .collect();
         let later = spec.epochs().skip(1).map(|epoch| (epoch.first_height(), epoch.rules()));
         self.fees = later.map(|(first, rules)| (first, rules.fee, rules.opening_fee)).collect();
     }
@@ -216,6 +231,8 @@ impl History {
             seed,
             first_balances,
             fees: Vec::new(),
+            handovers: BTreeMap::new(),
+            leavers: BTreeSet::new(),
             liars: BTreeSet::new(),
             archives: BTreeSet::new(),
             ledger: Vec::new(),

@@ -27,7 +27,7 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
     reads(model, diary, &certified, findings);
     denials(model, diary, &certified, findings);
     for node in (0..model.history.genesis.validators.len()).map(|node| node as NodeNumber) {
-        if model.history.binds(Some(node)) {
+        if model.history.binds(Some(node)) && !model.history.leavers.contains(&node) {
             let statuses = statuses(diary, node);
             convergence(diary, node, &statuses, &certified, findings);
         }

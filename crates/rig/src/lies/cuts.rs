@@ -59,7 +59,8 @@ impl Draft {
         let chain = node.blocks();
         let (parent, reserve) =
             (chain.get(cut.parent)?.valid.block.clone(), chain.reserve(cut.parent)?);
-        let Named(runs) = node.lanes.read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
+        let Named(runs) =
+            node.lanes().read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
         let (liar, node) = (liar.clone(), node.clone());
         Some(Self {
             liar,
@@ -159,7 +160,7 @@ impl Draft {
     /// lane, only the time that it takes can count against the liar.
     fn fill(&mut self, most: u32) {
         let parent = self.parent.compact();
-        let named = self.node.lanes.update(|lanes, now| {
+        let named = self.node.lanes().update(|lanes, now| {
             let reaches = lanes.choose(parent, Budget::of(most.into()), self.cut.salt, now);
             lanes.named(&Cut { reaches, ..self.cut.clone() }, parent)
         });
@@ -198,10 +199,10 @@ impl Draft {
         let transfers = &transfers[..transfers.len().min(room as usize)];
         let batches = transfers.chunks(liar.limits.batch_length as usize).map(Batch::new);
         lane::write(liar, node, batches.map(Arc::new).collect(), birth, audience);
-        let taken = parent.compact().lane(liar.me.index()).number;
+        let taken = parent.compact().lane(liar.place().index()).number;
         let lane = liar.lane.lock();
         let batches = lane.batches.iter().map(|(sent, batch)| (sent.signed.header, batch.clone()));
-        runs[liar.me.index()] =
+        runs[liar.place().index()] =
             batches.filter(|(header, _)| header.previous.number >= taken).collect();
     }
 

@@ -50,7 +50,7 @@ impl Deadlines {
     pub fn moments(&self) -> Moments {
         let now = self.liar.host.clock();
         let bound = self.bound();
-        let owed = self.node.lanes.read(|lanes, _| lanes.owed());
+        let owed = self.node.lanes().read(|lanes, _| lanes.owed());
         let due = self.node.owed_since() + self.liar.epoch().rules().block_interval();
         let entered_at = *self.liar.term_entered_at.lock();
         let deadline = due.max(self.leads_from()) + bound;

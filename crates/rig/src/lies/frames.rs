@@ -46,7 +46,7 @@ impl Tactic for Frames {
             && let Ok(Frame { batch, claims, .. }) = decode(bytes)
         {
             let is_honest = liar.honest.contains(&peer);
-            if let Some(Some(claim)) = claims.get(liar.me.index()).filter(|_| is_honest) {
+            if let Some(Some(claim)) = claims.get(liar.place().index()).filter(|_| is_honest) {
                 liar.lane.lock().claims.insert(peer, (claim.held, liar.host.clock()));
             }
             if let Some(batch) = batch {
@@ -139,8 +139,7 @@ fn send_frame(liar: &Liar, mut frame: Frame) {
         Some(_) if liar.writes_lane() && !is_gateways => return,
         Some(batch) => {
             let mut shown = audience(liar);
-            shown
-                .extend(rest.iter().filter(|peer| peer.index() >= liar.epoch().validators().len()));
+            shown.extend(rest.iter().filter(|&&peer| liar.roster.index_of(peer).is_none()));
             show(liar, &batch, &shown);
             rest.retain(|peer| !shown.contains(peer));
         }
@@ -169,7 +168,7 @@ fn send_to(liar: &Liar, mut frame: Frame, audience: &[PeerId]) {
     };
     let deny = |frame: &mut Frame, lanes: &[PeerId]| {
         let Some(block) = &block else { return };
-        for lane in lanes {
+        for lane in lanes.iter().filter_map(|&peer| liar.roster.index_of(peer)) {
             let tip = block.compact().lane(lane.index());
             let (number, tag) = (ShortNumber::of(tip.number), frame.salt.tag(tip.hash));
             frame.claims[lane.index()] = Some(Claim { held: number, ready: number, tag });
@@ -218,8 +217,8 @@ fn stance(liar: &Liar, truth: Stance) -> Stance {
 
 /// Keeps [`Liar::view`], and complains of a new leader without waiting for the node's next frame.
 pub async fn follow_view(liar: Arc<Liar>, node: Node) {
-    node.lanes.update(|lanes, _| lanes.claim_in_full());
-    let (views, mut view) = (node.lanes.view(), 0);
+    node.lanes().update(|lanes, _| lanes.claim_in_full());
+    let (views, mut view) = (node.lanes().view(), 0);
     loop {
         let term = Term::of(view);
         view = views.find(|&new| Some(new).filter(|&new| new > view)).await;

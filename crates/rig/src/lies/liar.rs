@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::SystemTime,
@@ -13,15 +13,15 @@ use prometheus_client::metrics::{counter::Counter, family::Family};
 use rayon::prelude::*;
 use tollway_core::{Roster, lanes::LaneLimits, term::Term};
 use tollway_node::{
-    Host, Leaders, Setup, Watch,
+    Host, Leaders, Watch,
     p2p::{Link, Outbox, PeerId},
 };
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Epoch, Payee, SecretKey, Signature, SignedTransfer, Timestamp,
-    Transfer, TransferId, VoteScheme, test_seed::TestSeed,
+    Transfer, TransferId, ValidatorIndex, VoteScheme, test_seed::TestSeed,
 };
 
-use super::{Lie, Plot, lane::OwnLane, leader::Leader, memory::Memory};
+use super::{Lie, Plot, career::Career, lane::OwnLane, leader::Leader, memory::Memory};
 use crate::limits::LIAR_BALANCE_MIN;
 
 pub struct Liar {
@@ -37,7 +37,8 @@ pub struct Liar {
     pub(super) allies: Vec<PeerId>,
     pub(super) honest: Vec<PeerId>,
     leaders: Leaders,
-    roster: Roster,
+    pub(super) roster: Roster,
+    pub(super) career: Weak<Career>,
     pub(super) identity: SecretKey,
     pub(super) signer: VoteScheme,
     /// The way to the peers that passes no lie.
@@ -98,34 +99,36 @@ impl Liar {
     }
 
     pub(super) fn epoch(&self) -> &Epoch {
-        self.spec.newest_epoch()
+        self.spec.sitting()
+    }
+
+    /// Its place in the committee that it lies to.
+    pub(super) fn place(&self) -> ValidatorIndex {
+        self.roster.index_of(self.me).expect("only a validator can lie")
     }
 
     pub(super) fn new(
-        plot: &Plot,
+        career: &Arc<Career>,
         link: &Link,
-        host: &Host,
-        setup: &Setup,
-        seed: TestSeed,
+        spec: Arc<ChainSpec>,
+        signer: VoteScheme,
     ) -> Self {
-        let spec = setup.spec.clone();
-        let me = link.directory.peer_with_identity(&setup.secret.identity.public());
-        let me = me.expect("a node is in its own directory");
-        let others = (0..spec.newest_epoch().validators().len() as u16)
-            .map(PeerId)
-            .filter(|&peer| peer != me);
+        let Career { plot, secret, genesis_balances, .. } = &**career;
+        let host = career.host.scoped();
+        let me = link.directory.peer_with_identity(&secret.identity.public());
+        let (me, roster) =
+            (me.expect("a node is in its own directory"), link.directory.roster(spec.sitting()));
+        let others = roster.validators().filter(|&peer| peer != me);
         let (allies, honest): (Vec<_>, _) = others.partition(|peer| plot.allies.contains(&peer.0));
         let rank = plot.allies.iter().position(|&ally| ally == me.0).unwrap_or(me.index());
-        let balances = setup.genesis_balances.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let balances = genesis_balances.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         let accounts = accounts(&balances.collect::<Vec<_>>(), allies.len() + 1);
         Self {
+            career: Arc::downgrade(career),
             has_seen_load: Watch::default(),
             account: accounts[rank % accounts.len()],
             host: host.clone(),
-            limits: LaneLimits::new(
-                spec.newest_epoch().rules(),
-                spec.newest_epoch().validators().len(),
-            ),
+            limits: LaneLimits::new(spec.sitting().rules(), spec.sitting().validators().len()),
             me,
             nodes: link.directory.keys().len(),
             flood_rate: plot.flood_rate,
@@ -133,12 +136,9 @@ impl Liar {
             allies,
             honest,
             leaders: Leaders::new(&spec),
-            roster: link.directory.roster(spec.newest_epoch()),
-            identity: setup.secret.identity.clone(),
-            signer: spec
-                .newest_epoch()
-                .vote_signer(&setup.secret)
-                .expect("only a validator can lie"),
+            roster,
+            identity: secret.identity.clone(),
+            signer,
             wire: link.outbox.clone(),
             false_states: Mutex::default(),
             memory: Mutex::default(),
@@ -147,8 +147,8 @@ impl Liar {
             view: AtomicU64::new(0),
             term_entered_at: Mutex::new(host.clock()),
             postponed_view: AtomicU64::new(0),
-            seed,
-            told: host.metric("lies", "Lies told, by name", Family::default()),
+            seed: career.seed,
+            told: career.told.clone(),
             spec,
         }
     }

@@ -23,7 +23,7 @@ const VICTIMS_MAX: usize = 9;
 const STEP: Duration = Duration::from_millis(2);
 
 pub async fn run(liar: Arc<Liar>, node: Node) {
-    let (host, views) = (&liar.host, node.lanes.view());
+    let (host, views) = (&liar.host, node.lanes().view());
     let committed = || node.tip.read(|tip| Some(tip.as_ref()?.ordered.clone()));
     // From the end of a view to its commit, and how much sooner than that the proof leaves.
     let (mut commit_takes, mut lead) = (None::<Duration>, Duration::ZERO);

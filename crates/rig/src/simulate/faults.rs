@@ -6,6 +6,7 @@ use commonware_macros::select;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tollway_node::{Journal, Leaders};
+use tollway_protocol::Height;
 
 use super::{
     disk::Image,
@@ -250,13 +251,15 @@ impl Saboteur {
     /// the chain has moved on.
     fn impair(&self, machine: &Machine) -> bool {
         let World { plan, spec, .. } = &*self.world;
-        let is_validator = |it: &Machine| it.peer.index() < plan.validators;
+        let is_validator = |it: &Machine| it.peer.index() < plan.validators || plan.joiners > 0;
         if !is_validator(machine) {
             return true;
         }
         let others = self.world.honest_machines().filter(|other| other.number != machine.number);
         let sound = others.filter(|other| is_validator(other) && self.is_sound(other));
-        let has_room = sound.count() >= spec.newest_epoch().quorum();
+        // Any follower may become a validator, and no committee is smaller than the first.
+        let spare = if plan.joiners > 0 { plan.nodes() - plan.validators } else { 0 };
+        let has_room = sound.count() >= spec.epoch_at(Height::GENESIS).quorum() + spare;
         if has_room {
             let loss = Loss { at: self.world.moment(), view: self.world.record.lock().view };
             self.losses.lock().insert(machine.number, loss);

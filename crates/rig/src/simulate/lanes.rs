@@ -8,7 +8,7 @@ use std::{
 use tollway_core::lanes::{Frame, LaneBatch, Repair};
 use tollway_node::p2p::{Channel, PeerId};
 use tollway_protocol::{
-    Block, ChainSpec, ForkProof, Hash, PublicKey, SignedBatchHeader, decode, encode,
+    Block, ChainSpec, ForkProof, Hash, Height, PublicKey, SignedBatchHeader, decode, encode,
 };
 
 use super::plan::Plan;
@@ -54,9 +54,9 @@ impl LaneTraffic {
     /// What has gone wrong with honest validators' lanes.
     pub fn failures(&self, plan: &Plan, spec: &ChainSpec) -> Vec<String> {
         let is_honest = |gateway: &PublicKey| {
-            spec.newest_epoch()
-                .index_of(gateway)
-                .is_some_and(|number| plan.is_honest(PeerId(number.0)))
+            // One that is not in genesis began as the follower.
+            let first = spec.epoch_at(Height::GENESIS).index_of(gateway);
+            first.is_none_or(|number| plan.is_honest(PeerId(number.0)))
         };
         let mut proofs = self.rivals().into_iter().map(ForkProof);
         let fork = proofs

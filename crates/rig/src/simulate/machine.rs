@@ -9,14 +9,17 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tollway_core::{history::SEGMENT_HEIGHTS, sync::Signed};
+use tollway_core::{
+    history::SEGMENT_HEIGHTS,
+    sync::{Choice, Signed},
+};
 use tollway_node::{
-    Host, Setup, UnusedKey, Watch, Workers,
+    Host, SavedEpochs, Setup, UnusedKey, Watch, Workers,
     p2p::{Channel, Link, Outbox, PeerId, To},
     partition,
     rpc::Gateway,
 };
-use tollway_protocol::{Timestamp, ValidatorSecret};
+use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -46,6 +49,9 @@ pub struct Machine {
     pub last_vote: Mutex<Option<Watch<Option<Signed>>>>,
     /// If the process that runs was given a journal that lacks votes, how many had been set aside before.
     pub journals_set_aside: Mutex<Option<usize>>,
+    /// What its operator gives it for its next start.
+    pub choice: Mutex<Option<Choice>>,
+    pub checkpoint: Mutex<Option<Arc<ChainSpec>>>,
     running: Mutex<Option<Running>>,
 }
 
@@ -77,6 +83,8 @@ impl Machine {
             keeps_all: Mutex::default(),
             last_vote: Mutex::default(),
             journals_set_aside: Mutex::default(),
+            choice: Mutex::default(),
+            checkpoint: Mutex::default(),
             running: Mutex::default(),
         }
     }
@@ -108,10 +116,11 @@ impl Machine {
 
     /// Starts it for the first time, on the disk that `tollway init` leaves.
     pub fn launch(&self, world: &Arc<World>) {
-        if self.peer.index() >= world.plan.validators {
+        if self.peer.index() >= world.plan.validators && world.plan.joiners == 0 {
             return self.start(world, Image::default());
         }
-        let mark = UnusedKey::new(&world.spec, self.peer.index());
+        let secret = ValidatorSecret::from_seed(world.seed.node_seed(self.peer.0));
+        let mark = UnusedKey::of_joiner(&world.spec, secret.identity.public());
         self.start(world, Image::with_empty_files([(UnusedKey::PARTITION.into(), mark.name())]));
     }
 
@@ -123,17 +132,16 @@ impl Machine {
         let tap = Tap {
             plan: world.plan.clone(),
             peer: self.peer,
-            outbox: link.outbox,
+            outbox: link.outbox.clone(),
             process: process.clone(),
             gateway: Arc::downgrade(&gateway),
             record: world.record.clone(),
         };
         tap.note(Act::Started);
-        let link = Link { outbox: Arc::new(tap), ..link };
 
         let context = Context { shared: world.context.child("node"), process: process.clone() };
         let (world, peer, opened) = (world.clone(), self.peer, gateway.clone());
-        let main = context.spawn(move |context| run_node(context, world, peer, link, opened));
+        let main = context.spawn(move |context| run_node(context, world, peer, link, tap, opened));
         *self.running.lock() = Some(Running { process, gateway, main });
     }
 
@@ -162,7 +170,8 @@ async fn run_node(
     context: Context,
     world: Arc<World>,
     peer: PeerId,
-    mut link: Link,
+    link: Link,
+    tap: Tap,
     gateway: Arc<OnceLock<Gateway>>,
 ) {
     let process = context.process.clone();
@@ -172,8 +181,15 @@ async fn run_node(
     let host = Host::with_clocks(context.child("host"), workers, wall_clock, clock);
     let machine = &world.machines[context.process.machine];
     let room_wanted_bytes = machine.room_wanted_bytes.clone();
+    let spec = Arc::new(world.spec.at_genesis());
+    let checkpoint = machine.checkpoint.lock().clone();
+    let epochs =
+        SavedEpochs::load(context.child("epochs"), &host, &spec, checkpoint.as_deref()).await;
+    let link = epochs.label.apply(link);
+    let mut link = Link { outbox: Arc::new(Tap { outbox: link.outbox, ..tap }), ..link };
     let setup = Setup {
-        spec: world.spec.at_genesis().into(),
+        spec,
+        epochs,
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
@@ -185,7 +201,7 @@ async fn run_node(
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
-        choice: None,
+        choice: *machine.choice.lock(),
     };
     let mut liar = None;
     if world.plan.liars.contains(&peer.index()) {
@@ -235,7 +251,7 @@ pub fn events(gateway: &Gateway) -> Vec<(String, u64)> {
     };
     let mut events = Vec::from_iter(gateway.node.host.metrics_text().lines().filter_map(event));
     // Apart too, since a few validators' recalls would hide that a follower had none.
-    if gateway.node.validator.is_none()
+    if gateway.node.validator().is_none()
         && let Some(&(_, times)) = events.iter().find(|(name, _)| name == RECALLED)
     {
         events.push(("followers_transfer_recalled".to_owned(), times));

@@ -85,6 +85,12 @@ pub struct Simulate {
     // when it was last looked at. Use it after a change to the ledger. See `journal/fares.md`.
     #[arg(long, value_name = "COUNT")]
     fares: Option<u32>,
+    /// Add, remove and replace validators throughout each seed's faults.
+    //
+    // It tries handovers under every fault and lie. It is off because three more nodes double a seed's cost.
+    // Use it after a change to how a node starts or votes. See `journal/handovers.md`.
+    #[arg(long, conflicts_with_all = ["plan", "waiting", "overload"])]
+    handovers: bool,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -121,6 +127,7 @@ impl Simulate {
             Some(plan) => Plan { seed, ..plan.clone() },
             None if self.waiting => self.attack.plan(seed),
             None if self.overload => Plan::draw_overloaded(seed),
+            None if self.handovers => Plan::with_handovers(seed),
             None => Plan::draw(seed),
         };
         let plan_of = |seed| {

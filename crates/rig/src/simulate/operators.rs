@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Amount, ChainSpec, Change, Edit, SignedChange};
+use tollway_protocol::{Amount, ChainSpec, Change, Edit, Limits, SignedChange};
 
 use super::{machine::Machine, world::World};
 
@@ -18,7 +18,8 @@ impl World {
                 u64::from(self.elapsed() + self.interval() * VALID_INTERVALS < self.plan.storm);
             let (fee, opening_fee) = (self.plan.rules.fee.0, self.plan.rules.opening_fee.0);
             let edits = match self.roll(0..4) {
-                0 => Vec::new(),
+                0 => self.rotate(),
+                2 if self.plan.joiners > 0 => self.rotate(),
                 1 => vec![Edit::OpeningFee(Amount(self.roll(0..=opening_fee + rise)))],
                 _ => vec![Edit::Fee(Amount(self.roll(0..=fee + rise)))],
             };
@@ -26,6 +27,47 @@ impl World {
             let world = self.clone();
             self.spawn(async move { world.any_machine().offer(&world, signed).await });
         }
+    }
+
+    /// During the storm: adds a validator, removes or replaces an honest one, or changes the limits.
+    fn rotate(&self) -> Vec<Edit> {
+        if self.plan.joiners == 0
+            || self.elapsed() + self.interval() * 2 * VALID_INTERVALS > self.plan.storm
+        {
+            return Vec::new();
+        }
+        let epoch = self.spec.newest_epoch();
+        let honest = self.honest_machines().map(|machine| machine.peer.0);
+        let members = Vec::from_iter(honest.filter(|&peer| self.is_validator(peer)));
+        let (leaver, joiner) =
+            (members[self.roll(0..members.len())], epoch.next_validator_number());
+        let has_joiner = usize::from(joiner) < self.plan.nodes();
+        match self.roll(0..4) {
+            0 if has_joiner => vec![self.seed.joining(&self.spec, joiner, String::new())],
+            1 | 2 if has_joiner => self.replacement(leaver),
+            _ if epoch.validators().len() > self.plan.validators => vec![self.leaving(leaver)],
+            _ => {
+                let most = self.plan.rules.lanes_transfers_max;
+                let lanes_transfers_max = self.roll(most / 2..=most);
+                vec![Edit::Limits(Limits { lanes_transfers_max, ..epoch.rules().into() })]
+            }
+        }
+    }
+
+    /// Machines join in their order, so each has its own number as a validator too.
+    pub fn replacement(&self, leaver: u16) -> Vec<Edit> {
+        let joiner = self.spec.newest_epoch().next_validator_number();
+        vec![self.leaving(leaver), self.seed.joining(&self.spec, joiner, String::new())]
+    }
+
+    fn leaving(&self, validator: u16) -> Edit {
+        Edit::Leave(
+            self.spec.newest_epoch().numbered(validator).expect("it is a validator").identity,
+        )
+    }
+
+    pub fn is_validator(&self, peer: u16) -> bool {
+        self.spec.newest_epoch().numbered(peer).is_some()
     }
 
     /// A change with these edits, or else the appointments that have to come first.

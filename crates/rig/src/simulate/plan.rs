@@ -59,6 +59,9 @@ pub struct Plan {
     /// If set, the operators make one change after another, each with a notice of up to so many blocks.
     #[serde(default)]
     pub notice_max: Option<u32>,
+    /// Further followers. If there are any, the changes add them as validators, and remove honest ones.
+    #[serde(default)]
+    pub joiners: usize,
     /// How long faults go on for, if the last does not outlast it.
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
@@ -268,6 +271,7 @@ impl Plan {
             overload: None,
             notice_max: (seed % CHANGING_ONE_IN == 2)
                 .then(|| 1 + (seed / CHANGING_ONE_IN % 6) as u32),
+            joiners: 0,
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,
@@ -303,10 +307,25 @@ impl Plan {
         ron::ser::to_string_pretty(self, layout).expect("every plan can be written")
     }
 
-    /// Who each machine is: the validators, then the follower, then the twins.
+    /// Who each machine is: the validators, then the followers, then the twins.
     pub fn identities(&self) -> Vec<PeerId> {
-        let first = 0..self.validators + usize::from(self.has_follower);
+        let first = 0..self.nodes();
         first.chain(self.twins.iter().copied()).map(|number| PeerId(number as u16)).collect()
+    }
+
+    /// How many identities there are.
+    pub fn nodes(&self) -> usize {
+        self.validators + usize::from(self.has_follower) + self.joiners
+    }
+
+    /// The seed's usual plan, but with validators that come and go, and no bounds on waits under overload.
+    pub fn with_handovers(seed: u64) -> Self {
+        Self {
+            overload: None,
+            joiners: 3,
+            notice_max: Some(1 + (seed % 6) as u32),
+            ..Self::draw(seed)
+        }
     }
 
     pub fn bulk_clients(&self) -> &[Bulk] {

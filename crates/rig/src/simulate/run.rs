@@ -10,7 +10,7 @@ use std::{
 use commonware_macros::select;
 use commonware_runtime::{Runner, deterministic};
 use futures::future::{join, join_all};
-use tollway_protocol::{ChainSpec, Hash, Header, Height, encode};
+use tollway_protocol::{Hash, Header, Height, encode};
 
 use super::{
     faults::Saboteur,
@@ -67,18 +67,23 @@ fn run_and_check(plan: Plan) -> Outcome {
     let seed = plan.seed;
     let config =
         deterministic::Config::new().with_seed(seed).with_cycle(STEP).with_start_time(start_time());
-    let (record, schedule, end, mut failures) =
+    let (spec, record, schedule, end, mut failures) =
         deterministic::Runner::new(config).start(async |context| {
             let world = World::new(context, plan.clone());
             let failures = world.live().await;
-            (world.record.clone(), world.context.auditor().state(), world.moment(), failures)
+            (
+                world.spec.clone(),
+                world.record.clone(),
+                world.context.auditor().state(),
+                world.moment(),
+                failures,
+            )
         });
     let record = record.lock();
     let findings = check(&record.history).expect("the nodes took this genesis");
     for verdict in findings.verdicts.iter().filter(|verdict| verdict.broken > 0) {
         failures.push(format!("{}: {}", verdict.promise.words(), verdict.counterexamples[0]));
     }
-    let spec = ChainSpec::new(record.history.genesis.clone()).expect("the nodes took this genesis");
     let omissions = check_cuts(&record.history, &spec, &record.blocks, &record.lanes.batches);
     failures.extend(omissions.as_ref().err().cloned());
     failures.extend(record.lanes.failures(&plan, &spec));
@@ -194,7 +199,7 @@ impl World {
     async fn inspect(self: &Arc<Self>, machine: &Machine, storm_view: u64) -> Result<(), String> {
         let has_vouched = || async {
             let is_new = |(_, act): &(_, Act)| matches!(*act, Act::Notarize { view, .. } if view > storm_view);
-            let is_follower = machine.peer.index() >= self.plan.validators;
+            let is_follower = !self.is_validator(machine.peer.0);
             is_follower
                 || self.record.lock().history.vote_logs[machine.number].acts.iter().any(is_new)
         };

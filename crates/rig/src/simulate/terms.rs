@@ -20,6 +20,10 @@ struct Served {
 
 impl Terms {
     pub fn of(plan: &Plan, spec: &ChainSpec, record: &Record) -> Self {
+        if plan.joiners > 0 {
+            // Each handover skips half a million terms, and shuffles the leaders.
+            return Self(Vec::new());
+        }
         let (leaders, last) = (Leaders::new(spec), Term::of(record.view));
         let views = Vec::from_iter(record.history.ledger.iter().map(|block| block.header.view));
         let served = |term: Term| {

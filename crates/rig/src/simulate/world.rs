@@ -105,7 +105,8 @@ impl World {
         let (seed, spec) = (test_seed(&plan), Arc::new(spec_of(&plan)));
         let (balances, genesis_keys) = (payers::first_balances(&plan), genesis_keys(&plan));
         let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
-        let follower = plan.has_follower.then(|| secret(plan.validators).identity.public());
+        let followers =
+            Vec::from_iter((plan.validators..plan.nodes()).map(|it| secret(it).identity.public()));
 
         let identities = plan.identities();
         let genesis_balances =
@@ -131,7 +132,7 @@ impl World {
             timings,
         };
         let world = Arc::new(Self {
-            directory: Directory::new(&spec, follower.as_slice()).expect("the keys are sound"),
+            directory: Directory::new(&spec, &followers).expect("the keys are sound"),
             machines: (0..).zip(&identities).map(|(n, &peer)| Machine::new(n, peer)).collect(),
             wires: Wires::new(context.child("wires"), identities, plan.latency),
             record: Arc::new(Mutex::new(record)),

@@ -546,7 +546,12 @@ async fn too_low_a_choice_is_refused_though_the_later_blocks_are_missing() -> Re
     let mut nodes = Nodes::begin_with(3, "").await?;
     nodes.grow(1, 10).await?;
     let (number, height) = (1.try_into()?, Height(2));
-    let choice = Choice { number, height, hash: nodes.network.probe(1).block(height).await?.hash };
+    let choice = Choice {
+        handover_view: None,
+        number,
+        height,
+        hash: nodes.network.probe(1).block(height).await?.hash,
+    };
     nodes.network.kill(1);
     let data = nodes.network.data_path(1);
     fs::remove_dir_all(data.join("blocks"))?;
@@ -807,7 +812,7 @@ impl Nodes {
             tokio::time::sleep(Duration::from_secs(2)).await;
         };
         let hash = self.network.probe(node).block(height).await?.hash;
-        Ok(Choice { number: number.try_into()?, height, hash })
+        Ok(Choice { handover_view: None, number: number.try_into()?, height, hash })
     }
 
     fn configure(&self, node: usize, choice: Choice) -> Result<()> {

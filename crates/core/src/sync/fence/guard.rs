@@ -32,6 +32,12 @@ impl VoteGuard {
         Self { answers_needed, term_length, own_view, bound, finalized_view: 0 }
     }
 
+    /// For a validator that can have cast no vote in its committee before this start. Such a committee
+    /// begins far beyond the blank terms.
+    pub fn open(term_length: TermLength) -> Self {
+        Self::new(1, term_length, 0)
+    }
+
     /// Takes the answers so far to one round of questions, one from each validator at most.
     ///
     /// They need no proof. Too low an answer is one of the f faults, and too high a one is left out

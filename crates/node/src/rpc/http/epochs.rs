@@ -19,7 +19,7 @@ use super::{
 };
 use crate::rpc::{Rejection, quota::Holder};
 
-/// The epochs: each change of fees or operators, with its proof
+/// The epochs: each change of rules, validators or operators, with its proof
 ///
 /// An answer lists at most 16. Verify each against the one before, starting from genesis.
 #[utoipa::path(
@@ -57,7 +57,13 @@ pub(super) async fn change(
     let throttle = head.extensions.remove().unwrap_or_default();
     // Hexadecimal doubles it, and the rest is room for spaces.
     let bytes = in_time(receive(&api, &holder, body, 3 * CHANGE_BYTES_MAX), throttle).await??;
-    let NewChange { change } = serde_json::from_slice(&bytes).map_err(malformed)?;
+    let NewChange { change, dry_run } = serde_json::from_slice(&bytes).map_err(malformed)?;
+    if dry_run {
+        return match api.gateway.node.risk_of_change(change.0).await {
+            Some(risk) => Err(Rejection::because(Code::BadChange, risk)),
+            None => Ok(StatusCode::ACCEPTED),
+        };
+    }
     let offered = api.gateway.node.offer_change(change.0).await;
     offered.map_err(|error| Rejection::because(Code::BadChange, error))?;
     Ok(StatusCode::ACCEPTED)

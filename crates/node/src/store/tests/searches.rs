@@ -78,6 +78,7 @@ fn an_id_used_twice_is_found_by_its_expiry() {
 /// Of a node that has to keep every block from `first_height` up.
 fn retention(store: &Store, first_height: u64) -> Retention {
     let setup = Setup {
+        epochs: Default::default(),
         spec: spec(),
         secret: ValidatorSecret::from_seed([0; 32]),
         genesis_keys: bytes::Bytes::from(vec![0; 32]).into(),

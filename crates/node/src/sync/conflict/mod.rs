@@ -54,7 +54,11 @@ pub struct Conflicts {
     unfinished: Watch<Option<(Header, Header)>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
-    pub choice: Option<Choice>,
+    pub operators_choice: Option<Choice>,
+    /// That by which the sitting committee took over.
+    pub handover: Watch<Option<Choice>>,
+    /// Earlier committees are known to have retired, even if this node has yet to hear how.
+    pub least_committee: Watch<u64>,
     abandoned_proofs: Counter,
     /// The peers that have shown a genuine proof of a chain that was given up.
     reported: Watch<BTreeSet<PeerId>>,
@@ -87,7 +91,9 @@ impl Conflicts {
             descendant: Watch::default(),
             unfinished: Watch::default(),
             halted: Watch::default(),
-            choice,
+            operators_choice: choice,
+            handover: Watch::default(),
+            least_committee: Watch::default(),
             abandoned_proofs: host.metric("abandoned_chain_proofs", abandoned, Counter::default()),
             reported: Watch::default(),
         };
@@ -98,7 +104,7 @@ impl Conflicts {
         };
         match saved {
             // It may be the other chain's, and after a choice nobody begins from genesis.
-            _ if choice.is_some() => {}
+            _ if choice.is_some() || spec.sitting().committee() > 0 => {}
             Some(proof) => this.first_block.set(Some(proof)),
             None => host.spawn("keep_first_block", this.clone().keep_first_block(disk)),
         }
@@ -122,14 +128,36 @@ impl Conflicts {
         self.halted.until(Option::is_some).await;
     }
 
+    /// The later of the operators' choice and the last handover.
+    pub fn choice(&self) -> Option<Choice> {
+        let choices = self.handover.get().into_iter().chain(self.operators_choice);
+        choices.max_by_key(|choice| choice.height)
+    }
+
+    /// Whether the sitting committee is known to have retired, so that nothing may rest on its keys.
+    pub fn is_retired(&self) -> bool {
+        self.spec.sitting().committee() < self.least_committee.get()
+    }
+
     /// Whether a finalization of `block` in `view` may be acted on.
     pub fn trusts(&self, view: u64, block: Hash) -> bool {
-        self.choice.is_none_or(|choice| choice.trusts(view, block))
+        !self.is_retired() && self.choice().is_none_or(|choice| choice.trusts(view, block))
+    }
+
+    /// Retired validators could sign anything, in any view.
+    pub fn trusts_finalization(&self, finalization: &EngineFinalization) -> bool {
+        let (round, block) = (finalization.proposal.round, finalization.proposal.payload.into());
+        if round.epoch().get() == self.spec.sitting().committee() {
+            return self.trusts(round.view().get(), block);
+        }
+        self.choice()
+            .is_some_and(|choice| block == choice.hash && round.view().get() < choice.view())
     }
 
     fn trusts_proof(&self, proof: &Finality) -> bool {
         let finalized = proof.descendants.last().unwrap_or(&proof.header);
-        self.trusts(finalized.view, finalized.hash())
+        let is_of_retired_keys = finalized.height < self.spec.sitting().first_height();
+        self.trusts(if is_of_retired_keys { 0 } else { finalized.view }, finalized.hash())
     }
 
     /// Whether proven headers, consecutive and the highest first, may be on this node's chain. If

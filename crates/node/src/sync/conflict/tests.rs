@@ -31,7 +31,12 @@ impl Disk for Slow {
 #[test]
 fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
     Testbed::run(4, 3, async |bed| {
-        let choice = Choice { number: NonZeroU8::MIN, height: Height(10), hash: Hash::ZERO };
+        let choice = Choice {
+            handover_view: None,
+            number: NonZeroU8::MIN,
+            height: Height(10),
+            hash: Hash::ZERO,
+        };
         let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
         let (peers, chain) = (bed.peers(|_, _| ready(None)), bed.chain());
         let folder = |name| partition(bed.context(), name);
@@ -149,8 +154,12 @@ fn blocks_from_before_a_choice_are_tied_to_the_chosen_chain_by_their_hashes() {
     for (own_fork, expected) in [(0, Ok(())), (3, Err(Untied::OtherChain))] {
         Testbed::run(4, 3, async |bed| {
             let mut chain = bed.headers(91, 0);
-            let choice =
-                Choice { number: NonZeroU8::MIN, height: Height(90), hash: chain[90].hash() };
+            let choice = Choice {
+                handover_view: None,
+                number: NonZeroU8::MIN,
+                height: Height(90),
+                hash: chain[90].hash(),
+            };
             chain[91].view = choice.view();
             let carrier = bed.finality(chain[91].clone());
             let ours = &bed.headers(4, own_fork)[4];

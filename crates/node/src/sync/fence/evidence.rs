@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_codec::{Copying, Decode, DecodeExt, Encode, ReadExt};
 use commonware_consensus::{
-    Viewable,
+    Epochable, Viewable,
     simplex::types::{self, Attributable, Vote},
     types::Participant,
 };
@@ -16,9 +16,9 @@ use commonware_cryptography::{
 use commonware_parallel::Sequential;
 use rand::{CryptoRng, SeedableRng, rngs::ChaCha20Rng};
 use tollway_core::sync::{Kind, Signed};
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, VoteScheme};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, ValidatorIndex, VoteScheme};
 
-use crate::{Host, Priority, consensus::ENGINE_START, p2p::PeerId};
+use crate::{Host, Priority};
 
 pub type Activity = types::Activity<VoteScheme, sha256::Digest>;
 pub type Artifact = types::Artifact<VoteScheme, sha256::Digest>;
@@ -60,7 +60,7 @@ impl Evidence {
 
     /// Does not check the signature.
     pub fn decode(spec: &ChainSpec, bytes: Bytes) -> Option<Self> {
-        let limits = spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config();
+        let limits = spec.sitting().vote_verifier().certificate_codec_config();
         Self::new(Artifact::decode_cfg(bytes, &limits).ok()?)
     }
 
@@ -75,9 +75,7 @@ impl Evidence {
 
     /// Does not check the signature.
     pub fn finalized(spec: &ChainSpec, finalization: &Finalization) -> Option<Self> {
-        Self::new(Artifact::Finalization(
-            spec.epoch_at(ENGINE_START).decode_finalization(finalization).ok()?,
-        ))
+        Self::new(Artifact::Finalization(spec.sitting().decode_finalization(finalization).ok()?))
     }
 
     pub fn encode(&self) -> Bytes {
@@ -113,7 +111,10 @@ impl Evidence {
 
     /// Costs a pairing.
     pub fn is_genuine(&self, spec: &ChainSpec, rng: &mut impl CryptoRng) -> bool {
-        let (keys, one_core) = (spec.epoch_at(ENGINE_START).vote_verifier(), &Sequential);
+        if self.artifact.epoch().get() != spec.sitting().committee() {
+            return false;
+        }
+        let (keys, one_core) = (spec.sitting().vote_verifier(), &Sequential);
         match &self.artifact {
             Artifact::Notarize(vote) => vote.verify(rng, keys, one_core),
             Artifact::Nullify(vote) => vote.verify::<_, sha256::Digest>(rng, keys, one_core),
@@ -129,12 +130,8 @@ impl Evidence {
 }
 
 /// The engine's number for a validator: it counts them in the order of their keys.
-pub fn participant(spec: &ChainSpec, peer: PeerId) -> Option<Participant> {
-    let identity = spec.epoch_at(ENGINE_START).validators().get(peer.index())?.identity;
+pub fn participant(spec: &ChainSpec, validator: Option<ValidatorIndex>) -> Option<Participant> {
+    let identity = spec.sitting().validators().get(validator?.index())?.identity;
     let key = ed25519::PublicKey::decode(Copying(&identity.0[..])).ok()?;
-    spec.epoch_at(ENGINE_START)
-        .vote_verifier()
-        .participants()
-        .position(&key)
-        .map(Participant::from_usize)
+    spec.sitting().vote_verifier().participants().position(&key).map(Participant::from_usize)
 }

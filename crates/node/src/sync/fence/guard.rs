@@ -8,19 +8,14 @@ use tollway_core::{
 
 use super::Witness;
 use crate::{
-    Host, Watch,
-    consensus::ENGINE_START,
-    limits,
+    Host, Watch, limits,
     p2p::{Peers, Request, Response},
 };
 
 /// Returns at once, with a guard that allows nothing until enough validators have answered.
 pub fn start_guard(host: &Host, peers: &Peers, witness: &Witness) -> Watch<VoteGuard> {
-    let guard = VoteGuard::new(
-        witness.spec.epoch_at(ENGINE_START).quorum(),
-        TermLength::NODE,
-        witness.entered_view(),
-    );
+    let guard =
+        VoteGuard::new(witness.spec.sitting().quorum(), TermLength::NODE, witness.entered_view());
     let guard = Watch::new(guard);
     host.spawn("guard", ask_in_rounds(host.clone(), peers.clone(), witness.clone(), guard.clone()));
     guard

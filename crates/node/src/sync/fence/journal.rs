@@ -16,7 +16,7 @@ use tollway_core::{
     sync::{Kind, Signed, VoteLog},
     term::TermLength,
 };
-use tollway_protocol::{ChainSpec, EngineFinalization, Hash};
+use tollway_protocol::{ChainSpec, EngineFinalization, Hash, ValidatorIndex};
 
 use super::{
     UnusedKey,
@@ -24,10 +24,8 @@ use super::{
 };
 use crate::{
     Host, Runtime,
-    consensus::ENGINE_START,
     disk::{self, Cache, DiskError, File, is_damage, names, remove, stop},
     limits::JOURNAL_BUFFER_BYTES,
-    p2p::PeerId,
     reclocked::Reclocked,
     vote_store::{self, VoteStore},
 };
@@ -58,8 +56,15 @@ pub struct Journal {
 }
 
 impl Journal {
-    /// Where the engine must keep its journal.
+    /// Where the first committee's engine keeps its journal.
     pub const PARTITION: &str = "votes";
+
+    pub fn partition(spec: &ChainSpec) -> String {
+        match spec.sitting().committee() {
+            0 => Self::PARTITION.into(),
+            committee => format!("{}-{committee}", Self::PARTITION),
+        }
+    }
 
     /// The cache that the engine must be given, since its page size is part of the format.
     pub fn page_cache() -> CacheRef {
@@ -72,13 +77,13 @@ impl Journal {
         mut context: impl Runtime,
         host: &Host,
         spec: &ChainSpec,
-        me: PeerId,
+        me: Option<ValidatorIndex>,
     ) -> Self {
         let is_half_moved = match names(&context, REMOVAL_MARK).await {
             Ok(marks) => marks.iter().any(|name| name == REMOVAL_MARK_NAME),
             Err(error) => stop(host, "read the vote journal", error).await,
         };
-        if is_half_moved && let Err(error) = Self::move_files(&context).await {
+        if is_half_moved && let Err(error) = Self::move_files(&context, spec).await {
             return stop(host, "set the vote journal aside", error).await;
         }
         let flaw = match Self::read(&context, spec, me).await {
@@ -99,7 +104,7 @@ impl Journal {
             Err(error) => error.to_string(),
         };
         tracing::warn!(flaw, "the vote journal is damaged: carrying on as if it were lost");
-        Self::set_aside(&context, host, None).await;
+        Self::set_aside(&context, host, spec, None).await;
         Self::default()
     }
 
@@ -165,14 +170,19 @@ impl Journal {
     }
 
     /// Leaves an empty journal, with `mark` or with none.
-    pub async fn set_aside(context: &impl Runtime, host: &Host, mark: Option<UnusedKey>) {
+    pub async fn set_aside(
+        context: &impl Runtime,
+        host: &Host,
+        spec: &ChainSpec,
+        mark: Option<UnusedKey>,
+    ) {
         let moved = async {
             match mark {
                 Some(mark) => mark.write(context).await?,
                 None => UnusedKey::remove(context).await?,
             }
             context.open(REMOVAL_MARK, REMOVAL_MARK_NAME).await?;
-            Self::move_files(context).await
+            Self::move_files(context, spec).await
         };
         if let Err(error) = moved.await {
             stop(host, "set the vote journal aside", error).await
@@ -180,14 +190,15 @@ impl Journal {
     }
 
     /// The runtime cannot rename a file, so each is copied to a new folder before any is removed.
-    async fn move_files(context: &impl Runtime) -> Result<(), DiskError> {
+    async fn move_files(context: &impl Runtime, spec: &ChainSpec) -> Result<(), DiskError> {
+        let partition = &Self::partition(spec);
         let mut number = 1;
         while !names(context, &set_aside_partition(number)).await?.is_empty() {
             number += 1;
         }
-        for name in names(context, Self::PARTITION).await? {
+        for name in names(context, partition).await? {
             let read = async {
-                let (file, length) = context.open(Self::PARTITION, &name).await?;
+                let (file, length) = context.open(partition, &name).await?;
                 file.read(0, length as usize, Cache::Keep).await
             };
             let bytes = match read.await {
@@ -199,7 +210,7 @@ impl Journal {
             let (copy, _) = context.open(&set_aside_partition(number), &name).await?;
             copy.write_durably(0, bytes).await?;
         }
-        remove(context, Self::PARTITION, None).await?;
+        remove(context, partition, None).await?;
         remove(context, REMOVAL_MARK, None).await
     }
 
@@ -230,7 +241,7 @@ impl Journal {
         let config = variable::Config {
             partition: partition.into(),
             compression: None,
-            codec_config: spec.epoch_at(ENGINE_START).vote_verifier().certificate_codec_config(),
+            codec_config: spec.sitting().vote_verifier().certificate_codec_config(),
             page_cache: Self::page_cache(),
             write_buffer: JOURNAL_BUFFER_BYTES,
         };
@@ -253,9 +264,9 @@ impl Journal {
     async fn read(
         context: &impl Runtime,
         spec: &ChainSpec,
-        me: PeerId,
+        me: Option<ValidatorIndex>,
     ) -> Result<Self, journal::Error> {
-        let artifacts = Self::replay(context, Self::PARTITION, spec).await?;
+        let artifacts = Self::replay(context, &Self::partition(spec), spec).await?;
         let evidence: Vec<_> = artifacts.iter().cloned().filter_map(Evidence::new).collect();
         let mut votes = VoteLog(evidence.iter().map(|evidence| evidence.signed).collect());
         let mark = UnusedKey::read(context, spec, me).await?;

@@ -7,13 +7,9 @@
 //! of a chain. The vote that it lacked may be another chain's, and no vote below a choice counts as lost.
 
 use commonware_runtime::Storage;
-use tollway_protocol::{ChainSpec, Hash, PublicKey, decode, encode};
+use tollway_protocol::{ChainSpec, Hash, PublicKey, ValidatorIndex, decode, encode};
 
-use crate::{
-    consensus::ENGINE_START,
-    disk::{DiskError, names, remove},
-    p2p::PeerId,
-};
+use crate::disk::{DiskError, names, remove};
 
 /// Says that a validator has signed nothing on a network above a view. It is an empty file, and this is its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -28,15 +24,16 @@ impl UnusedKey {
 
     /// Only whoever knows that the key has never run on this network may write it.
     pub fn new(spec: &ChainSpec, validator: usize) -> Self {
-        Self::above(0, spec, validator)
+        Self::above(0, spec, spec.genesis().validators[validator].identity)
     }
 
-    pub(super) fn above(view: u64, spec: &ChainSpec, validator: usize) -> Self {
-        Self {
-            network: spec.id(),
-            identity: spec.epoch_at(ENGINE_START).validators()[validator].identity,
-            above_view: view,
-        }
+    /// The same for a node that may become a validator later.
+    pub fn of_joiner(spec: &ChainSpec, identity: PublicKey) -> Self {
+        Self::above(0, spec, identity)
+    }
+
+    pub(crate) fn above(view: u64, spec: &ChainSpec, identity: PublicKey) -> Self {
+        Self { network: spec.id(), identity, above_view: view }
     }
 
     pub(crate) fn identity(&self) -> PublicKey {
@@ -51,18 +48,17 @@ impl UnusedKey {
     pub(super) async fn read(
         storage: &impl Storage,
         spec: &ChainSpec,
-        me: PeerId,
+        me: Option<ValidatorIndex>,
     ) -> Result<Option<Self>, DiskError> {
+        let identity = me.map(|me| spec.sitting().validators()[me.index()].identity);
         let names = names(storage, Self::PARTITION).await?;
         let marks = names.iter().filter_map(|name| decode::<Self>(name).ok());
-        let identity =
-            spec.epoch_at(ENGINE_START).validators().get(me.index()).map(|keys| keys.identity);
         let ours = marks.filter(|it| it.network == spec.id() && Some(it.identity) == identity);
         Ok(ours.max_by_key(|mark| mark.above_view))
     }
 
     /// Replaces any other mark.
-    pub(super) async fn write(&self, storage: &impl Storage) -> Result<(), DiskError> {
+    pub(crate) async fn write(&self, storage: &impl Storage) -> Result<(), DiskError> {
         let name = self.name();
         storage.open(Self::PARTITION, &name).await?;
         for other in names(storage, Self::PARTITION).await?.iter().filter(|it| **it != name) {

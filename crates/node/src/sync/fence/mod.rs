@@ -27,10 +27,8 @@ pub use self::{
     witness::Witness,
 };
 use crate::{
-    Host, Priority, Runtime, Watch,
-    consensus::ENGINE_START,
-    limits,
-    p2p::{Peers, Request, Response, VoteReport},
+    Host, Priority, Runtime, Watch, limits,
+    p2p::{PeerId, Peers, Request, Response, VoteReport},
 };
 
 /// Waits until enough validators have reported, and sets the journal aside if they show it to be old.
@@ -46,11 +44,12 @@ pub async fn clear(
     peers: &Peers,
     may_begin: &Watch<bool>,
 ) -> Cleared {
-    let (spec, others) = (&witness.spec, Vec::from_iter(peers.others()));
+    let (spec, others) =
+        (&witness.spec, Vec::from_iter(peers.others().map(|peer| in_fence(peers, peer))));
     let votes = journal.votes.clone();
     let fence = Fence::new(
-        spec.epoch_at(ENGINE_START).quorum(),
-        spec.epoch_at(ENGINE_START).faults(),
+        spec.sitting().quorum(),
+        spec.sitting().faults(),
         TermLength::NODE,
         &others,
         votes,
@@ -60,7 +59,7 @@ pub async fn clear(
         driver.step(FenceEvent::Evidence { signed, is_ours: true });
     }
     tracing::info!(
-        needed = spec.epoch_at(ENGINE_START).quorum() - 1,
+        needed = spec.sitting().quorum() - 1,
         "waiting for other validators before signing"
     );
     loop {
@@ -70,8 +69,13 @@ pub async fn clear(
                 tracing::warn!("the vote journal is old: it lacks a vote that was sent");
                 let shown_view = floor.lowest_view.max(driver.fence.earlier_view());
                 let next_choice = Choice::next_view_after(shown_view);
-                let mark = UnusedKey::above(next_choice, spec, peers.me().index());
-                Journal::set_aside(&context, host, Some(mark)).await;
+                let me = peers.own_index().expect("only a validator has a fence");
+                let mark = UnusedKey::above(
+                    next_choice,
+                    spec,
+                    peers.epoch().validators()[me.index()].identity,
+                );
+                Journal::set_aside(&context, host, spec, Some(mark)).await;
             }
             if floor != Floor::GENESIS {
                 tracing::info!(
@@ -88,6 +92,12 @@ pub async fn clear(
             never = driver.listen_for_a_block() => never,
         }
     }
+}
+
+/// The fence numbers the validators by their places, and the followers after them.
+fn in_fence(peers: &Peers, peer: PeerId) -> PeerId {
+    let validators = peers.epoch().validators().len() as u16;
+    PeerId(peers.index_of(peer).map_or(validators + peer.0, |validator| validator.0))
 }
 
 pub struct Cleared {
@@ -108,7 +118,7 @@ impl Driver<'_> {
     async fn collect_reports(&mut self) -> Option<(Floor, bool)> {
         let (host, peers) = (self.host, self.peers);
         // This node's own blocks and snapshots may prove more than its journal does.
-        self.verify(self.witness.report(peers.me())).await;
+        self.verify(self.witness.report(peers.own_index())).await;
         let ask =
             async |peer| (peer, peers.ask(peer, Request::VoteReport, limits::FETCH_TIMEOUT).await);
         let (mut asked, mut round_end) = (FuturesUnordered::new(), future::ready(()).boxed());
@@ -119,7 +129,7 @@ impl Driver<'_> {
                     Some((peer, Some(Response::VoteReport(report)))) => {
                         let VoteReport { has_lost_votes, is_voting, .. } = report;
                         self.verify(report).await;
-                        FenceEvent::Report(peer, PeerStatus { has_lost_votes, is_voting })
+                        FenceEvent::Report(in_fence(peers, peer), PeerStatus { has_lost_votes, is_voting })
                     }
                     Some(_) => continue,
                     None => (&mut round_end).map(|()| FenceEvent::Tick).await,
@@ -128,7 +138,8 @@ impl Driver<'_> {
             match self.step(event) {
                 None => {}
                 Some(FenceAction::Ask(unheard)) => {
-                    asked.extend(unheard.into_iter().map(ask));
+                    let is_unheard = |&peer: &PeerId| unheard.contains(&in_fence(peers, peer));
+                    asked.extend(peers.others().filter(is_unheard).map(ask));
                     round_end = host.sleep(FENCE_ROUND);
                 }
                 Some(FenceAction::AwaitBegin) => return None,
@@ -157,7 +168,7 @@ impl Driver<'_> {
     /// Passes in what the report proves. A signature proves the same whoever shows it.
     async fn verify(&mut self, report: VoteReport) {
         let (host, witness, spec) = (self.host, self.witness, &self.witness.spec);
-        let me = evidence::participant(spec, self.peers.me());
+        let me = evidence::participant(spec, self.peers.own_index());
         let is_ours = |evidence: &Evidence| evidence.signers().any(|signer| Some(signer) == me);
         for bytes in report.evidence.into_iter().take(SeenVotes::<()>::EVIDENCE_MAX) {
             let Some(evidence) = Evidence::decode(spec, bytes) else { continue };

@@ -7,6 +7,7 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
 use tollway_protocol::Height;
+use tollway_protocol::ValidatorIndex;
 
 use super::{
     evidence::{Activity, Artifact},
@@ -14,7 +15,6 @@ use super::{
 };
 use crate::{
     disk,
-    p2p::PeerId,
     testbed::{ME, Testbed, block_in, round},
 };
 
@@ -52,7 +52,7 @@ impl Testbed {
     }
 
     async fn journal(&self) -> Journal {
-        Journal::inspect(self.context(), &self.host, &self.spec, ME).await
+        Journal::inspect(self.context(), &self.host, &self.spec, Some(ValidatorIndex(0))).await
     }
 
     /// View 5010 is finalized, and this node has voted for everything since, up to view 5012.
@@ -153,7 +153,7 @@ fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
             for node in [2, 3] {
                 let mut said = [shows(&history[2..3]), shows(&history[2..3]), None, None];
                 said[node] = third.clone();
-                Journal::set_aside(&bed.context(), &bed.host, None).await;
+                Journal::set_aside(&bed.context(), &bed.host, &bed.spec, None).await;
                 assert_eq!(bed.floor(said.clone()).await, Some(floors[0]), "{case}");
                 bed.write_journal(&history).await;
                 assert_eq!(bed.floor(said).await, Some(floors[1]), "{case}");
@@ -188,7 +188,7 @@ fn genesis_waits_for_consent_or_a_block_and_a_proof_that_came_meanwhile_outweigh
             ("others begin", vec![], wiped(), None, false, 0),
             ("a proof", vec![], shows(&[]), remembers(&bed, 5040), true, 5042),
         ] {
-            Journal::set_aside(&bed.context(), &bed.host, None).await;
+            Journal::set_aside(&bed.context(), &bed.host, &bed.spec, None).await;
             bed.write_journal(&journal).await;
             let fence = bed.start_fence([said.clone(), said, None, None], false).await;
             assert_eq!(fence.floor().await, None, "{case}");
@@ -232,7 +232,7 @@ fn an_unused_key_is_not_fenced_unless_the_mark_is_anothers_or_a_vote_is_shown() 
                 5013,
             ),
         ] {
-            Journal::set_aside(&bed.context(), &bed.host, None).await;
+            Journal::set_aside(&bed.context(), &bed.host, &bed.spec, None).await;
             bed.context().open(UnusedKey::PARTITION, &mark.name()).await.unwrap();
             for (by, floor) in [(signers, floor), (OTHERS, floor_after_restart)] {
                 let said = [certificate(by), certificate(by), None, None];
@@ -376,7 +376,10 @@ fn a_witness_shows_each_asker_the_latest_certificate_that_it_signed() {
             Artifact::Nullification(bed.nullification(&[0, 2, 3], 5012)),
         ]);
         let tip = Some((&bed.finalization(5010, block_in(5010))).into());
-        assert_eq!(witness.report(PeerId(1)), VoteReport { tip, ..expected.unwrap() });
+        assert_eq!(
+            witness.report(Some(ValidatorIndex(1))),
+            VoteReport { tip, ..expected.unwrap() }
+        );
     });
 }
 
@@ -387,7 +390,7 @@ fn a_witness_has_entered_the_view_after_a_notarization_only_once_its_block_is_sa
         history.push(Artifact::Notarization(bed.notarization(WITH_ME, 5012)));
         history.push(Artifact::Nullification(bed.nullification(OTHERS, 5012)));
         for (entries, expected) in [(1, 5011), (3, 5011), (4, 5012), (7, 5012), (8, 6001)] {
-            Journal::set_aside(&bed.context(), &bed.host, None).await;
+            Journal::set_aside(&bed.context(), &bed.host, &bed.spec, None).await;
             bed.write_journal(&history[..entries]).await;
             let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
             assert_eq!(witness.entered_view(), expected, "{entries} entries");
@@ -404,12 +407,12 @@ fn a_witness_that_lost_its_journal_says_so_until_it_has_passed_its_floor() {
     Testbed::run(4, 3, async |bed| {
         let witness = Witness::new(bed.spec.clone(), &bed.journal().await);
         witness.saw(&(&bed.finalization(5041, block_in(5041))).into());
-        assert!(witness.report(PeerId(1)).has_lost_votes);
+        assert!(witness.report(Some(ValidatorIndex(1))).has_lost_votes);
         assert!(matches!(witness.answer_entered_view(PeerId(1)), Response::Nothing));
         witness.set_floor(Floor::above(5040, TermLength::NODE));
-        assert!(witness.report(PeerId(1)).has_lost_votes);
+        assert!(witness.report(Some(ValidatorIndex(1))).has_lost_votes);
         witness.saw(&(&bed.finalization(5042, block_in(5042))).into());
-        assert!(!witness.report(PeerId(1)).has_lost_votes);
+        assert!(!witness.report(Some(ValidatorIndex(1))).has_lost_votes);
     });
 }
 
@@ -422,6 +425,6 @@ fn a_starting_node_learns_the_highest_genuine_tip() {
         let said = tips.map(|tip| Some(VoteReport { tip, ..VoteReport::default() }));
         let fence = bed.start_fence(said, true).await;
         assert_eq!(fence.floor().await, Some(0));
-        assert_eq!(fence.witness.report(ME).tip, tip(&bed, 5040));
+        assert_eq!(fence.witness.report(Some(ValidatorIndex(0))).tip, tip(&bed, 5040));
     });
 }

@@ -7,7 +7,7 @@ use tollway_core::{
     sync::{Floor, SeenVotes},
     term::TermLength,
 };
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, ValidatorIndex};
 
 use super::{
     Journal,
@@ -15,7 +15,6 @@ use super::{
 };
 use crate::{
     Watch,
-    consensus::ENGINE_START,
     p2p::{PeerId, Response, VoteReport},
 };
 
@@ -32,8 +31,7 @@ impl Witness {
     pub fn new(spec: Arc<ChainSpec>, journal: &Journal) -> Self {
         let is_lost = journal.votes.0.is_empty() || journal.lost_vote.is_some();
         let floor = if is_lost { Floor::UNKNOWN } else { Floor::GENESIS };
-        let seen =
-            Watch::new(SeenVotes::new(spec.epoch_at(ENGINE_START).validators().len(), floor));
+        let seen = Watch::new(SeenVotes::new(spec.sitting().validators().len(), floor));
         let witness =
             Self { spec, seen, entered_view: Watch::new(1), answers_given: Watch::default() };
         witness.recall(journal);
@@ -60,7 +58,7 @@ impl Witness {
     }
 
     /// `is_voting` is left false: the witness does not know it.
-    pub fn report(&self, asker: PeerId) -> VoteReport {
+    pub fn report(&self, asker: Option<ValidatorIndex>) -> VoteReport {
         let asker = participant(&self.spec, asker).map(usize::from);
         self.seen.read(|seen| VoteReport {
             has_lost_votes: seen.has_lost_votes(),

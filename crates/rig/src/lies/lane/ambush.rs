@@ -26,7 +26,7 @@ pub fn springs_at(liar: &Liar, time: Timestamp) -> Timestamp {
 impl Filler {
     /// Does nothing until the last ambush is committed or has expired, since a cut would take that first.
     pub(super) async fn ambush(&mut self, lie: Lie) {
-        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let (liar, load) = (self.liar.clone(), self.node.lanes().read(Lanes::load));
         if !liar.lane.lock().batches.is_empty() {
             return;
         }

@@ -31,7 +31,7 @@ pub fn strikes_after(liar: &Liar, time: Timestamp) -> bool {
 impl Filler {
     /// Writes one crumb at most.
     pub(super) async fn decoy(&mut self, lie: Lie) {
-        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let (liar, load) = (self.liar.clone(), self.node.lanes().read(Lanes::load));
         let time = liar.lane.lock().time();
         let is_strike = strikes_after(&liar, time);
         let is_over = liar.host.now() >= ambush::springs_at(&liar, time);

@@ -92,7 +92,7 @@ impl Filler {
 
     /// It does its harm only if the liar reads its socket slowly.
     async fn leech(&mut self) {
-        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let (liar, load) = (self.liar.clone(), self.node.lanes().read(Lanes::load));
         let victims = liar.some_honest(0, liar.epoch().faults());
         if liar.lane.lock().batches.is_empty() {
             let junk = self.openings.take(load.limits.answer_length() as usize).await;
@@ -100,7 +100,7 @@ impl Filler {
             let time = liar.lane.lock().time();
             write(&liar, &self.node, batches, time, &victims);
         }
-        let request = Repair::Request { lane: liar.me.0, after: liar.lane.lock().committed };
+        let request = Repair::Request { lane: liar.place().0, after: liar.lane.lock().committed };
         liar.wire.send(To::Some(victims), Channel::Gaps, encode(&request).into());
         liar.count(Lie::Leech);
         let refill = load.limits.answer_length() as f64 / load.limits.rate();
@@ -158,7 +158,7 @@ impl Filler {
 
     /// Writes one tick's batches.
     async fn fill(&mut self, lie: Lie) {
-        let (liar, load) = (self.liar.clone(), self.node.lanes.read(Lanes::load));
+        let (liar, load) = (self.liar.clone(), self.node.lanes().read(Lanes::load));
         let Filling { pace, backlog, batch_length, is_short_lived, audience } =
             self.filling(lie, &load);
         let rate = (pace as f64 / load.limits.interval.as_secs_f64()).min(liar.flood_rate.into());

@@ -79,7 +79,7 @@ impl OwnLane {
 
     /// Keeps what an honest node would keep of the lane.
     fn follow(&mut self, liar: &Liar, block: Arc<Block>) {
-        let (tip, time) = (block.compact().lane(liar.me.index()), block.header().time);
+        let (tip, time) = (block.compact().lane(liar.place().index()), block.header().time);
         self.batches.retain(|(sent, _)| sent.signed.header.previous.number >= tip.number);
         let (before, lifetime) = (self.batches.len(), liar.spec.batch_lifetime());
         if self.batches.front().is_some_and(|(sent, _)| sent.signed.header.previous != tip) {
@@ -161,7 +161,7 @@ pub fn write(
     lane.is_secret |= audience.len() <= liar.epoch().faults();
     drop(lane);
     for (sent, batch) in signed.iter().zip(batches).filter(|_| !audience.is_empty()) {
-        node.lanes.apply(Event::Written(sent.clone(), batch));
+        node.lanes().apply(Event::Written(sent.clone(), batch));
         frames::show(liar, sent, audience);
     }
     signed

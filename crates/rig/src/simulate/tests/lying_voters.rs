@@ -70,7 +70,7 @@ impl Attack<'_> {
     }
 
     fn budget(&self) -> Budget {
-        self.scene.gateway(self.honest[0]).node.lanes.read(Lanes::budget)
+        self.scene.gateway(self.honest[0]).node.lanes().read(Lanes::budget)
     }
 
     /// How many transfers the last four blocks hold from the liars' lanes.
@@ -84,7 +84,7 @@ impl Attack<'_> {
     /// Every honest validator writes its lane, and counts on 1/n of the largest block at least.
     fn assert_honest_lanes_have_their_parts(&self) {
         for &node in &self.honest {
-            let load = self.scene.gateway(node).node.lanes.read(Lanes::load);
+            let load = self.scene.gateway(node).node.lanes().read(Lanes::load);
             assert!(self.scene.status(node).lane_open, "validator {node} has no lane");
             assert!(
                 load.equal_part() * load.limits.lanes >= u64::from(BLOCK_TRANSFERS_MAX),

@@ -6,6 +6,7 @@ mod epochs;
 mod far_nodes;
 mod fares;
 mod full_disks;
+mod handovers;
 mod ids;
 mod leaders;
 mod lying_voters;
@@ -53,6 +54,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         workload: Workload { accounts: 16, rides: 6, hot_debits: 4, reads: 1, stunts: 0, fares: 0 },
         overload: None,
         notice_max: None,
+        joiners: 0,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
         wait_max: None,

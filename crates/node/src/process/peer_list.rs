@@ -1,0 +1,133 @@
+//! Which nodes this one talks to, where they are, and which of them it dials.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tollway_protocol::{ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
+
+use super::{Address, Config};
+use crate::{Setup, Watch, limits::LEAVER_KEPT};
+
+pub struct Listed {
+    pub identity: PublicKey,
+    pub address: Option<Address>,
+    pub is_dialed: bool,
+}
+
+pub struct PeerList {
+    config: Watch<Arc<Config>>,
+    spec: Arc<ChainSpec>,
+    handover: Watch<Option<Finality>>,
+    me: PublicKey,
+    last: Option<Inputs>,
+}
+
+/// All that the list depends on.
+#[derive(PartialEq)]
+struct Inputs {
+    config: Arc<Config>,
+    newest_epoch: u32,
+    sitting: u64,
+    /// The members of earlier committees are no longer peers.
+    first_kept: u64,
+}
+
+impl PeerList {
+    pub fn new(config: Watch<Arc<Config>>, setup: &Setup) -> Self {
+        let (spec, handover) = (setup.spec.clone(), setup.epochs.handover.clone());
+        Self { config, spec, handover, me: setup.secret.identity.public(), last: None }
+    }
+
+    pub fn if_changed(&mut self, now: Timestamp) -> Option<Vec<Listed>> {
+        let (sitting, newest_epoch) = (self.spec.sitting(), self.spec.newest_epoch().number());
+        let ended_at = self.handover.read(|last| last.as_ref().map(|last| last.header.time));
+        let first_kept = match ended_at {
+            Some(time) if now.since(time) < LEAVER_KEPT => sitting.committee().saturating_sub(1),
+            _ => sitting.committee(),
+        };
+        let inputs = Inputs {
+            config: self.config.get(),
+            newest_epoch,
+            sitting: sitting.committee(),
+            first_kept,
+        };
+        if self.last.as_ref() == Some(&inputs) {
+            return None;
+        }
+        let listed = self.list(&inputs, sitting);
+        self.last = Some(inputs);
+        Some(listed)
+    }
+
+    /// Validators dial only validators. A follower dials every node whose address it has, since it cannot
+    /// know whether another follower has its own.
+    fn list(&self, Inputs { config, first_kept, .. }: &Inputs, sitting: &Epoch) -> Vec<Listed> {
+        let Self { spec, me, .. } = self;
+        let kept = spec.committees().filter(|epoch| epoch.committee() >= *first_kept);
+        let validators =
+            Vec::from_iter(kept.flat_map(|epoch| epoch.validators()).map(|it| it.identity));
+        let is_retired = |identity: &PublicKey| {
+            !validators.contains(identity)
+                && spec.committees().any(|it| it.index_of(identity).is_some())
+        };
+        let followers = config.followers.iter().map(|it| it.identity).filter(|it| !is_retired(it));
+        let (mut addresses, mut listed) = (addresses(config, spec), Vec::<Listed>::new());
+        for identity in followers.chain([*me]).chain(validators.iter().copied()) {
+            if listed.iter().all(|earlier| earlier.identity != identity) {
+                let address = addresses.remove(&identity);
+                let is_due = match sitting.index_of(me) {
+                    Some(_) => validators.contains(&identity) && dials(me, &identity),
+                    None => identity != *me,
+                };
+                listed.push(Listed { identity, is_dialed: is_due && address.is_some(), address });
+            }
+        }
+        listed
+    }
+}
+
+/// A change of address comes before node.toml, and that before the address with which a validator joined.
+fn addresses(config: &Config, spec: &ChainSpec) -> BTreeMap<PublicKey, Address> {
+    let validators = config.validators.iter().map(|peer| (peer.identity, peer.address.clone()));
+    let followers =
+        config.followers.iter().filter_map(|it| Some((it.identity, it.address.clone()?)));
+    let mut addresses = BTreeMap::from_iter(validators.chain(followers));
+    for edit in spec.boundaries().flat_map(|boundary| &boundary.signed.change.edits) {
+        match edit {
+            Edit::Join(joiner) if !addresses.contains_key(&joiner.keys.identity) => {
+                addresses.extend(joiner.address.parse().ok().map(|it| (joiner.keys.identity, it)));
+            }
+            Edit::Address { identity, address } => {
+                addresses.extend(address.parse().ok().map(|it| (*identity, it)));
+            }
+            _ => {}
+        }
+    }
+    addresses
+}
+
+/// Of two validators exactly one dials, and each dials about half of the others.
+///
+/// A node that is dialing a peer turns that peer's own call away, so two that both dial can keep
+/// each other out for several rounds.
+fn dials(me: &PublicKey, peer: &PublicKey) -> bool {
+    let is_even = (me.0[0] ^ peer.0[0]) & 1 == 0;
+    me != peer && (me < peer) == is_even
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn exactly_one_of_two_validators_dials() {
+        let keys: Vec<_> = (0..40).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
+        for left in &keys {
+            for right in &keys {
+                let callers = u8::from(dials(left, right)) + u8::from(dials(right, left));
+                assert_eq!(callers, u8::from(left != right));
+            }
+        }
+    }
+}
