@@ -70,10 +70,8 @@ impl Pools {
             Reuse::Shared => {
                 self.shared[protocol as usize][number].get_or_try(|| builder().build())
             }
-            // The pings end a connection whose peer holds up its closing by not reading.
-            Reuse::SingleUse => self.single_use[protocol as usize].get_or_try(|| {
-                builder().http2_keep_alive_while_idle(true).pool_max_idle_per_host(0).build()
-            }),
+            Reuse::SingleUse => self.single_use[protocol as usize]
+                .get_or_try(|| builder().pool_max_idle_per_host(0).build()),
         }
     }
 }
@@ -193,6 +191,8 @@ fn http_client(needs_tls: bool, protocol: Protocol) -> reqwest::ClientBuilder {
         .http2_initial_connection_window_size(limits::CONNECTION_WINDOW_BYTES)
         .http2_keep_alive_interval(limits::KEEP_ALIVE)
         .http2_keep_alive_timeout(limits::KEEP_ALIVE)
+        // These pings end a connection that a router has forgotten, or whose peer holds up its closing.
+        .http2_keep_alive_while_idle(true)
         .connect_timeout(limits::CONNECT_TIMEOUT)
         .tcp_nodelay(true)
         .no_proxy()

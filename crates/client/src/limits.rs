@@ -19,6 +19,10 @@ pub const FIRST_WINDOW_ROWS_MIN: usize = 16;
 /// A window holds what its gateway has acknowledged in about this long.
 pub const WINDOW_MEMORY: Duration = Duration::from_secs(2);
 
+/// The link counts as full for so long after a request has queued on it. On the slowest, acknowledgements are
+/// about this far apart.
+pub const FULL_LINK_MEMORY: Duration = Duration::from_secs(8);
+
 /// A window counts as full until one of so many parts of it is free.
 pub const WINDOW_PARTS_MAX: usize = 4;
 

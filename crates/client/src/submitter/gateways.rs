@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::{Rng, seq::SliceRandom};
 use tollway_protocol::Epoch;
 
-use super::{Kind, RequestId, delays::Delays, window::Window};
+use super::{Kind, RequestId, crossing::Crossing, delays::Delays, window::Window};
 use crate::{
     limits::{
         PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN,
@@ -53,6 +53,7 @@ struct Gateway {
     /// How long its last acknowledgement took, and when that came.
     round_trip: Duration,
     acknowledged_at: Duration,
+    crossing: Crossing,
     /// By [`Kind`]. Look-ups can take a busy node seconds, and must not hold up submissions.
     windows: [Window; 2],
 }
@@ -265,9 +266,20 @@ impl Gateways {
         usual.min(WINDOW_MEMORY)
     }
 
+    /// Whether requests have lately had to queue on their way to most gateways.
+    pub fn is_link_full(&self, now: Duration) -> bool {
+        !self.crossing_patience(now).is_zero()
+    }
+
+    /// On a full link, how long a request may be on its way. A copy sent sooner would only slow it down.
+    pub fn crossing_patience(&self, now: Duration) -> Duration {
+        2 * self.median(|gateway| gateway.crossing.when_queued(now))
+    }
+
     pub fn on_round_trip(&mut self, node: usize, sent_at: Duration, now: Duration) {
         let gateway = &mut self.gateways[node];
         (gateway.round_trip, gateway.acknowledged_at) = (now - sent_at, now);
+        gateway.crossing.on_round_trip(now - sent_at, self.timing.interval, now);
     }
 
     /// How far honest gateways' times may differ. It grows while most are late, so that a noisy

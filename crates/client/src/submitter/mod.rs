@@ -8,6 +8,7 @@
 //! say when a node is late. `pending` holds the rules for when an outcome is certain.
 
 mod credit;
+mod crossing;
 mod delays;
 mod events;
 mod gateways;
@@ -73,6 +74,8 @@ pub struct Submitter<T> {
     /// New transfers wait for others to share their request, until `send_at`.
     is_gathering: bool,
     send_at: Duration,
+    /// How long a request took to reach a gateway, at the last tick.
+    link_time: Duration,
     tick_at: Duration,
     actions: Vec<Action<T>>,
 }
@@ -100,6 +103,7 @@ impl<T: Ticket> Submitter<T> {
             has_new_room: false,
             is_gathering: false,
             send_at: Duration::ZERO,
+            link_time: Duration::ZERO,
             tick_at: Duration::ZERO,
             actions: Vec::new(),
         }
@@ -157,6 +161,9 @@ impl<T: Ticket> Submitter<T> {
             window.on_arrival(request.size, Arrival::Acknowledged, now.elapsed);
             self.gateways.on_round_trip(request.node, request.sent_at, now.elapsed);
             self.has_new_room = true;
+            if self.gateways.is_link_full(now.elapsed) {
+                request.excuse_crossing(now.elapsed, self.timing);
+            }
         }
         match answer {
             Answer::Refused(refusals) => {
@@ -341,7 +348,7 @@ impl<T: Ticket> Submitter<T> {
     /// A transfer that expires before this might do so in a node's queue. Under lasting overload the
     /// oldest would all be such, so they lose their priority.
     fn expiry_min(&self, now: Now) -> Timestamp {
-        now.clock.plus(self.timing.interval * BACKLOG_LIFE_MIN_INTERVALS)
+        now.clock.plus(self.link_time + self.timing.interval * BACKLOG_LIFE_MIN_INTERVALS)
     }
 
     fn enqueue(&mut self, now: Now, key: Key, mut place: Place) {
@@ -357,11 +364,13 @@ impl<T: Ticket> Submitter<T> {
     fn tick(&mut self, now: Now) {
         self.requests.values_mut().for_each(|it| it.trim(|key| self.pending.contains_key(key)));
         self.gateways.tick(now.elapsed);
+        self.link_time = self.gateways.link_patience(now.elapsed);
         let evidence = Evidence {
             overtaken_before: self.overtaking.overtaken_before,
             scouted_before: self.overtaking.scouted_before,
-            slack: self.gateways.slack().max(self.gateways.link_patience(now.elapsed)),
+            slack: self.gateways.slack().max(self.link_time),
             queue_patience: self.gateways.queue_patience(),
+            crossing_patience: self.gateways.crossing_patience(now.elapsed),
             oldest_in_backlog: BACKLOG
                 .iter()
                 .filter_map(|&line| Some(self.queue.first(line)?.0))

@@ -12,7 +12,7 @@ use slotmap::SecondaryMap;
 use tollway_protocol::{AccountId, Timestamp, Transfer};
 
 use super::{pending::Key, request::Purpose};
-use crate::limits::{HOT_TRANSFERS_MIN, OLDER_TRANSFERS_SEARCHED};
+use crate::limits::{HOT_TRANSFERS_MIN, OLDER_TRANSFERS_SEARCHED, STEADY_ROWS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Line {
@@ -64,6 +64,8 @@ struct Waiting {
 pub(super) struct Queue {
     waiting: SecondaryMap<Key, Waiting>,
     lines: BTreeMap<Line, BTreeMap<Age, Key>>,
+    /// The lines that have been long since they were last empty.
+    flooded: BTreeSet<Line>,
     pauses: BTreeSet<(Duration, Key)>,
     deadlines: BTreeSet<(Duration, Key)>,
     /// Those whose place has a [`Lack`].
@@ -91,7 +93,15 @@ impl Queue {
         assert!(self.waiting.insert(key, waiting).is_none(), "a transfer has two places");
         match place.paused_until {
             Some(until) => _ = self.pauses.insert((until, key)),
-            None => _ = self.lines.entry(place.line).or_default().insert(age, key),
+            None => {
+                let line = self.lines.entry(place.line).or_default();
+                line.insert(age, key);
+                match line.len() {
+                    1 => _ = self.flooded.remove(&place.line),
+                    STEADY_ROWS_MAX => _ = self.flooded.insert(place.line),
+                    _ => {}
+                }
+            }
         }
         if place.lacks.is_some() {
             self.lacking.insert((sender, age), key);
@@ -134,6 +144,11 @@ impl Queue {
 
     pub fn len_of(&self, lines: &[Line]) -> usize {
         lines.iter().map(|&line| self.len(line)).sum()
+    }
+
+    /// Whether the line is short, and not just the end of a backlog.
+    pub fn is_steady(&self, line: Line) -> bool {
+        self.len(line) == 0 || !self.flooded.contains(&line)
     }
 
     /// How many are in any line.

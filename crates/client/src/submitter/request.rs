@@ -37,6 +37,8 @@ pub(super) struct Request {
     /// When its shortest-lived transfer has used half of the life that it had left, or has little more
     /// than a gateway demands. It is then late whatever the evidence, while there is time to try elsewhere.
     patient_until: Duration,
+    /// It is not late before this, whatever the evidence.
+    excused_until: Duration,
     /// For how long it has been overtaken, with no older transfer in the backlog. It is counted in
     /// ticks, so a client that is itself held up does not blame the gateways.
     overtaken_for: Duration,
@@ -64,6 +66,7 @@ pub(super) struct Evidence {
     pub hedge_delay: Duration,
     pub slack: Duration,
     pub queue_patience: Duration,
+    pub crossing_patience: Duration,
     pub oldest_in_backlog: Option<Timestamp>,
     /// The network is full, and the request's node is serving it or an older one, at about the usual pace.
     pub is_draining: bool,
@@ -96,6 +99,7 @@ impl Request {
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at: expiries.max().expect("it has a transfer"),
             patient_until: now.elapsed + (life / 2).min(spare_life),
+            excused_until: Duration::ZERO,
             overtaken_for: Duration::ZERO,
             queue_patience: Duration::ZERO,
         }
@@ -104,6 +108,11 @@ impl Request {
     /// For one that takes over from `earlier` at the same node, which gains no time by that.
     pub fn follow(&mut self, earlier: &Self) {
         (self.patient_until, self.served_at) = (earlier.patient_until, earlier.served_at);
+    }
+
+    /// It has only now arrived, so its node has yet to have time for it.
+    pub fn excuse_crossing(&mut self, now: Duration, timing: Timing) {
+        self.excused_until = now + timing.hedge_delay;
     }
 
     pub fn is_being_served(&self, now: Duration, timing: Timing) -> bool {
@@ -135,6 +144,10 @@ impl Request {
             // A node is asked to hold a look-up for one hedge delay, unless it has the answer.
             let delays = if self.is_heard && !self.is_referred { 2 } else { 1 };
             return now >= self.sent_at + evidence.hedge_delay * delays;
+        }
+        let may_be_crossing = !self.is_heard && now < self.sent_at + evidence.crossing_patience;
+        if may_be_crossing || now < self.excused_until {
+            return false;
         }
         if now >= self.patient_until.max(self.sent_at + evidence.hedge_delay) {
             return true;

@@ -48,7 +48,7 @@ impl<T: Ticket> Submitter<T> {
         let mut sent = 0;
         while sent < rows_max && self.queue.len_of(lines) > 0 {
             let may_try = lines == NEW || lines == BACKLOG;
-            let needs = (kind, self.rows_past_windows(lines, rows_max));
+            let needs = (kind, self.rows_past_windows(now, lines, rows_max));
             // A retry goes round all, since the quickest may be the very ones that fail it.
             let wanted =
                 self.gateways.wanted(self.pending.len()).filter(|_| NEW.contains(&lines[0]));
@@ -66,14 +66,21 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// The size of a request of these lines that need not fit a window.
-    fn rows_past_windows(&self, lines: &[Line], rows_max: usize) -> usize {
+    fn rows_past_windows(&self, now: Now, lines: &[Line], rows_max: usize) -> usize {
         // A node checks signatures in bulk, so a lone request is not split.
         if self.queue.ready().min(rows_max) <= REQUEST_ROWS_MAX && self.gateways.is_link_unused() {
             return REQUEST_ROWS_MAX;
         }
         // The caller paces a steady flow, which must not wait for the windows to grow.
-        let is_steady = NEW.contains(&lines[0]) && self.queue.len_of(lines) < STEADY_ROWS_MAX;
-        if is_steady { STEADY_ROWS_MAX } else { 0 }
+        let is_steady = NEW.contains(&lines[0])
+            && self.queue.len_of(lines) < STEADY_ROWS_MAX
+            && lines.iter().all(|&line| self.queue.is_steady(line));
+        match is_steady {
+            // One connection's part of a full link may not carry more before its node gives up.
+            true if self.gateways.is_link_full(now.elapsed) => FIRST_WINDOW_ROWS_MIN,
+            true => STEADY_ROWS_MAX,
+            false => 0,
+        }
     }
 
     /// Each line may have an equal part of `rows`. The shortest goes first, as a full node refuses the last.

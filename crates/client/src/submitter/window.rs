@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use crate::limits::{FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, WINDOW_MEMORY, WINDOW_PARTS_MAX};
+use crate::limits::{
+    FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, STEADY_ROWS_MAX, WINDOW_MEMORY, WINDOW_PARTS_MAX,
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Window {
@@ -40,7 +42,12 @@ impl Window {
         let rows = if self.is_silent { 1 } else { self.rows_min.max(self.recent(now) as usize) };
         let room = rows.saturating_sub(self.unacknowledged);
         // Otherwise each small request that is acknowledged would make room for one as small.
-        if room * WINDOW_PARTS_MAX < rows { 0 } else { room }
+        if room * WINDOW_PARTS_MAX < rows {
+            return 0;
+        }
+        // The link may have turned slow, and a node drops a body that takes too long. So a burst begins
+        // with small requests.
+        room.min(self.unacknowledged.max(STEADY_ROWS_MAX))
     }
 
     pub fn is_silent(&self) -> bool {

@@ -154,7 +154,11 @@ impl ByHand {
         self.submitter.abandon(self.now());
     }
 
-    fn now(&self) -> Now {
+    pub fn any_transfer(&self) -> SignedTransfer {
+        self.proof.1.transfers[0]
+    }
+
+    pub fn now(&self) -> Now {
         Now { elapsed: Duration::from_millis(self.ms), clock: Timestamp(self.ms) }
     }
 }

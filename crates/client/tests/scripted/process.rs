@@ -1,11 +1,14 @@
-//! A client in a process that has several runtimes, or that forks.
+//! A client in a process that has several runtimes, idles or forks.
 
 use std::{
     io::{Read, Write},
     sync::Arc,
 };
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    runtime::{Builder, Runtime},
+};
 use tollway_client::Client;
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 
@@ -31,6 +34,28 @@ fn a_client_works_in_any_runtime_whether_its_earlier_ones_are_dropped_or_idle() 
             idle.extend(keeps_runtimes.then_some(runtime));
         }
     }
+}
+
+/// Otherwise, once a router had forgotten them, a fare would wait 10 s at each of up to 100 connections.
+#[tokio::test]
+async fn an_idle_connection_is_pinged_and_dropped_if_a_router_has_forgotten_it() {
+    let stage = Stage::new(&[Honest]).await;
+    let router = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (direct, url) = (stage.client(), format!("http://{}", router.local_addr().unwrap()));
+    let client = Client::new(direct.spec().clone(), [url]).unwrap();
+    let asker = client.clone();
+    let read = tokio::spawn(async move { asker.latest_block(PLENTY).await.unwrap() });
+    let (mut front, _) = router.accept().await.unwrap();
+    let node = direct.nodes()[0].url().trim_start_matches("http://");
+    let mut back = TcpStream::connect(node).await.unwrap();
+    tokio::select! {
+        _ = tokio::io::copy_bidirectional(&mut front, &mut back) => panic!("it closed early"),
+        read = read => assert!(read.is_ok()),
+    }
+    let mut lost = Vec::new();
+    tokio::io::copy(&mut front, &mut lost).await.unwrap();
+    const PING: [u8; 9] = [0, 0, 8, 6, 0, 0, 0, 0, 0];
+    assert!(lost.windows(PING.len()).any(|bytes| bytes == PING));
 }
 
 #[test]
