@@ -2,14 +2,18 @@
 
 import { isDenial } from "./access.js";
 import { Problem, read } from "./api.js";
+import { history as accountHistory } from "./history.js";
 import { byId, element, grouped, link, write } from "./page.js";
 
 const TRANSFERS_LISTED = 6;
+const ORDER_ATTEMPTS = 20;
 
 const KINDS = {
   account: { title: "Account", hint: "number", form: /^(\d+)$/, describe: account },
   block: { title: "Block", hint: "height", form: /^(\d+)$/, describe: block },
   transfer: { title: "Transfer", hint: "sender/id", form: /^(\d+)\/([0-9a-f]{32})(?:\/(\d+))?$/i, describe: transfer },
+  payment: { title: "Transfer", hint: "height/index", form: /^(\d+)\/(\d+)$/, describe: payment },
+  order: { title: "Order", hint: "payer time-in-ms id", form: /^(\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
 };
 
 const STAGES = {
@@ -26,7 +30,8 @@ export function startLookup() {
   form.kind.addEventListener("change", hint);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    location.hash = `${form.kind.value}/${form.what.value.trim().replaceAll(",", "").replace(/\s+/g, "/")}`;
+    const [kind, what] = [form.kind.value, form.what.value.trim()];
+    location.hash = `${kind}/${KINDS[kind].isText ? encodeURIComponent(what) : what.replaceAll(",", "").replace(/\s+/g, "/")}`;
   });
   byId("found").addEventListener("close", () => history.replaceState(null, "", location.pathname));
   addEventListener("hashchange", lookUp);
@@ -36,8 +41,8 @@ export function startLookup() {
 
 async function lookUp() {
   const asked = location.hash;
-  const [, name, what] = asked.match(/^#(account|block|transfer)\/(.*)$/) ?? [];
-  if (!name) return byId("found").close();
+  const [, name, what] = asked.match(/^#(\w+)\/(.*)$/) ?? [];
+  if (!Object.hasOwn(KINDS, name)) return byId("found").close();
   write("found-title", KINDS[name].title + (/^\d+$/.test(what) ? ` ${what}` : ""));
   byId("found-body").replaceChildren("Asking…");
   byId("found").showModal();
@@ -46,7 +51,8 @@ async function lookUp() {
 }
 
 async function answerTo({ hint, form, describe }, what) {
-  const parts = what.match(form);
+  // Unlike `decodeURIComponent`, this takes any text.
+  const parts = new URLSearchParams(`what=${what}`).get("what").match(form);
   if (!parts) return `That is not in the right form. Give its ${hint}.`;
   try {
     const facts = Object.entries(await describe(...parts.slice(1))).filter(([, value]) => value);
@@ -64,6 +70,7 @@ async function account(number) {
     "Spendable now": grouped(found.spendable),
     "As of": [blockLink(found.height), found.settled ? ", settled" : ", executed"],
     Key: code(found.key),
+    History: await accountHistory(number),
   };
 }
 
@@ -91,7 +98,35 @@ async function block(height) {
 
 async function transfer(from, id, expiry) {
   const query = expiry ? `?expires_at=${expiry}` : "";
-  const { status, transfer, position, receipt } = await read(`transfers/${from}/${id.toLowerCase()}${query}`);
+  return describeReport(from, id, await read(`transfers/${from}/${id.toLowerCase()}${query}`));
+}
+
+async function payment(height, index) {
+  const [found] = (await read(`blocks/${height}/transfers?start=${index}&limit=1`)).transfers;
+  return found ? transfer(found.from, found.id, found.expires_at) : { Status: "The block has no such transfer" };
+}
+
+/** An order fixes its transfers' id and expiries, as docs/wire.md says. */
+async function order(payer, placedAt, name) {
+  if (!crypto.subtle) return { Status: "A browser can find an order only on a page that is served over HTTPS." };
+  const numbers = new DataView(new ArrayBuffer(12));
+  numbers.setUint32(0, Number(payer), true);
+  numbers.setBigUint64(4, BigInt(placedAt), true);
+  const text = new TextEncoder().encode(name);
+  const hashed = await new Blob(["tollway/order", numbers, Uint32Array.of(text.length), text]).arrayBuffer();
+  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", hashed), 0, 16);
+  const id = Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+  const lifetime = Math.floor((await read("genesis")).rules.lifetime_max_ms / 2);
+  for (let attempt = 1; attempt <= ORDER_ATTEMPTS; attempt++) {
+    const report = await read(`transfers/${payer}/${id}?expires_at=${Number(placedAt) + attempt * lifetime}`);
+    if (report.status !== "unknown") return { Order: name, ...describeReport(payer, id, report) };
+  }
+  const end = new Date(Number(placedAt) + ORDER_ATTEMPTS * lifetime).toLocaleString();
+  return { Order: name, Status: "This node has no payment for exactly that payer, time and id.", "Payable until": end };
+}
+
+function describeReport(from, id, { status, transfer, position, receipt }) {
   const payee = transfer?.to.new ? receipt?.opened : transfer?.to;
   return {
     Status: stage(status),

@@ -43,7 +43,7 @@ def number(text):
 
 
 def look_up(browser, kind, what):
-    for button in browser.find_elements(By.CSS_SELECTOR, "dialog[open] button"):
+    for button in browser.find_elements(By.CSS_SELECTOR, "dialog[open] .heading button"):
         button.click()
     eventually(lambda: "#" not in browser.current_url)
     Select(browser.find_element(By.NAME, "kind")).select_by_value(kind)
@@ -113,12 +113,31 @@ def test_a_payment_is_found_by_transfer_block_and_account(browser, devnet):
     sees(browser, "#found-body", f"Amount {amount} From account {sender} ")
 
 
+def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, devnet, tmp_path):
+    placed_at, name = round(time.time() * 1000), "<b>café</b> 100% & more"
+    rows = "".join(f"{name} {n},{placed_at},5,6,{n}\n" for n in range(1, 26))
+    (tmp_path / "orders.csv").write_text(f"order,placed_at,from,to,amount\n{rows}")
+    batch = [devnet.program, "pay", "--dir", devnet.folder, "--batch", tmp_path / "orders.csv"]
+    subprocess.run(batch, check=True)
+
+    finds(browser, "order", f"5 {placed_at} {name} 7", f"{name} 7 .*Amount 7 From account 5 ")
+    finds(browser, "account", 6, "Received 25 from account 5")
+    finds(browser, "account", 5, "Paid 25 to account 6, and a fee of 1 .*Older")
+    browser.find_element(By.CSS_SELECTOR, "#found-body button").click()
+    sees(browser, "#found-body", "That is all, from block 1 on")
+    assert len(texts(browser, ".history li")) == 25
+    browser.find_element(By.PARTIAL_LINK_TEXT, "Paid 3 to").click()
+    sees(browser, "#found-body", "Amount 3 From account 5 To account 6")
+
+
 @pytest.mark.parametrize(
     ("kind", "what", "answer"),
     [
         ("account", 5000, "no such account"),
         ("block", 10**9, "highest block"),
         ("transfer", "1/" + "0" * 32, "Unknown here"),
+        ("order", "1 1800000000000 none", "no payment for exactly that"),
+        ("order", "1 yesterday fare", "not in the right form"),
         ("transfer", "<b>", "not in the right form"),
     ],
 )
