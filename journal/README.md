@@ -8,6 +8,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [deferred-execution.md](deferred-execution.md) | What ordering before executing buys, against k = 0 |
 | [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
 | [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
+| [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
+| [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
 | [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |

@@ -1,5 +1,7 @@
 # Over a slow link neither client ever got a large page
 
+**Closed.** Python now uses [the Rust client](one-engine.md), where the tests of what is called open below pass. The rest of this page is about the client that it replaced.
+
 Found by an independent tester, from reading. It broke no row of the promises, but a back end that follows the feed could not get past a full block.
 
 **How it showed.** A page of the feed or of a statement that took over 10 s to arrive was given up and asked for again, whatever timeout the caller had set.

@@ -1,5 +1,7 @@
 # Under lasting overload the Python client fell to a third of its share
 
+**Closed.** Python now uses [the Rust client](one-engine.md), where the tests of what is called open below pass. The rest of this page is about the client that it replaced.
+
 Found by an independent tester. It broke P6.
 
 **How it showed.** A Python and a Rust back end overloaded a network for 90 s. Once the head of its backlog neared its expiry, the Python client got 27 to 35% of an equal share.

@@ -1,5 +1,7 @@
 # On a slow uplink, the Python client's backlog collapsed
 
+**Closed.** Python now uses [the Rust client](one-engine.md), where the tests of what is called open below pass. The rest of this page is about the client that it replaced.
+
 Found by an independent tester. It broke C6, P6 and C3.
 
 **How it showed.** At 1 Mbit/s, with 13 s of backlog, 44 of 14,380 fares were paid and the rest were `Unknown`.

@@ -1,5 +1,7 @@
 # In the Python client, fares that could not be paid took a slow link from those that could
 
+**Closed.** Python now uses [the Rust client](one-engine.md), where the tests of what is called open below pass. The rest of this page is about the client that it replaced.
+
 Found by an independent tester. It broke P6 and C6.
 
 **How it showed.** 20,000 fares crossed 1 Mbit/s to four healthy nodes, and 30% of the riders could not pay. Over 3,000 funded fares expired without ever being sent. With every rider funded, none did.

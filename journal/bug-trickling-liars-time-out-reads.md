@@ -1,5 +1,7 @@
 # Liars that trickle timed out the Python client's reads
 
+**Closed.** Python now uses [the Rust client](one-engine.md), where the tests of what is called open below pass. The rest of this page is about the client that it replaced.
+
 Found by an independent tester. No answer was wrong.
 
 **How it showed.** Among 31 validators, 10 liars answered quickly until they ranked first. Then each sent a byte every 2 s. `balance` timed out after its 30 s in 4 runs of 4, with 21 healthy validators.

@@ -1,4 +1,4 @@
-"""Damaged proofs and streams raise only the package's own errors, and prove nothing new.
+"""Damaged proofs raise only the package's own errors, and prove nothing new.
 
 The inputs are the same in each run, unless `FUZZ_SEED` or `FUZZ_CASES` is set.
 """
@@ -16,13 +16,10 @@ from tollway import (
     Absence,
     BalanceProof,
     Certificate,
-    Certified,
     ForkProof,
     ReceiptProof,
     TollwayError,
 )
-from tollway.freshness import FreshnessProof
-from tollway.stream import Absent, AnswerReader
 
 SEED = int(os.environ.get("FUZZ_SEED", 0))
 CASES = int(os.environ.get("FUZZ_CASES", 300))
@@ -44,9 +41,6 @@ CLAIMS: dict[str, Callable[[Any, bytes], object]] = {
     "balances": lambda case, data: BalanceProof.decode(data).verify(SPEC, case["account"]),
     "receipts": lambda _, data: ReceiptProof.decode(data).verify(SPEC),
     "forks": lambda _, data: ForkProof.decode(data).verify(SPEC),
-    "freshness": lambda case, data: FreshnessProof.decode(data).verify(
-        SPEC, bytes.fromhex(case["nonce"])
-    ),
 }
 
 
@@ -84,20 +78,3 @@ def test_a_damaged_proof_fails_or_proves_the_same(kind: str) -> None:
         for data in damaged(encoding):
             with suppress(TollwayError):
                 assert CLAIMS[kind](case, data) == truth, data.hex()
-
-
-def test_a_damaged_stream_proves_no_other_outcome() -> None:
-    transfers = list(map(signed, VECTORS["stream"]["transfers"]))
-
-    def proved(body: bytes) -> Iterator[tuple[int, object]]:
-        for row, answer in AnswerReader(SPEC, transfers).feed(body):
-            if isinstance(answer, Certified):
-                yield row, answer.position
-            elif isinstance(answer, Absent) and answer.validator is not None:
-                yield row, answer
-
-    body = bytes.fromhex(VECTORS["stream"]["body"])
-    truth = list(proved(body))
-    for data in damaged(body):
-        with suppress(TollwayError):
-            assert all(each in truth for each in proved(data)), data.hex()

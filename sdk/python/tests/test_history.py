@@ -1,12 +1,14 @@
 """The feed and statements, from a validator and its follower."""
 
 import asyncio
+import json
 from collections.abc import Iterator
 from typing import Any
 
 import httpx
 import pytest
 from program import running_nodes
+from test_liars import nodes_that_say
 from test_network import positions
 
 from tollway import (
@@ -15,7 +17,6 @@ from tollway import (
     Folder,
     NewAccount,
     Position,
-    ProofError,
     RefusedError,
     SecretKey,
     SignedTransfer,
@@ -75,10 +76,19 @@ async def test_a_page_that_skips_repeats_or_stands_still_is_rejected(
     beyond = first | {"receipt": first["receipt"] | {"position": true["next"]}}
     lies: list[Any] = [{"entries": it} for it in ([], rest, [first, first], [*entries, beyond])]
 
-    assert FeedPage.checked(folder.spec, cursor, true).next == (cursor.height + 1, 0)
-    for lie in [*lies, {"block": earlier["block"], "entries": []}]:
-        with pytest.raises(ProofError):
-            FeedPage.checked(folder.spec, cursor, true | lie)
+    async def read(page: Any, timeout: float) -> FeedPage:
+        async with (
+            nodes_that_say(json.dumps(page).encode()) as urls,
+            Client(folder.spec, urls) as client,
+        ):
+            return await client.feed(cursor, timeout=timeout)
+
+    async def assert_rejected(lie: Any) -> None:
+        with pytest.raises(TimeoutError, match="answer is false"):
+            await read(true | lie, 3)
+
+    assert (await read(true, 60)).next == (cursor.height + 1, 0)
+    await asyncio.gather(*map(assert_rejected, [*lies, {"block": earlier["block"], "entries": []}]))
 
 
 async def test_a_statement_comes_from_the_follower_in_pages(folder: Folder, ledger: Ledger) -> None:

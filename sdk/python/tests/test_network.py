@@ -1,15 +1,17 @@
 """The SDK against a running network."""
 
 import asyncio
+import json
 import os
 import signal
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
 import httpx
 import pytest
 from conftest import BALANCE, PAUPER, Devnet
-from test_liars import nodes_that_say
+from test_liars import ACCEPTED, ONLY_ROW, nodes_that_say, read_head, sized, u32
 from test_vectors import SPEC as OTHER_NETWORK
 
 from tollway import (
@@ -144,6 +146,31 @@ async def test_after_its_expiry_a_transfer_is_still_known_paid_or_unpaid(folder:
         assert positions(await client.deliver([sent])) == paid
 
 
+async def test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions(folder: Folder) -> None:
+    signed = payment(folder, 18, lifetime=8)
+    async with folder.client() as client:
+        [paid] = await client.deliver([signed])
+    assert isinstance(paid, Certified)
+    inclusion = paid.certificate.encode().removeprefix(u32(1) + signed.encode())
+    certified = 200, ACCEPTED + sized(b"\1" + ONLY_ROW + inclusion)
+    problem = {"type": "", "title": "", "status": 503, "certain": False, "retryable": True}
+    not_ready = 503, json.dumps(problem | {"code": "not_ready"}).encode()
+
+    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(asyncio.IncompleteReadError, ConnectionResetError):
+            is_submission = b"/v1/transfers" in await read_head(reader, writer)
+            status, body = not_ready if is_submission else certified
+            head = b"HTTP/1.1 %d -\r\nconnection: close\r\ncontent-length: %d\r\n\r\n"
+            writer.write(head % (status, len(body)) + body)
+            await reader.read()
+        writer.close()
+
+    async with await asyncio.start_server(serve, "127.0.0.1") as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with Client(folder.spec, [url]) as client:
+            assert await client.deliver([signed]) == [paid]
+
+
 async def test_payments_get_past_a_paused_validator(devnet: Devnet) -> None:
     os.kill(devnet.pids[0], signal.SIGSTOP)
     try:
@@ -167,7 +194,7 @@ async def test_a_second_transfer_with_an_id_ends_with_the_one_that_holds_it(
         [paid] = await client.deliver([holder])
         assert isinstance(paid, Certified)
         # The last case expires with the holder's block, so nodes search their disks for it.
-        block_time = paid.certificate.inclusion.finality.header.time_ms
+        block_time = paid.certificate.header.time_ms
         expires_at = first.expires_at + (lifetime - 20) * 1000 if lifetime > 0 else block_time
         second = replace(first, amount=amount, expires_at=expires_at).sign(folder.spec, key)
         while lifetime < 0 and (await client.latest_block()).time_ms <= block_time:

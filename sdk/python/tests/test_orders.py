@@ -2,18 +2,21 @@
 
 import asyncio
 import json
+import os
 import re
 import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import pytest
 from conftest import BALANCE, PAUPER
-from program import PROGRAM
+from program import PROGRAM, ROOT
 from test_examples import final_balance
+from test_liars import read_head
 
 from tollway import (
     Certified,
@@ -27,15 +30,13 @@ from tollway import (
     Refused,
     SignedTransfer,
 )
-from tollway.wire import Reader
 
 pytestmark = pytest.mark.anyio
 
 REPLICA = """
-import asyncio, sys, time, tollway
-path, placed_at, ahead, *urls = sys.argv[1:]
-clock, folder = time.time, tollway.Folder(path)
-time.time = lambda: clock() + int(ahead)
+import asyncio, sys, tollway
+path, placed_at, *urls = sys.argv[1:]
+folder = tollway.Folder(path)
 async def main():
     async with tollway.Client(folder.spec, urls) as client:
         paid = await client.pay("gate-7/1", int(placed_at), 4700, 4701, 250, folder.test_key(4700))
@@ -63,23 +64,31 @@ async def hoarder(hoard: list[SignedTransfer]) -> AsyncIterator[str]:
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(asyncio.IncompleteReadError, ConnectionResetError):
-            if length := re.search(rb"(?i)length: (\d+)", await reader.readuntil(b"\r\n\r\n")):
-                submission = Reader(await reader.readexactly(int(length[1])))
-                submission.hash()
-                hoard.extend(submission.vector(SignedTransfer.read))
+            if length := re.search(rb"(?i)length: (\d+)", await read_head(reader, writer)):
+                # After the network's id and the count come rows of 113 bytes.
+                rows = (await reader.readexactly(int(length[1])))[36:]
+                hoard.extend(
+                    SignedTransfer.decode(rows[at : at + 113]) for at in range(0, len(rows), 113)
+                )
         writer.close()
 
     async with await asyncio.start_server(serve, "127.0.0.1") as server:
         yield f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
-async def test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder(folder: Folder) -> None:
+async def test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder(
+    folder: Folder, tmp_path: Path
+) -> None:
+    source, library = ROOT / "crates/cli/tests/operating/wrong_clock.c", tmp_path / "clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     # The first attempt has 10 s left.
     placed_at, hoard = ago(20), list[SignedTransfer]()
 
     async def start(ahead: int, *urls: str) -> asyncio.subprocess.Process:
-        words = sys.executable, "-c", REPLICA, str(folder.path), str(placed_at), str(ahead), *urls
-        return await asyncio.create_subprocess_exec(*words, stdout=subprocess.PIPE)
+        words = sys.executable, "-c", REPLICA, str(folder.path), str(placed_at), *urls
+        env = os.environ | {"LD_PRELOAD": str(library), "WRONG_CLOCK": str(library)}
+        env["WRONG_CLOCK_SECONDS"] = str(ahead)
+        return await asyncio.create_subprocess_exec(*words, stdout=subprocess.PIPE, env=env)
 
     async def tell_a_liar_and_die(ahead: int) -> None:
         shown = list[SignedTransfer]()

@@ -1,20 +1,18 @@
 """A Tollway client that trusts only genesis. `docs/wire.md` specifies what it sends and checks."""
 
 from .access import Credential, Signer
-from .certificate import Absence, Certificate, Position
-from .chain_spec import ChainSpec, Epoch, Rules
-from .client import Account, Client
+from .chain_spec import ChainSpec, Epoch, Rules, add_epochs
+from .client import Account, Balance, Client, Opening
 from .codes import Code
-from .epochs import add_epochs
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
-from .lane import ForkProof
 from .order import Order
 from .outcome import (
     Certified,
     Conflict,
+    Declined,
     Duplicate,
     Expired,
     OrderOutcome,
@@ -23,12 +21,13 @@ from .outcome import (
     Refused,
     Unknown,
 )
-from .state import BalanceProof, Receipt, ReceiptProof
+from .proofs import Absence, BalanceProof, Certificate, ForkProof, Position, Receipt, ReceiptProof
 from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit
 
 __all__ = [
     "Absence",
     "Account",
+    "Balance",
     "BalanceProof",
     "Certificate",
     "Certified",
@@ -36,6 +35,7 @@ __all__ = [
     "Code",
     "Conflict",
     "Credential",
+    "Declined",
     "Duplicate",
     "Epoch",
     "Expired",
@@ -46,6 +46,7 @@ __all__ = [
     "ChainSpec",
     "NewAccount",
     "NodeError",
+    "Opening",
     "Order",
     "OrderOutcome",
     "Outcome",

@@ -1,52 +1,32 @@
 """Who a client says it is, to a private network."""
 
 import json
-import time
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self
 
-import httpx
-
-from . import limits
+from ._engine import call
 from .chain_spec import ChainSpec
-from .errors import MalformedError
 from .keys import SecretKey
-from .wire import sized, u32, u64, vector
 
 
-@dataclass(frozen=True, slots=True)
 class Credential:
     """What the holder of one key may read. `tollway credential issue` writes it."""
 
-    name: str
-    holder: bytes
-    #: Each is `ledger`, `metrics`, `account:7`, `account:100-199` or `weight:5`.
-    scopes: tuple[str, ...]
-    expires_at: int
-    issuer: bytes
-    signature: bytes
+    def __init__(self, fields: Any) -> None:
+        self._fields = call("check_credential", credential=fields)
+        grant = self._fields["grant"]
+        self.name: str = grant["name"]
+        self.holder = bytes.fromhex(grant["holder"])
+        #: Each is `ledger`, `metrics`, `account:7`, `account:100-199` or `weight:5`.
+        self.scopes: tuple[str, ...] = tuple(grant["scopes"])
+        self.expires_at: int = grant["expires_at"]
 
     @classmethod
     def parse(cls, fields: Any) -> Self:
-        try:
-            grant = fields["grant"]
-            credential = cls(
-                name=grant["name"],
-                holder=bytes.fromhex(grant["holder"]),
-                scopes=tuple(grant["scopes"]),
-                expires_at=grant["expires_at"],
-                issuer=bytes.fromhex(fields["issuer"]),
-                signature=bytes.fromhex(fields["signature"]),
-            )
-            credential.encode()
-        except (KeyError, TypeError, ValueError, AttributeError, OverflowError) as error:
-            raise MalformedError(f"it is not a credential: {error!r}") from error
-        return credential
+        return cls(fields)
 
-    def encode(self) -> bytes:
-        grant = sized(self.name.encode()) + self.holder + vector(self.scopes, _encode_scope)
-        return grant + u64(self.expires_at) + self.issuer + self.signature
+    def to_json(self) -> object:
+        return self._fields
 
 
 class Signer:
@@ -60,37 +40,19 @@ class Signer:
             raise ValueError("the key is not that of the credential's holder")
         self._key = key
         self._credential = credential
-        self.may_see_proofs = credential is not None and "ledger" in credential.scopes
 
     @classmethod
     def load(cls, credential: str | Path) -> Self:
         """Reads a credential's file, and its holder's key, which is beside it and ends in .key."""
         path = Path(credential)
         key = SecretKey.load(path.with_suffix(".key"))
-        return cls(key, Credential.parse(json.loads(path.read_bytes())))
+        return cls(key, Credential(json.loads(path.read_bytes())))
 
     def token(self, spec: ChainSpec, url: str, expires_at: int | None = None) -> str:
         """What follows `Bearer` in a request to `url`. By default it lasts about five minutes."""
-        if expires_at is None:
-            # Rounded, so that a node sees one token for a while, and checks it once.
-            renewed_at = int(time.time()) // limits.TOKEN_REUSE * limits.TOKEN_REUSE
-            expires_at = 1000 * (renewed_at + limits.TOKEN_REUSE + limits.TOKEN_CLOCK_TOLERANCE)
-        dialled = httpx.URL(url)
-        origin = dialled.raw_scheme + b"://" + dialled.netloc
-        credential = b"\x01" + self._credential.encode() if self._credential else b"\x00"
-        claim = self._key.public + sized(origin) + u64(expires_at) + credential
-        return (claim + self._key.sign(spec.namespace("token"), claim)).hex()
+        signer = self._with_secret()
+        return str(call("token", spec.native, signer=signer, url=url, expires_at=expires_at))
 
-
-def _encode_scope(scope: str) -> bytes:
-    match scope.split(":"):
-        case ["account", numbers]:
-            first, _, last = numbers.partition("-")
-            return b"\x00" + u32(int(first)) + u32(int(last or first))
-        case ["ledger"]:
-            return b"\x01"
-        case ["metrics"]:
-            return b"\x02"
-        case ["weight", weight] if 1 <= int(weight) <= 255:
-            return bytes([3, int(weight)])
-    raise ValueError(f"`{scope}` is no scope")
+    def _with_secret(self) -> object:
+        credential = self._credential and self._credential.to_json()
+        return {"key": self._key._seed, "credential": credential}

@@ -1,39 +1,22 @@
 """The client: a network's genesis, and some nodes to reach it through."""
 
 import asyncio
-import math
-import secrets
-import time
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass, replace
-from functools import partial
+import weakref
+from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
+from dataclasses import dataclass
 from typing import Any, Self
 
-import httpx
-
-from . import connections, limits
+from ._engine import call
+from ._session import OnPart, Session
 from .access import Signer
-from .attestation import agreed_balance
-from .certificate import Position
 from .chain_spec import ChainSpec
-from .codes import Code
-from .delivery import Delivery
-from .endpoints import Endpoints
-from .epochs import add_epochs
-from .errors import ProofError, RefusedError
-from .freshness import NONCE_BYTES, FreshnessProof
 from .header import Header
 from .history import FeedPage, Statement
 from .keys import SecretKey
-from .node import Node
 from .order import Order
-from .outcome import Certified, Conflict, Duplicate, Expired, OrderOutcome, Outcome, Paid, Unknown
-from .pending import Pending
-from .reading import Reader
-from .state import BalanceProof, Receipt, ReceiptProof
-from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit
-from .uplink import Uplink
+from .outcome import Declined, OrderOutcome, Outcome, read_updates
+from .proofs import Position, Receipt
+from .transfer import Payee, SignedTransfer
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,58 +28,51 @@ class Account:
     spendable: int
 
 
+@dataclass(frozen=True, slots=True)
+class Balance:
+    balance: int
+    height: int
+
+
+@dataclass(frozen=True, slots=True)
+class Opening:
+    outcome: OrderOutcome
+    #: Its verified number. If it is paid for and has none, time ran out: make the same call again.
+    account: int | None
+
+
 class Client:
-    """Use it in `async with`, and from one event loop. Every `timeout` is in seconds.
+    """Use it in `async with`. Every `timeout` is in seconds.
 
     Every outcome, balance and receipt is checked against genesis, whoever runs the nodes and
-    however often one is listed.
+    however often one is listed. Threads and forked processes may share a client. Each event loop
+    then has connections of its own.
     """
 
     def __init__(self, spec: ChainSpec, urls: Iterable[str], signer: Signer | None = None) -> None:
         """A private network needs `signer` for reads. Payments and their receipts need none."""
-        distinct = dict.fromkeys(str(httpx.URL(url)).rstrip("/") for url in urls)
-        if not distinct:
-            raise ValueError("a client needs the address of at least one node")
         self.spec = spec
-        self._signer = signer
-        keep_alive = max(limits.KEEP_ALIVE_PER_NODE * len(distinct), limits.KEEP_ALIVE_MIN)
-        self._http = connections.transport(
-            # With a cap, requests stuck at a bad node would keep others from a good one.
-            httpx.Limits(
-                max_connections=None,
-                max_keepalive_connections=max(limits.REQUESTS_UNDER_WAY_MAX, len(distinct) * 8),
-                keepalive_expiry=min(keep_alive, limits.KEEP_ALIVE_MAX),
-            ),
-        )
-        self._endpoints = Endpoints(
-            [Node(spec, self._http, url, signer) for url in distinct], spec.rules
-        )
-        uplink, sharers = Uplink(), list[Delivery]()
-        self._submissions = Delivery(self._endpoints, uplink, sharers, submits=True)
-        self._look_ups = Delivery(self._endpoints, uplink, sharers, submits=False)
-        reader = Reader(self._endpoints)
-        self._read, self._within = reader.read, reader.within
-        #: A block that is fresh for any read which began before the time beside it.
-        self._latest: tuple[Header | None, float] = None, -math.inf
-        self._asking_latest = asyncio.Lock()
+        self._options = {"urls": list(urls), "signer": signer and signer._with_secret()}
+        call("check_client", spec.native, **self._options)
+        self._sessions: dict[asyncio.AbstractEventLoop, Session] = {}
+        weakref.finalize(self, _close, self._sessions, lambda _: True)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await self._submissions.close()
-        await self._look_ups.close()
-        await self._http.aclose()
+        _close(self._sessions, lambda loop: loop is asyncio.get_running_loop())
 
     async def pay(
         self,
         order_id: str,
         placed_at: int,
         sender: int,
-        payee: int | NewAccount,
+        payee: Payee,
         amount: int,
         key: SecretKey,
         timeout: float = 60,
+        on_decline: Callable[[Declined], object] | None = None,
     ) -> OrderOutcome:
         """Pays the order unless it is paid already, and returns that one payment.
 
@@ -106,45 +82,42 @@ class Client:
 
         `Expired` says that the order is not paid and never will be. `Refused` is only about these
         terms. After `Unknown`, call again with the same order, and place no other in its stead.
+        `on_decline` is called as soon as a node turns it away.
         """
         order = Order(order_id, placed_at, sender, payee, amount)
-        deadline, last_refusal = time.monotonic() + timeout, None
-        for attempt in order.attempts(self.spec):
-            signed, outcome = await self._attempt(attempt, key, deadline)
-            match outcome:
-                case Expired(refusal):
-                    # Only this outcome makes it safe to sign the next attempt.
-                    last_refusal = refusal or last_refusal
-                case Certified(position, certificate):
-                    return Paid(signed, position, certificate)
-                case Duplicate(holder, position, certificate):
-                    verdict = Paid if order.is_paid_by(holder.transfer) else Conflict
-                    return verdict(holder, position, certificate)
-                case Unknown(refusal):
-                    return Unknown(refusal or last_refusal)
-                case _:
-                    return outcome
-        return Expired(last_refusal)
+        request = {"pay": {"orders": [(order.to_json(), key._seed)]}}
+        outcomes: list[OrderOutcome] = await self._outcomes(request, 1, timeout, on_decline)
+        return outcomes[0]
 
-    async def _attempt(
-        self, transfer: Transfer, key: SecretKey, deadline: float
-    ) -> tuple[SignedTransfer, Outcome]:
-        """If the fee limit turns out to be out of date, it signs another version of the attempt.
+    def pay_each(
+        self, orders: Iterable[tuple[Order, SecretKey]], timeout: float = 60
+    ) -> AsyncGenerator[tuple[int, Declined | OrderOutcome], None]:
+        """As `pay`, for any number of orders, each with its payer's key.
 
-        That is safe, because the two share an id and an expiry.
+        Yields each decline and outcome as it happens, with its order's index.
         """
-        while True:
-            limit = fee_limit(self.spec, transfer.payee, transfer.amount)
-            signed = replace(transfer, fee_limit=limit).sign(self.spec, key)
-            delivery = asyncio.create_task(self.deliver([signed], deadline - time.monotonic()))
-            try:
-                while fee_limit(self.spec, transfer.payee, transfer.amount) == limit:
-                    done, _ = await asyncio.wait([delivery], timeout=self._endpoints.interval)
-                    if done:
-                        return signed, delivery.result()[0]
-            finally:
-                delivery.cancel()
-                await asyncio.wait([delivery])
+        rows = [(order.to_json(), key._seed) for order, key in orders]
+        return self._updates({"pay": {"orders": rows}}, timeout)
+
+    async def open_accounts(
+        self,
+        batch_id: str,
+        placed_at: int,
+        sponsor: int,
+        accounts: Iterable[tuple[bytes, int]],
+        key: SecretKey,
+        timeout: float = 120,
+    ) -> list[Opening]:
+        """Opens an account for each public key, with the amount beside it.
+
+        Each is an order, so the same call can be made again, and opens none twice.
+        """
+        rows = [(owner.hex(), str(amount)) for owner, amount in accounts]
+        batch = {"batch_id": batch_id, "placed_at": placed_at, "sponsor": sponsor}
+        updates, numbers = await self._ask(
+            "open_accounts", timeout, **batch, key=key._seed, accounts=rows
+        )
+        return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 
     async def learn_epochs(self, timeout: float = 30) -> None:
         """Learns the changes that the network has made, from the first node to answer.
@@ -152,13 +125,7 @@ class Client:
         Any other answer brings them too. Call this before the first `Transfer.new`, which would
         otherwise go by the fees of genesis.
         """
-        check = partial(add_epochs, self.spec, most=limits.EPOCHS_MAX)
-        async with self._within(timeout):
-            while True:
-                known = len(self.spec.epochs)
-                await self._read("epochs", {"from": known}, check, timeout, Code.NOT_FOUND)
-                if len(self.spec.epochs) < known + limits.EPOCHS_MAX:
-                    return
+        await self._ask("learn_epochs", timeout)
 
     async def deliver(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60
@@ -167,7 +134,14 @@ class Client:
 
         Delivering the same signed bytes again is safe, at any time. Calls share requests.
         """
-        return await self._run(self._submissions, transfers, timeout)
+        rows = _rows(transfers)
+        return await self._outcomes({"deliver": {"transfers": rows}}, len(rows), timeout, None)
+
+    def deliver_each(
+        self, transfers: Iterable[SignedTransfer], timeout: float = 60
+    ) -> AsyncGenerator[tuple[int, Declined | Outcome], None]:
+        """As `deliver`, but yields each decline and outcome as it happens, with its index."""
+        return self._updates({"deliver": {"transfers": _rows(transfers)}}, timeout)
 
     async def resolve(
         self, transfers: Sequence[SignedTransfer], timeout: float = 60
@@ -176,7 +150,8 @@ class Client:
 
         One that is in no block has no certain outcome until it expires, and this waits for that.
         """
-        return await self._run(self._look_ups, transfers, timeout)
+        updates = await self._ask("resolve", timeout, transfers=_rows(transfers))
+        return [outcome for _, outcome in read_updates(updates)]
 
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
         """A settled balance, at most k blocks behind any certificate held when the call began.
@@ -188,73 +163,75 @@ class Client:
         A proof holds other accounts' balances, so a signer without the scope `ledger` gets none.
         Its balance is one that f + 1 validators have signed, and so many must be listed.
         """
+        found = await self._ask("balance", timeout, account=account, min_height=min_height)
+        return Account(int(found["balance"]), found["height"], int(found["spendable"]))
 
-        def check(answer: Any) -> Account:
-            proof = BalanceProof.decode(bytes.fromhex(answer["proof"]))
-            balance, height = proof.verify(self.spec, account)
-            if height < min_height:
-                raise ProofError("the balance is older than was asked for")
-            return Account(balance, height, int(answer["spendable"]))
-
-        async with self._within(timeout):
-            while not 0 <= account < (state := (await self.latest_block(timeout)).carried).accounts:
-                if state.height >= min_height:
-                    raise RefusedError(Code.UNKNOWN_ACCOUNT)
-                await asyncio.sleep(self._endpoints.interval)
-            min_height = max(min_height, state.height)
-            if self._signer and not self._signer.may_see_proofs:
-                agreed = agreed_balance(self.spec, self._endpoints, account, min_height)
-                return Account(*await agreed)
-            path, query = f"accounts/{account}", {"proof": True, "min_height": min_height}
-            return await self._read(path, query, check, timeout, is_short=True)
+    async def balances(
+        self, accounts: Iterable[int], min_height: int = 0, timeout: float = 60
+    ) -> list[Balance | None]:
+        """As `balance`, for many. An account that is proved not to exist has `None`."""
+        found = await self._ask("balances", timeout, accounts=list(accounts), min_height=min_height)
+        return [each and Balance(int(each["balance"]), each["height"]) for each in found]
 
     async def latest_block(self, timeout: float = 30) -> Header:
         """A committed block no lower than any certificate that existed when the call began.
 
         That rests on the signed word of a quorum. Concurrent calls share a request.
         """
-        began_at = time.monotonic()
-        async with self._within(timeout), self._asking_latest:
-            header, asked_at = self._latest
-            if header is None or asked_at <= began_at:
-                asked_at, nonce = time.monotonic(), secrets.token_bytes(NONCE_BYTES)
-
-                def check(answer: Any) -> Header:
-                    proof = FreshnessProof.decode(bytes.fromhex(answer["proof"]))
-                    return proof.verify(self.spec, nonce)
-
-                query = {"nonce": nonce.hex()}
-                header = await self._read("freshness", query, check, timeout, is_short=True)
-                self._latest = header, asked_at
-            return header
+        return Header.from_json(await self._ask("latest_block", timeout))
 
     async def receipt(self, signed: SignedTransfer, timeout: float = 30) -> Receipt:
         """Waits until an ordered transfer is settled, and returns its verified receipt."""
+        return Receipt.from_json(await self._ask("receipt", timeout, transfer=signed.to_json()))
 
-        def check(answer: Any) -> Receipt:
-            if answer["status"] != "settled":
-                raise RefusedError(Code.NOT_READY)
-            proof = ReceiptProof.decode(bytes.fromhex(answer["receipt_proof"]))
-            return proof.verify(self.spec)[proof.certificate.transfers.index(signed)]
+    async def receipts(
+        self, transfers: Iterable[SignedTransfer], timeout: float = 60
+    ) -> list[Receipt | None]:
+        """As `receipt`, for many. A transfer that is certain not to be in the ledger has `None`."""
+        found = await self._ask("receipts", timeout, transfers=_rows(transfers))
+        return [each and Receipt.from_json(each) for each in found]
 
-        transfer = signed.transfer
-        path = f"transfers/{transfer.sender}/{transfer.id.hex()}"
-        query = {"expires_at": transfer.expires_at}
-        shown = {"tollway-transfer": signed.encode().hex()}
-        return await self._read(path, query, check, timeout, is_short=True, headers=shown)
+    async def entries(
+        self,
+        cursor: Position,
+        account: int | None = None,
+        limit: int | None = None,
+        timeout: float = 30,
+    ) -> FeedPage:
+        """The page at `cursor`, which is `Position(0, 0)` at first and then each page's `next`.
+
+        Its blocks are verified, and no position is left out, unless it is only for what `account`
+        sent or was paid. What is at each position is one node's word. Waits for a block that is
+        yet to come, and raises `RefusedError` if no node keeps it. On a slow link pages are
+        shorter than `limit`.
+        """
+        query = {"cursor": _cursor(cursor), "account": account, "limit": limit}
+        return FeedPage.from_json(await self._ask("entries", timeout, **query))
+
+    async def follow(
+        self, cursor: Position, account: int | None = None, timeout: float = 30
+    ) -> AsyncGenerator[FeedPage, None]:
+        """Every page of `entries` from `cursor` on, for ever. `timeout` is for each."""
+
+        def ask(cursor: object) -> asyncio.Future[Any]:
+            return self._ask("entries", timeout, cursor=cursor, account=account)
+
+        # The next page is fetched while the caller works on this one.
+        coming = ask(_cursor(cursor))
+        try:
+            while True:
+                page = await coming
+                coming = ask(page["next"])
+                yield FeedPage.from_json(page)
+        finally:
+            coming.cancel()
 
     async def feed(
         self, cursor: Position, limit: int | None = None, timeout: float = 30
     ) -> FeedPage:
-        """The page at `cursor`, which is `Position(0, 0)` at first and then each page's `next`.
-
-        Its block is verified, and no position is left out. What is at each is one node's word.
-        Waits for a block that is yet to come, and raises `RefusedError` if no node keeps it.
-        A page that takes seconds to arrive is asked of other nodes too, and the copies share the
-        link. So on a slow one give a smaller `limit`, or a longer `timeout`.
-        """
-        check = partial(FeedPage.checked, self.spec, cursor)
-        return await self._read("feed", _paging(cursor, limit), check, timeout, Code.PRUNED)
+        """As `entries`, but from one block."""
+        page = await self._ask("feed", timeout, cursor=_cursor(cursor), limit=limit)
+        return FeedPage.from_json(page)
 
     async def statement(
         self,
@@ -270,22 +247,66 @@ class Client:
         It ends with block `until_height` at the latest. Waits while followers lack blocks that the
         page needs, and raises `RefusedError` if no node keeps statements of them.
         """
-        path = f"accounts/{account}/statement"
-        query = _paging(start, limit) | {"newest_first": newest_first}
-        if until_height is not None:
-            query["until_height"] = until_height
-        return await self._read(path, query, Statement.parse, timeout, Code.NOT_FOUND)
+        query = {"newest_first": newest_first, "limit": limit, "until_height": until_height}
+        query |= _cursor(start) if start else {}
+        page = await self._ask("statement", timeout, account=account, query=query)
+        return Statement.from_json(page)
 
-    async def _run(
-        self, delivery: Delivery, transfers: Sequence[SignedTransfer], timeout: float
-    ) -> list[Outcome]:
-        pending = [Pending(self.spec, signed) for signed in transfers]
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                await delivery.run(pending)
-        return [each.conclusion() for each in pending]
+    async def _outcomes(
+        self,
+        request: object,
+        count: int,
+        timeout: float,
+        on_decline: Callable[[Declined], object] | None,
+    ) -> list[Any]:
+        outcomes = [None] * count
+
+        def hear(part: Any) -> None:
+            for index, update in read_updates(part):
+                if not isinstance(update, Declined):
+                    outcomes[index] = update
+                elif on_decline:
+                    on_decline(update)
+
+        await self._start(request, timeout, hear)
+        return outcomes
+
+    async def _updates(self, request: object, timeout: float) -> AsyncGenerator[Any, None]:
+        parts = asyncio.Queue[Any]()
+        ended = self._start(request, timeout, parts.put_nowait)
+        ended.add_done_callback(parts.put_nowait)
+        try:
+            while (part := await parts.get()) is not ended:
+                for update in read_updates(part):
+                    yield update
+            ended.result()
+        finally:
+            ended.cancel()
+
+    def _ask(self, operation: str, timeout: float, /, **arguments: object) -> asyncio.Future[Any]:
+        return self._start({operation: arguments}, timeout, None)
+
+    def _start(self, request: object, timeout: float, hear: OnPart | None) -> asyncio.Future[Any]:
+        loop = asyncio.get_running_loop()
+        if loop not in self._sessions:
+            _close(self._sessions, lambda other: other.is_closed())
+            self._sessions[loop] = Session(self.spec.native, self._options)
+        return self._sessions[loop].start(request, timeout, hear)
 
 
-def _paging(start: Position | None, limit: int | None) -> dict[str, int]:
-    query = {"height": start.height, "index": start.index_in_block} if start else {}
-    return query if limit is None else query | {"limit": limit}
+def _close(
+    sessions: dict[asyncio.AbstractEventLoop, Session],
+    is_meant: Callable[[asyncio.AbstractEventLoop], bool],
+) -> None:
+    for loop in filter(is_meant, list(sessions)):
+        if session := sessions.pop(loop, None):
+            session.close()
+
+
+def _rows(transfers: Iterable[SignedTransfer]) -> list[object]:
+    return [signed.to_json() for signed in transfers]
+
+
+def _cursor(position: Position) -> dict[str, int]:
+    height, index = position
+    return {"height": height, "index": index}

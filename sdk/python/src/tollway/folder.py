@@ -1,15 +1,14 @@
 """A network's folder, as `tollway init` and `tollway devnet` write it."""
 
+import hashlib
 import json
 from functools import cached_property
 from pathlib import Path
 
 from .access import Signer
-from .chain_spec import ChainSpec
+from .chain_spec import ChainSpec, add_epochs
 from .client import Client
-from .epochs import add_epochs
 from .keys import SecretKey
-from .wire import sha256, u32
 
 
 class Folder:
@@ -30,7 +29,8 @@ class Folder:
 
     def test_key(self, account: int) -> SecretKey:
         """The key of one of a test network's first accounts."""
-        return SecretKey(sha256(b"tollway/test-account", self._test_seed, u32(account)))
+        named = b"tollway/test-account" + self._test_seed + account.to_bytes(4, "little")
+        return SecretKey(hashlib.sha256(named).digest())
 
     @cached_property
     def _test_seed(self) -> bytes:

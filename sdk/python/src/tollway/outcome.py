@@ -1,9 +1,11 @@
 """What became of a transfer or an order, claiming no more than is known."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
-from .certificate import Certificate, Position
 from .codes import Code
+from .proofs import Certificate, Position
 from .transfer import SignedTransfer
 
 
@@ -57,6 +59,20 @@ class Unknown:
     """
 
     last_refusal: Code | None
+    #: Why no node can be reached, if none can.
+    cause: str | None = field(default=None, compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Declined:
+    """A node has turned it away for a reason of its own, such as a lack of funds.
+
+    This is provisional, and no outcome. The node may lie, or money may arrive, and the client goes
+    on trying.
+    """
+
+    code: Code
+    provisional: bool = field(default=True, init=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,3 +95,23 @@ class Conflict(_Payment):
 
 Outcome = Certified | Duplicate | Refused | Expired | Unknown
 OrderOutcome = Paid | Conflict | Refused | Expired | Unknown
+
+_WITH_TRANSFER = {"paid": Paid, "conflict": Conflict, "duplicate": Duplicate}
+_WITH_CODE: dict[str, Any] = {"declined": Declined, "refused": Refused, "expired": Expired}
+
+
+def read_updates(batch: Any) -> Iterator[tuple[int, Any]]:
+    """Each decline or outcome in a message from the engine, with its payment's index."""
+    certificates = [Certificate(bytes.fromhex(each)) for each in batch["certificates"]]
+    return ((line["index"], _read(line, certificates)) for line in batch["updates"])
+
+
+def _read(line: Any, certificates: list[Certificate]) -> object:
+    status = line["status"]
+    if "position" not in line:
+        code = Code(line["code"]) if "code" in line else None
+        return Unknown(code, line.get("cause")) if status == "unknown" else _WITH_CODE[status](code)
+    proof = Position.from_json(line["position"]), certificates[line["certificate"]]
+    if status == "certified":
+        return Certified(*proof)
+    return _WITH_TRANSFER[status](SignedTransfer.from_json(line["transfer"]), *proof)

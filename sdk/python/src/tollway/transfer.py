@@ -3,12 +3,12 @@
 import os
 import time
 from dataclasses import dataclass
-from typing import Self
+from typing import Any, Self
 
+from ._engine import call
 from .chain_spec import ChainSpec, Rules
 from .codes import Code
-from .keys import SecretKey, is_weak
-from .wire import Decodable, Reader, u32, u64
+from .keys import SecretKey
 
 ID_BYTES = 16
 _KEY_BYTES = 32
@@ -25,10 +25,28 @@ class NewAccount:
         _fix_bytes(self, "public_key", _KEY_BYTES)
 
 
+Payee = int | NewAccount
+
+
+def payee_to_json(payee: Payee) -> object:
+    return payee if isinstance(payee, int) else {"new": payee.public_key.hex()}
+
+
+def _payee_from_json(payee: Any) -> Payee:
+    return payee if isinstance(payee, int) else NewAccount(bytes.fromhex(payee["new"]))
+
+
+def check_terms(sender: int, payee: Payee, amount: int) -> None:
+    check_number("sender", sender, 32)
+    if not isinstance(payee, NewAccount):
+        check_number("payee", payee, 32)
+    check_number("amount", amount, 64)
+
+
 @dataclass(frozen=True, slots=True)
-class Transfer(Decodable):
+class Transfer:
     sender: int
-    payee: int | NewAccount
+    payee: Payee
     amount: int
     fee_limit: int
     id: bytes
@@ -37,10 +55,7 @@ class Transfer(Decodable):
 
     def __post_init__(self) -> None:
         _fix_bytes(self, "id", ID_BYTES)
-        check_number("sender", self.sender, 32)
-        if not isinstance(self.payee, NewAccount):
-            check_number("payee", self.payee, 32)
-        check_number("amount", self.amount, 64)
+        check_terms(self.sender, self.payee, self.amount)
         check_number("fee_limit", self.fee_limit, 64)
         check_number("expires_at", self.expires_at, 64)
 
@@ -49,7 +64,7 @@ class Transfer(Decodable):
         cls,
         spec: ChainSpec,
         sender: int,
-        payee: int | NewAccount,
+        payee: Payee,
         amount: int,
         lifetime: float | None = None,
     ) -> Self:
@@ -61,47 +76,53 @@ class Transfer(Decodable):
         if lifetime is None:
             lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
-        check_number("amount", amount, 64)
+        check_terms(sender, payee, amount)
         fee = fee_limit(spec, payee, amount)
         return cls(sender, payee, amount, fee, os.urandom(ID_BYTES), expires_at)
 
     def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
-        return SignedTransfer(self, key.sign(spec.namespace("transfer"), self.encode()))
+        signed = call("sign", spec.native, transfer=self.to_json(), key=key._seed)
+        return SignedTransfer(self, bytes.fromhex(signed["signature"]))
 
     def fee(self, rules: Rules) -> int:
-        return _fee(rules, self.payee)
+        return int(call("fee", transfer=self.to_json(), rules=rules.to_json()))
 
     def flaw(self, rules: Rules) -> Code | None:
         """Why no block may ever hold it."""
-        if isinstance(self.payee, NewAccount) and is_weak(self.payee.public_key):
-            return Code.WEAK_KEY
-        if self.payee == self.sender:
-            return Code.SELF_TRANSFER
-        if self.amount == 0 and not isinstance(self.payee, NewAccount):
-            return Code.ZERO_AMOUNT
-        if self.fee_limit < self.fee(rules):
-            return Code.FEE_LIMIT_TOO_LOW
-        if self.amount + self.fee_limit >= 1 << 64:
-            return Code.OVERFLOW
-        return None
-
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        sender = reader.u32()
-        payee = NewAccount(reader.take(_KEY_BYTES)) if reader.tag(2) else reader.u32()
-        return cls(sender, payee, reader.u64(), reader.u64(), reader.take(ID_BYTES), reader.u64())
+        code = call("flaw", transfer=self.to_json(), rules=rules.to_json())
+        return Code(code) if code else None
 
     def encode(self) -> bytes:
-        if isinstance(self.payee, NewAccount):
-            payee = b"\x01" + self.payee.public_key
-        else:
-            payee = b"\x00" + u32(self.payee)
-        money = u64(self.amount) + u64(self.fee_limit)
-        return u32(self.sender) + payee + money + self.id + u64(self.expires_at)
+        return bytes.fromhex(call("encode_transfer", transfer=self.to_json()))
+
+    @staticmethod
+    def decode(data: bytes) -> "Transfer":
+        return SignedTransfer.decode(data + bytes(_SIGNATURE_BYTES)).transfer
+
+    def to_json(self) -> dict[str, object]:
+        return {
+            "from": self.sender,
+            "to": payee_to_json(self.payee),
+            "amount": str(self.amount),
+            "fee_limit": str(self.fee_limit),
+            "id": self.id.hex(),
+            "expires_at": self.expires_at,
+        }
+
+    @classmethod
+    def from_json(cls, fields: Any) -> Self:
+        return cls(
+            fields["from"],
+            _payee_from_json(fields["to"]),
+            int(fields["amount"]),
+            int(fields["fee_limit"]),
+            bytes.fromhex(fields["id"]),
+            fields["expires_at"],
+        )
 
 
 @dataclass(frozen=True, slots=True)
-class SignedTransfer(Decodable):
+class SignedTransfer:
     """Save `encode()` before sending it. The same bytes are ordered at most once."""
 
     transfer: Transfer
@@ -110,23 +131,31 @@ class SignedTransfer(Decodable):
     def __post_init__(self) -> None:
         _fix_bytes(self, "signature", _SIGNATURE_BYTES)
 
-    @classmethod
-    def read(cls, reader: Reader) -> Self:
-        return cls(Transfer.read(reader), reader.take(_SIGNATURE_BYTES))
-
     def encode(self) -> bytes:
         return self.transfer.encode() + self.signature
 
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        return cls.from_json(call("decode_transfer", bytes=bytes(data)))
+
+    def to_json(self) -> dict[str, object]:
+        """As the HTTP API has it."""
+        fields = self.transfer.to_json()
+        fields["signature"] = self.signature.hex()
+        return fields
+
+    @classmethod
+    def from_json(cls, fields: Any) -> Self:
+        return cls(Transfer.from_json(fields), bytes.fromhex(fields["signature"]))
+
 
 def _fix_bytes(owner: object, name: str, length: int) -> None:
-    """Keeps a copy that cannot change.
-
-    Rows are sent end to end, so one of another length would give the rest each other's answers.
-    """
-    value = bytes(memoryview(getattr(owner, name)))
+    """Keeps a copy that cannot change."""
+    value = getattr(owner, name)
+    if type(value) is not bytes:
+        object.__setattr__(owner, name, value := bytes(memoryview(value)))
     if len(value) != length:
         raise ValueError(f"`{name}` must be {length} bytes, and is {len(value)}")
-    object.__setattr__(owner, name, value)
 
 
 def check_number(name: str, value: object, bits: int) -> None:
@@ -135,15 +164,6 @@ def check_number(name: str, value: object, bits: int) -> None:
         raise ValueError(f"`{name}` must be a whole number of {bits} bits, and is {value!r}")
 
 
-def fee_limit(spec: ChainSpec, payee: int | NewAccount, amount: int = 0) -> int:
-    """The least that is admitted in every epoch that could order a transfer signed now.
-
-    No rise makes its sum with `amount` overflow, which is refused without asking any node.
-    """
-    open_epochs = spec.epochs[spec.epoch_at(spec.proved_height).number :]
-    highest = max(_fee(epoch.rules, payee) for epoch in open_epochs)
-    return max(_fee(spec.rules, payee), min(highest, 2**64 - 1 - amount))
-
-
-def _fee(rules: Rules, payee: int | NewAccount) -> int:
-    return rules.opening_fee if isinstance(payee, NewAccount) else rules.fee
+def fee_limit(spec: ChainSpec, payee: Payee, amount: int = 0) -> int:
+    """The least that is admitted in every epoch that could order a transfer signed now."""
+    return int(call("fee_limit", spec.native, to=payee_to_json(payee), amount=str(amount)))

@@ -1,0 +1,129 @@
+//! Declines and outcomes as JSON.
+
+use std::{cell::OnceCell, collections::HashMap, sync::Arc};
+
+use serde::Serialize;
+use tollway_client::{Client, Holder, OrderOutcome, Outcome, Payment, Update, Updates};
+use tollway_protocol::{
+    Certificate, Code, Position,
+    api::{self, Hex},
+};
+
+use crate::{Failure, answer};
+
+#[derive(Serialize)]
+pub struct Batch {
+    updates: Vec<Line>,
+    /// Each may cover many payments.
+    certificates: Vec<Hex<Arc<Certificate>>>,
+}
+
+#[derive(Default, Serialize)]
+pub struct Line {
+    /// The payment's place in the call.
+    index: usize,
+    status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<Code>,
+    /// Why no node can be reached.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transfer: Option<api::Transfer>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<Position>,
+    /// The place of `proof` among the batch's certificates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    certificate: Option<usize>,
+    #[serde(skip)]
+    proof: Option<Arc<Certificate>>,
+}
+
+pub async fn relay<T: Into<Line>>(
+    client: &Client,
+    mut updates: Updates<T>,
+    post: impl Fn(String),
+) -> Result<String, Failure> {
+    while let Some(updates) = updates.next().await {
+        post(answer(Batch::new(client, updates))?);
+    }
+    answer(())
+}
+
+impl Batch {
+    pub fn of_outcomes<T: Into<Line>>(client: &Client, outcomes: Vec<T>) -> Self {
+        Self::new(client, outcomes.into_iter().map(Update::Done).enumerate())
+    }
+
+    fn new<T: Into<Line>>(
+        client: &Client,
+        updates: impl IntoIterator<Item = (usize, Update<T>)>,
+    ) -> Self {
+        let (mut certificates, mut places, cause) = (Vec::new(), HashMap::new(), OnceCell::new());
+        let describe = |(index, update): (usize, Update<T>)| {
+            let mut line = match update {
+                Update::Declined(code) => Line::unpaid("declined", Some(code)),
+                Update::Done(outcome) => outcome.into(),
+            };
+            if line.status == UNKNOWN {
+                line.cause = cause.get_or_init(|| client.why_unreachable()).clone();
+            }
+            let certificate = line.proof.take().map(|proof| {
+                *places.entry(Arc::as_ptr(&proof)).or_insert_with(|| {
+                    certificates.push(Hex(proof));
+                    certificates.len() - 1
+                })
+            });
+            Line { index, certificate, ..line }
+        };
+        Self { updates: updates.into_iter().map(describe).collect(), certificates }
+    }
+}
+
+const UNKNOWN: &str = "unknown";
+
+impl Line {
+    fn unpaid(status: &'static str, code: Option<Code>) -> Self {
+        Self { status, code, ..Self::default() }
+    }
+
+    fn proved(status: &'static str, position: Position, certificate: Arc<Certificate>) -> Self {
+        Self { status, position: Some(position), proof: Some(certificate), ..Self::default() }
+    }
+
+    fn paid(status: &'static str, Payment { signed, position, certificate }: Payment) -> Self {
+        Self { transfer: Some(signed.into()), ..Self::proved(status, position, certificate) }
+    }
+}
+
+impl From<Outcome> for Line {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Certified { position, certificate } => {
+                Self::proved("certified", position, certificate)
+            }
+            Outcome::Duplicate(holder) => {
+                let Holder { signed, position, certificate } = Arc::unwrap_or_clone(holder);
+                Self::paid(
+                    "duplicate",
+                    Payment { signed, position, certificate: certificate.into() },
+                )
+            }
+            Outcome::Refused(code) => Self::unpaid("refused", Some(code)),
+            Outcome::Expired { last_refusal } => Self::unpaid("expired", last_refusal),
+            Outcome::Unknown { last_refusal, .. } => Self::unpaid(UNKNOWN, last_refusal),
+        }
+    }
+}
+
+impl From<OrderOutcome> for Line {
+    fn from(outcome: OrderOutcome) -> Self {
+        match outcome {
+            OrderOutcome::Paid(payment) => Self::paid("paid", payment),
+            OrderOutcome::Conflict(payment) => Self::paid("conflict", payment),
+            OrderOutcome::Refused(code) => Self::unpaid("refused", Some(code)),
+            OrderOutcome::Expired { last_refusal } => Self::unpaid("expired", last_refusal),
+            OrderOutcome::Unknown { last_refusal } => Self::unpaid(UNKNOWN, last_refusal),
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! The values that requests hold, and the operations that need no network.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tollway_client::Signer;
+use tollway_protocol::{
+    Absence, AccountId, Amount, BalanceProof, Certificate, ForkProof, Header, Malformed, Order,
+    Payee, ReceiptProof, Rules, SecretKey, Signature, SignedTransfer, Timestamp, Transfer,
+    TransferId, Version,
+    access::Credential,
+    api::{self, Hex},
+    decode,
+};
+
+use crate::{Failure, answer, parse};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Operation {
+    PublicKey { key: Seed },
+    SignMessage { key: Seed, namespace: Bytes, message: Bytes },
+    EncodeTransfer { transfer: Unsigned },
+    DecodeTransfer { bytes: Bytes },
+    Fee { transfer: Unsigned, rules: (Rules, u16) },
+    Flaw { transfer: Unsigned, rules: (Rules, u16) },
+    TransferId { order: OrderFields },
+    IsPaidBy { order: OrderFields, transfer: Unsigned },
+    CheckEncoding { kind: ProofKind, bytes: Bytes },
+    CheckCredential { credential: Value },
+    ReadCertificate { bytes: Bytes },
+    SplitCertificate { bytes: Bytes },
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ProofKind {
+    Certificate,
+    Absence,
+    Balance,
+    Receipts,
+    Fork,
+}
+
+pub fn call(request: &str) -> Result<String, Failure> {
+    match parse(request)? {
+        Operation::PublicKey { key } => answer(key.secret().public()),
+        Operation::SignMessage { key, namespace, message } => {
+            answer(key.secret().sign(&namespace.0, &message.0))
+        }
+        Operation::EncodeTransfer { transfer } => answer(Hex(Transfer::from(transfer))),
+        Operation::DecodeTransfer { bytes } => {
+            answer(api::Transfer::from(decode::<SignedTransfer>(&bytes.0)?))
+        }
+        Operation::Fee { transfer, rules } => {
+            answer(Transfer::from(transfer).fee(&versioned(rules)))
+        }
+        Operation::Flaw { transfer, rules } => {
+            answer(Transfer::from(transfer).worst_case_debit(&versioned(rules)).err())
+        }
+        Operation::TransferId { order } => answer(order.checked()?.transfer_id()),
+        Operation::IsPaidBy { order, transfer } => {
+            answer(order.checked()?.is_paid_by(&transfer.into()))
+        }
+        Operation::CheckEncoding { kind, bytes: Bytes(bytes) } => {
+            match kind {
+                ProofKind::Certificate => _ = decode::<Certificate>(&bytes)?,
+                ProofKind::Absence => _ = decode::<Absence>(&bytes)?,
+                ProofKind::Balance => _ = decode::<BalanceProof>(&bytes)?,
+                ProofKind::Receipts => _ = decode::<ReceiptProof>(&bytes)?,
+                ProofKind::Fork => _ = decode::<ForkProof>(&bytes)?,
+            }
+            answer(())
+        }
+        Operation::CheckCredential { credential } => {
+            answer(Credential::deserialize(credential).map_err(Failure::malformed)?)
+        }
+        Operation::ReadCertificate { bytes } => {
+            let Certificate { transfers, inclusion } = decode(&bytes.0)?;
+            let transfers = Vec::from_iter(transfers.into_iter().map(api::Transfer::from));
+            answer(json!({ "transfers": transfers, "header": header(&inclusion.finality.header) }))
+        }
+        Operation::SplitCertificate { bytes } => {
+            let whole: Certificate = decode(&bytes.0)?;
+            let indexes =
+                whole.inclusion.slots.iter().map(|&slot| whole.inclusion.entry.index_of(slot));
+            let parts = whole.split().ok_or(Malformed("certificate"))?.map(Hex);
+            answer((whole.inclusion.finality.header.height, Vec::from_iter(indexes.zip(parts))))
+        }
+    }
+}
+
+/// The JSON of rules leaves their version out.
+fn versioned((rules, version): (Rules, u16)) -> Rules {
+    Rules { version: Version(version), ..rules }
+}
+
+/// Bytes that may not be what they are given as.
+#[derive(Deserialize)]
+pub struct Bytes(#[serde(with = "hex")] pub Vec<u8>);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
+pub struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+impl Seed {
+    pub fn secret(&self) -> SecretKey {
+        SecretKey::from_seed(self.0)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Unsigned {
+    from: AccountId,
+    to: api::Payee,
+    amount: Amount,
+    fee_limit: Amount,
+    id: TransferId,
+    expires_at: Timestamp,
+}
+
+const BLANK: Signature = Signature([0; 64]);
+
+impl From<Unsigned> for Transfer {
+    fn from(Unsigned { from, to, amount, fee_limit, id, expires_at }: Unsigned) -> Self {
+        let fields =
+            api::Transfer { from, to, amount, fee_limit, id, expires_at, signature: BLANK };
+        SignedTransfer::from(fields).transfer
+    }
+}
+
+impl From<Transfer> for Unsigned {
+    fn from(transfer: Transfer) -> Self {
+        let api::Transfer { from, to, amount, fee_limit, id, expires_at, .. } =
+            SignedTransfer { transfer, signature: BLANK }.into();
+        Self { from, to, amount, fee_limit, id, expires_at }
+    }
+}
+
+pub fn payee(to: api::Payee) -> Payee {
+    let (from, amount, fee_limit, expires_at) = Default::default();
+    Transfer::from(Unsigned { from, to, amount, fee_limit, id: TransferId([0; 16]), expires_at }).to
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderFields {
+    id: String,
+    placed_at: Timestamp,
+    from: AccountId,
+    to: api::Payee,
+    amount: Amount,
+}
+
+impl OrderFields {
+    pub fn checked(&self) -> Result<Order, Failure> {
+        Ok(Order::new(&self.id, self.placed_at, self.from, payee(self.to), self.amount)?)
+    }
+}
+
+#[derive(Deserialize)]
+pub struct SignerFields {
+    key: Seed,
+    credential: Option<Credential>,
+}
+
+impl SignerFields {
+    pub fn checked(self) -> Result<Signer, Failure> {
+        Ok(match self.credential {
+            Some(credential) => Signer::holder(credential, self.key.secret())?,
+            None => Signer::owner(self.key.secret()),
+        })
+    }
+}
+
+pub fn header(header: &Header) -> Value {
+    json!({
+        "hash": header.hash(),
+        "height": header.height,
+        "view": header.view,
+        "parent": header.parent,
+        "time_ms": header.time,
+        "transfers": header.transfers,
+        "carried": header.carried,
+    })
+}

@@ -1,0 +1,72 @@
+"""Joins the Rust client's thread to an event loop."""
+
+import asyncio
+import itertools
+import json
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from . import _native
+from ._engine import checked, dumps, error_of
+from .errors import NodeError
+
+OnPart = Callable[[Any], None]
+
+_TIMEOUT_MAX = 365 * 86_400
+
+
+class Session:
+    """It serves the loop in which it was made, and does nothing in a forked process."""
+
+    def __init__(self, network: _native.Network, options: object) -> None:
+        self._loop, self._process = asyncio.get_running_loop(), os.getpid()
+        self._native = checked(_native.Session, network, dumps(options))
+        self._ids = itertools.count()
+        self._calls: dict[int, tuple[asyncio.Future[Any], OnPart | None]] = {}
+        self._loop.add_reader(self._native.fileno(), self._dispatch)
+
+    def start(self, request: object, timeout: float, on_part: OnPart | None) -> asyncio.Future[Any]:
+        """Cancelling the future ends the call."""
+        number, future = next(self._ids), self._loop.create_future()
+        timeout_ms = round(1000 * min(max(timeout, 0), _TIMEOUT_MAX))
+        checked(self._native.start, number, dumps({"request": request, "timeout_ms": timeout_ms}))
+        self._calls[number] = future, on_part
+        future.add_done_callback(lambda _: self._cancel(number))
+        return future
+
+    def close(self) -> None:
+        """From any thread."""
+        self._native.close()
+        # A forked process shares its parent's selector, and must not change it.
+        if self._process == os.getpid():
+            # The loop may have closed.
+            with suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(self._end_calls)
+
+    def _end_calls(self) -> None:
+        self._loop.remove_reader(self._native.fileno())
+        for future, _ in self._calls.values():
+            if not future.done():
+                future.set_exception(NodeError("the client was closed before the call had ended"))
+
+    def _cancel(self, number: int) -> None:
+        if self._calls.pop(number, None):
+            self._native.cancel(number)
+
+    def _dispatch(self) -> None:
+        for number, kind, value in json.loads(self._native.take()):
+            future, on_part = self._calls.get(number, (None, None))
+            if future is None or future.done():
+                continue
+            if kind == "done":
+                del self._calls[number]
+                future.set_result(value)
+            elif kind == "failed":
+                future.set_exception(error_of(value))
+            elif on_part:
+                try:
+                    on_part(value)
+                except Exception as error:
+                    future.set_exception(error)

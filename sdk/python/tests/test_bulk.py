@@ -1,0 +1,48 @@
+"""Many payments, accounts and reads in one call."""
+
+from contextlib import aclosing
+
+import pytest
+from conftest import PAUPER
+from test_orders import ago
+
+from tollway import Certificate, Code, Declined, Folder, Order, Paid, Position, SecretKey
+
+pytestmark = pytest.mark.anyio
+
+
+async def test_a_decline_comes_as_provisional_and_holds_up_no_other_fare(folder: Folder) -> None:
+    riders, placed_at = [PAUPER, *[4720] * 200], ago(0)
+    orders = [Order(str(n), placed_at, rider, 4721, 5) for n, rider in enumerate(riders)]
+    async with folder.client() as client:
+        updates = client.pay_each((it, folder.test_key(it.sender)) for it in orders)
+        async with aclosing(updates):
+            heard = dict([await anext(updates) for _ in orders])
+        declined, *rest = (heard[index] for index in range(len(orders)))
+        assert isinstance(declined, Declined) and declined.provisional
+        assert declined.code == Code.INSUFFICIENT_RESERVE
+        paid = [each for each in rest if isinstance(each, Paid)]
+        receipts = await client.receipts(each.signed for each in paid)
+
+        fed = list[object]()
+        async with aclosing(client.follow(Position(0, 0), account=4721)) as pages:
+            while len(fed) < len(paid):
+                fed += (await anext(pages)).entries
+    assert set(fed) == set(zip((each.signed for each in paid), receipts, strict=True))
+    for order, payment in zip(orders[1:], paid, strict=True):
+        assert order.is_paid_by(payment.signed.transfer)
+        alone = Certificate.decode(payment.certificate.only(payment.position).encode())
+        assert alone.transfers == (payment.signed,)
+        assert alone.verify(folder.spec) == [payment.position]
+
+
+async def test_accounts_are_opened_once_and_funded(folder: Folder) -> None:
+    riders = [(SecretKey.generate().public, amount) for amount in range(600)]
+    batch = "riders", ago(0), 4722, riders, folder.test_key(4722)
+    async with folder.client() as client:
+        opened, again = [await client.open_accounts(*batch) for _ in range(2)]
+        numbers = [each.account for each in opened if each.account]
+        assert numbers == [each.account for each in again]
+        height = (await client.latest_block()).height
+        balances = await client.balances([*numbers, 1_000_000], height)
+    assert [each and each.balance for each in balances] == [*range(600), None]

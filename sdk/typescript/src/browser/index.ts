@@ -1,0 +1,55 @@
+// For a web page: it signs a transfer, posts it and verifies the certificate. It needs no native module.
+
+import { toJson } from "../json.js";
+import type { Certified, Declined, Hex, SignedTransfer, Unknown } from "../types.js";
+import type { Network } from "./network.js";
+
+export * from "../json.js";
+export { SecretKey } from "../keys.js";
+export * from "../types.js";
+export * from "./network.js";
+
+interface Result {
+  status: string;
+  certificate?: number;
+  problem?: { code: string };
+}
+
+/**
+ * Offers a transfer to one node, which must list the page in `access.browser_origins`.
+ *
+ * Only `certified` is final. After anything else, post the same transfer again, here or to another
+ * node, which never pays twice. To learn that it has expired unpaid, have a back end `resolve` it.
+ */
+export async function post(
+  network: Network,
+  url: string,
+  signed: SignedTransfer,
+  signal = AbortSignal.timeout(15_000),
+): Promise<Certified | Declined | Unknown> {
+  const body = JSON.stringify(toJson({ network: network.id, transfers: [signed] }));
+  async function ask(path: string): Promise<{ result: Result; certificate?: Hex }> {
+    const headers = { "content-type": "application/json" };
+    const address = `${url.replace(/\/$/, "")}/v1/${path}`;
+    const response = await fetch(address, { method: "POST", headers, body, signal });
+    const answer = await response.json();
+    if (!response.ok) throw new Error(`${answer.code}: ${answer.detail ?? answer.title}`);
+    const [result] = answer.results;
+    return { result, certificate: answer.certificates[result.certificate] };
+  }
+
+  try {
+    let { result, certificate } = await ask("transfers");
+    // A node says either of these of a transfer that it has ordered already.
+    if (["duplicate", "expired"].includes(result.problem?.code ?? "")) {
+      ({ result, certificate } = await ask("certificates"));
+    }
+    if (result.status === "ordered" && certificate) {
+      return { status: "certified", position: network.verify(certificate, signed), certificate };
+    }
+    if (result.status === "pending") return { status: "unknown" };
+    return { status: "declined", code: result.problem?.code ?? result.status };
+  } catch (error) {
+    return { status: "unknown", cause: String(error) };
+  }
+}

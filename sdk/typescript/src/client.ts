@@ -1,0 +1,218 @@
+import { EventEmitter, on } from "node:events";
+import { type CallOptions, Session } from "./engine.js";
+import type { SecretKey } from "./keys.js";
+import type { Network } from "./network.js";
+import type {
+  Account,
+  Balance,
+  Block,
+  Declined,
+  FeedPage,
+  Hex,
+  Order,
+  OrderOutcome,
+  Outcome,
+  Position,
+  Receipt,
+  SignedTransfer,
+  Statement,
+} from "./types.js";
+
+/** Who reads a private network: an account's key, or the holder of a parsed credential. */
+export interface Signer {
+  key: SecretKey;
+  credential?: unknown;
+}
+
+export interface PayOptions extends CallOptions {
+  /** Called as soon as a node turns the payment away. That is provisional. */
+  onDecline?: (decline: Declined) => void;
+}
+
+export interface ReadOptions extends CallOptions {
+  /** Give a certificate's height, to wait for a balance that takes that transfer in. */
+  minHeight?: number;
+}
+
+export interface FeedOptions extends CallOptions {
+  /** Only what this account sent or was paid. */
+  account?: number;
+  limit?: number;
+}
+
+export interface StatementQuery extends Partial<Position> {
+  untilHeight?: number;
+  newestFirst?: boolean;
+  limit?: number;
+}
+
+export interface Openings {
+  batchId: string;
+  placedAt: number;
+  sponsor: number;
+  accounts: [publicKey: Hex, amount: bigint][];
+}
+
+/** With its payment's place in the call. */
+export type Indexed<T> = T & { index: number };
+
+interface Batch {
+  updates: { certificate?: number | Hex }[];
+  certificates: Hex[];
+}
+
+function updatesOf<T>({ updates, certificates }: Batch): Indexed<T>[] {
+  for (const update of updates) {
+    if (typeof update.certificate === "number")
+      update.certificate = certificates[update.certificate];
+  }
+  return updates as Indexed<T>[];
+}
+
+const row = ({ id, placedAt, from, to, amount }: Order, key: SecretKey) => [
+  { id, placedAt, from, to, amount },
+  key.reveal(),
+];
+
+/** Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. */
+export class Client {
+  readonly #session: Session;
+
+  /** A private network needs `signer` for reads. Payments and their receipts need none. */
+  constructor(
+    readonly network: Network,
+    urls: string[],
+    signer?: Signer,
+  ) {
+    const revealed = signer && { key: signer.key.reveal(), credential: signer.credential };
+    this.#session = new Session(network.native, { urls, signer: revealed });
+  }
+
+  /** Closes the connections, and fails any call that is under way. */
+  close(): void {
+    this.#session.close();
+  }
+
+  /**
+   * Pays the order unless it is paid already, and returns that one payment.
+   *
+   * Any number of programs may call this for one order, at once or days apart, and none has to save
+   * anything. After `unknown`, call again with the same order, and place no other in its stead.
+   */
+  async pay(order: Order, key: SecretKey, options: PayOptions = {}): Promise<OrderOutcome> {
+    const [outcome] = await this.#outcomes({ pay: { orders: [row(order, key)] } }, options);
+    return outcome as OrderOutcome;
+  }
+
+  /** As `pay`, for any number of orders. Yields each decline and outcome as it happens. */
+  payEach(orders: Iterable<[Order, SecretKey]>, options: CallOptions = {}) {
+    const rows = Array.from(orders, ([order, key]) => row(order, key));
+    return this.#updates<Declined | OrderOutcome>({ pay: { orders: rows } }, options);
+  }
+
+  /** Each account is an order, so the same call can be made again, and opens none twice. */
+  async openAccounts(openings: Openings, key: SecretKey, options: CallOptions = {}) {
+    const request = { openAccounts: { ...openings, key: key.reveal() } };
+    const [batch, numbers] = await this.#session.ask<[Batch, (number | null)[]]>(request, options);
+    const outcomes = updatesOf<OrderOutcome>(batch);
+    return outcomes.map((outcome) => ({ outcome, account: numbers[outcome.index] ?? null }));
+  }
+
+  /** Gets each transfer ordered if it can be. Delivering the same one again is safe, at any time. */
+  deliver(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
+    return this.#outcomes({ deliver: { transfers } }, options);
+  }
+
+  /** As `deliver`, but yields each decline and outcome as it happens. */
+  deliverEach(transfers: SignedTransfer[], options: CallOptions = {}) {
+    return this.#updates<Declined | Outcome>({ deliver: { transfers } }, options);
+  }
+
+  /** Finds out what became of each transfer, and submits none. It waits for any that may yet be ordered. */
+  async resolve(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
+    return updatesOf<Outcome>(await this.#session.ask({ resolve: { transfers } }, options));
+  }
+
+  /** Learns the fees in force. Call it before the first `Network.newTransfer`. */
+  learnEpochs(options: CallOptions = {}): Promise<void> {
+    return this.#session.ask({ learnEpochs: {} }, options);
+  }
+
+  /** A committed block no lower than any certificate that existed when the call began. */
+  latestBlock(options: CallOptions = {}): Promise<Block> {
+    return this.#session.ask({ latestBlock: {} }, options);
+  }
+
+  /** A settled balance, at most k blocks behind any certificate that was held when the call began. */
+  balance(account: number, options: ReadOptions = {}): Promise<Account> {
+    return this.#session.ask({ balance: { account, minHeight: options.minHeight } }, options);
+  }
+
+  /** An account that is proved not to exist has `null`. */
+  balances(accounts: number[], options: ReadOptions = {}): Promise<(Balance | null)[]> {
+    return this.#session.ask({ balances: { accounts, minHeight: options.minHeight } }, options);
+  }
+
+  /** Waits until an ordered transfer is settled. */
+  receipt(transfer: SignedTransfer, options: CallOptions = {}): Promise<Receipt> {
+    return this.#session.ask({ receipt: { transfer } }, options);
+  }
+
+  /** A transfer that is certain not to be in the ledger has `null`. */
+  receipts(transfers: SignedTransfer[], options: CallOptions = {}): Promise<(Receipt | null)[]> {
+    return this.#session.ask({ receipts: { transfers } }, options);
+  }
+
+  /**
+   * The page at `cursor`, which is `{ height: 0, index: 0 }` at first and then each page's `next`.
+   * Its blocks are verified. What is at each position is one node's word.
+   */
+  entries(cursor: Position, options: FeedOptions = {}): Promise<FeedPage> {
+    const { account, limit } = options;
+    return this.#session.ask({ entries: { cursor, account, limit } }, options);
+  }
+
+  /** Every page of `entries` from `cursor` on, for ever. The timeout is for each. */
+  async *follow(cursor: Position, options: FeedOptions = {}): AsyncGenerator<FeedPage> {
+    let next = cursor;
+    for (;;) {
+      const page = await this.entries(next, options);
+      next = page.next;
+      yield page;
+    }
+  }
+
+  /** A page of an account's statement, on the word of a follower, which may trail the chain. */
+  statement(account: number, query: StatementQuery = {}, options: CallOptions = {}) {
+    return this.#session.ask<Statement>({ statement: { account, query } }, options);
+  }
+
+  async #outcomes<T>(request: object, options: PayOptions): Promise<T[]> {
+    const outcomes: T[] = [];
+    await this.#session.ask(request, options, (batch: Batch) => {
+      for (const { index, ...update } of updatesOf<Declined | Outcome>(batch)) {
+        if (update.status === "declined") options.onDecline?.(update);
+        else outcomes[index] = update as T;
+      }
+    });
+    return outcomes;
+  }
+
+  async *#updates<T>(request: object, options: CallOptions): AsyncGenerator<Indexed<T>> {
+    const [left, events] = [new AbortController(), new EventEmitter()];
+    const signal = AbortSignal.any(options.signal ? [left.signal, options.signal] : [left.signal]);
+    const batches = on(events, "batch");
+    const post = (batch: Batch | null) => events.emit("batch", batch);
+    const ended = this.#session.ask(request, { ...options, signal }, post);
+    Promise.allSettled([ended]).then(() => post(null));
+    try {
+      for await (const [batch] of batches) {
+        if (!batch) break;
+        for (const update of updatesOf<T>(batch)) yield update;
+      }
+      await ended;
+    } finally {
+      left.abort();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+// Between this package's values and the HTTP API's JSON.
+
+import { TollwayError } from "./types.js";
+
+const MONEY = new Set(["amount", "balance", "fee", "feeLimit", "openingFee", "spendable"]);
+
+function remembering(convert: (name: string) => string): (name: string) => string {
+  const known = new Map<string, string>();
+  return (name) => {
+    if (!known.has(name)) known.set(name, convert(name));
+    return known.get(name) as string;
+  };
+}
+
+const camel = remembering((name) => name.replace(/_(.)/g, (_, letter) => letter.toUpperCase()));
+const snake = remembering((name) => name.replace(/[A-Z]/g, "_$&").toLowerCase());
+
+/** As the HTTP API has it, so that `JSON.stringify` can save it. */
+export function toJson(value: unknown, name = ""): unknown {
+  if (MONEY.has(name) && typeof value === "number") {
+    throw new TollwayError("value", `\`${name}\` must be a bigint, such as 250n, and is ${value}`);
+  }
+  if (typeof value === "bigint") return value.toString();
+  if (value === null || typeof value !== "object") return value;
+  if (Array.isArray(value)) return value.map((item) => toJson(item));
+  const fields: Record<string, unknown> = {};
+  for (const [key, field] of Object.entries(value)) fields[snake(key)] = toJson(field, key);
+  return fields;
+}
+
+export function fromJson<T>(value: unknown, name = ""): T {
+  if (typeof value === "string" && MONEY.has(name)) return BigInt(value) as T;
+  if (value === null || typeof value !== "object") return value as T;
+  if (Array.isArray(value)) return value.map((item) => fromJson(item)) as T;
+  const fields: Record<string, unknown> = {};
+  for (const [key, field] of Object.entries(value)) {
+    const renamed = camel(key);
+    fields[renamed] = fromJson(field, renamed);
+  }
+  return fields as T;
+}

@@ -1,0 +1,68 @@
+// What needs genesis and no node: signing, and checking certificates.
+
+import { readFileSync } from "node:fs";
+import { type Callable, call, checked, native } from "./engine.js";
+import { randomHex, type SecretKey } from "./keys.js";
+import type { Hex, Position, SignedTransfer, Terms, Transfer } from "./types.js";
+
+export interface Rules {
+  k: number;
+  blockIntervalMs: number;
+  lifetimeMaxMs: number;
+  fee: bigint;
+  openingFee: bigint;
+}
+
+/** A checked genesis: the one thing that a client has to trust. */
+export class Network {
+  readonly native: Callable;
+  readonly id: Hex;
+  /** Those of genesis. Later epochs may have other fees. */
+  readonly rules: Rules;
+
+  /** From the parsed genesis.json. Get it from someone you trust, not from a node. */
+  constructor(genesis: unknown) {
+    this.native = checked(() => new native.Network(JSON.stringify(genesis)));
+    this.id = call(this.native, { id: {} });
+    this.rules = call<[{ rules: Rules }]>(this.native, { epochs: {} })[0].rules;
+  }
+
+  static load(path: string): Network {
+    return new Network(JSON.parse(readFileSync(path, "utf8")));
+  }
+
+  /** Verifies the parsed epochs.json, and adds it. A client learns them by itself. */
+  addEpochs(epochs: unknown): void {
+    call(this.native, { addEpochs: { epochs } });
+  }
+
+  /** With a random id and the least fee limit. Half the longest lifetime is left for clocks to differ by. */
+  newTransfer({ from, to, amount }: Terms, lifetimeMs = this.rules.lifetimeMaxMs / 2): Transfer {
+    const feeLimit = BigInt(call<string>(this.native, { feeLimit: { to, amount } }));
+    const expiresAt = Math.floor(Date.now() + lifetimeMs);
+    return { from, to, amount, feeLimit, id: randomHex(16), expiresAt };
+  }
+
+  sign(transfer: Transfer, key: SecretKey): SignedTransfer {
+    return call(this.native, { sign: { transfer, key: key.reveal() } });
+  }
+
+  /** The transfers that a certificate proves. Throws if it does not hold. */
+  verify(bytes: Hex): { transfer: SignedTransfer; position: Position }[] {
+    const positions = call<Position[]>(this.native, { verifyCertificate: { bytes } });
+    const read = call<{ transfers: SignedTransfer[] }>(native, { readCertificate: { bytes } });
+    return read.transfers.map((transfer, row) => ({
+      transfer,
+      position: positions[row] as Position,
+    }));
+  }
+}
+
+export function publicKey(key: SecretKey): Hex {
+  return call(native, { publicKey: { key: key.reveal() } });
+}
+
+/** A certificate for each transfer alone, by its position's `index`. */
+export function splitCertificate(bytes: Hex): Map<number, Hex> {
+  return new Map(call<[number, [number, Hex][]]>(native, { splitCertificate: { bytes } })[1]);
+}

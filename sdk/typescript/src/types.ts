@@ -1,0 +1,122 @@
+// The HTTP API's values, with names in camel case and money as `bigint`.
+
+/** Bytes, in hexadecimal. */
+export type Hex = string;
+
+/** Why something was refused, such as `insufficient_reserve`. `docs/api.md` lists them. */
+export type Code = string;
+
+/** An account's number, or the public key of one to open. */
+export type Payee = number | { new: Hex };
+
+export interface Position {
+  height: number;
+  index: number;
+}
+
+export interface Terms {
+  from: number;
+  to: Payee;
+  amount: bigint;
+}
+
+/** The payer, the id and the time say which order it is. */
+export interface Order extends Terms {
+  id: string;
+  /** In milliseconds since 1970. Take it from the order's own record: another time is another order. */
+  placedAt: number;
+}
+
+export interface Transfer extends Terms {
+  feeLimit: bigint;
+  id: Hex;
+  /** The latest block time at which it may be ordered. */
+  expiresAt: number;
+}
+
+/** Save it before you send it. The same one is ordered at most once. */
+export interface SignedTransfer extends Transfer {
+  signature: Hex;
+}
+
+interface Proved {
+  position: Position;
+  /** It may cover other transfers too. */
+  certificate: Hex;
+}
+
+/** Provisional, and no outcome: the node may lie, or money may arrive. */
+export type Declined = { status: "declined"; code: Code };
+
+export type Certified = { status: "certified" } & Proved;
+
+/** It may be paid, now or later. `cause` says why no node can be reached, if none can. */
+export type Unknown = { status: "unknown"; code?: Code; cause?: string };
+
+/** `refused` terms are never valid. What has `expired` is not paid, and never will be. */
+type Unpaid = { status: "refused"; code: Code } | { status: "expired"; code?: Code };
+
+/** A `duplicate` has the other transfer that holds its id. Do not sign it again. */
+export type Outcome =
+  Certified | ({ status: "duplicate"; transfer: SignedTransfer } & Proved) | Unpaid | Unknown;
+
+/** A `conflict` was paid with another payee or amount, and will not be paid again. */
+export type OrderOutcome =
+  ({ status: "paid" | "conflict"; transfer: SignedTransfer } & Proved) | Unpaid | Unknown;
+
+export interface Receipt {
+  position: Position;
+  fee: bigint;
+  opened: number | null;
+}
+
+export interface Balance {
+  account: number;
+  balance: bigint;
+  /** The block after which the account held it. */
+  height: number;
+}
+
+/** Its `key` and `spendable` are one node's word. */
+export interface Account extends Balance {
+  key: Hex;
+  spendable: bigint;
+}
+
+export interface Block {
+  height: number;
+  timeMs: number;
+  transfers: number;
+}
+
+export interface FeedPage {
+  blocks: Block[];
+  entries: { transfer: SignedTransfer; receipt: Receipt }[];
+  /** Save it together with the effects of the entries, and no crash can skip or repeat one. */
+  next: Position;
+}
+
+export type Movement =
+  | { kind: "debit"; id: Hex; to: number; amount: bigint; fee: bigint }
+  | { kind: "credit"; id: Hex; from: number; amount: bigint }
+  | { kind: "fees"; amount: bigint };
+
+export interface Statement {
+  firstHeight: number;
+  lastHeight: number;
+  lines: { position: Position; timeMs: number; movement: Movement }[];
+  next: Position | null;
+}
+
+export class TollwayError extends Error {
+  override name = "TollwayError";
+
+  /** A `value` is the caller's mistake. A `timeout` names the last cause in its message. */
+  constructor(
+    readonly kind: "value" | "malformed" | "proof" | "refused" | "timeout" | "node",
+    message: string,
+    readonly code?: Code,
+  ) {
+    super(code ? `${code}: ${message}` : message);
+  }
+}

@@ -1,0 +1,126 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { test } from "node:test";
+import { inspect, promisify } from "node:util";
+import {
+  Client,
+  fromJson,
+  type Order,
+  publicKey,
+  SecretKey,
+  type SignedTransfer,
+  splitCertificate,
+  toJson,
+} from "tollway";
+import { BALANCE, devnet, freePorts } from "./devnet.js";
+
+const folder = await devnet();
+const { network } = folder;
+const client = folder.client();
+
+const placedAt = Date.now();
+const order = (id: string, from: number, to: number, amount: bigint): [Order, SecretKey] => [
+  { id, placedAt, from, to, amount },
+  folder.testKey(from),
+];
+
+test("the example pays, and exits without closing its client", async () => {
+  const words = ["dist/examples/first_payment.js", folder.path];
+  const { stdout } = await promisify(execFile)(process.execPath, words, { timeout: 120_000 });
+  assert.match(stdout, /account 2 holds 1000100/);
+});
+
+test("replicas pay an order once, and other terms are a conflict", async () => {
+  const pay = (amount: bigint) => folder.client().pay(...order("café", 3, 4, amount));
+  const [first, second] = await Promise.all([pay(250n), pay(250n)]);
+  const other = await pay(251n);
+  assert(first.status === "paid" && second.status === "paid" && other.status === "conflict");
+  assert.deepEqual([second.position, other.position], [first.position, first.position]);
+  const { balance } = await client.balance(4, { minHeight: first.position.height });
+  assert.equal(balance, BALANCE + 250n);
+});
+
+test("a decline comes at once, and holds up no other order", async () => {
+  const orders = Array.from({ length: 100 }, (_, n) => order(`${n}`, 5, 6, BigInt(n + 1)));
+  const [declined, paid] = [[] as unknown[], [] as SignedTransfer[]];
+  for await (const update of client.payEach([...orders, order("dear", 7, 6, 2n ** 63n)])) {
+    if (update.status === "paid") {
+      const { transfer, position } = update;
+      assert.equal(transfer.amount, BigInt(update.index + 1));
+      const alone = splitCertificate(update.certificate).get(position.index) ?? "";
+      assert.deepEqual(network.verify(alone), [{ transfer, position }]);
+      paid.push(transfer);
+    } else declined.push(update);
+    if (paid.length + declined.length > orders.length) break;
+  }
+  assert.deepEqual(declined, [{ index: 100, status: "declined", code: "insufficient_reserve" }]);
+
+  const fed = [];
+  for await (const page of client.follow({ height: 0, index: 0 }, { account: 6 })) {
+    if (fed.push(...page.entries) >= paid.length) break;
+  }
+  assert.deepEqual(new Set(fed.map((entry) => entry.transfer)), new Set(paid));
+  const receipts = await client.receipts(fed.map((entry) => entry.transfer));
+  assert.deepEqual(
+    receipts,
+    fed.map((entry) => entry.receipt),
+  );
+  while ((await client.statement(6)).lines.length < paid.length) await client.latestBlock();
+});
+
+test("a new account spends a saved transfer once, and only its owner reads it", async () => {
+  const key = SecretKey.generate();
+  const accounts: [string, bigint][] = [[publicKey(key), 500n]];
+  const [opened] = await client.openAccounts(
+    { batchId: "riders", placedAt, sponsor: 8, accounts },
+    folder.testKey(8),
+  );
+  assert.equal(opened?.account, 50);
+
+  const signed = network.sign(network.newTransfer({ from: 50, to: 8, amount: 99n }), key);
+  const saved = fromJson<SignedTransfer>(JSON.parse(JSON.stringify(toJson(signed))));
+  const [[first], [again]] = [await client.deliver([signed]), await client.resolve([saved])];
+  assert(first?.status === "certified" && again?.status === "certified");
+  assert.deepEqual(await client.receipt(saved), {
+    position: again.position,
+    fee: 1n,
+    opened: null,
+  });
+
+  const owner = folder.client({ key });
+  const balances = await owner.balances([50, 51], { minHeight: first.position.height });
+  assert.deepEqual(
+    balances.map((found) => found?.balance),
+    [400n, undefined],
+  );
+  await assert.rejects(owner.balance(8), { kind: "refused", code: "forbidden" });
+});
+
+test("a call ends when it is aborted or its client is closed", async () => {
+  const [dear, stop, other] = [
+    order("dear", 9, 6, 2n * BALANCE),
+    new AbortController(),
+    folder.client(),
+  ];
+  const aborted = client.pay(...dear, { signal: stop.signal, onDecline: () => stop.abort() });
+  await assert.rejects(aborted, { name: "AbortError" });
+  await assert.rejects(other.pay(...dear, { onDecline: () => other.close() }), /closed/);
+  await assert.rejects(other.latestBlock(), /closed/);
+});
+
+test("a failure names its cause", async () => {
+  const lost = new Client(network, [`http://127.0.0.1:${await freePorts(1)}`]);
+  assert.match(inspect(await lost.pay(...order("a", 9, 6, 1n), { timeoutMs: 2000 })), /refused/);
+  await assert.rejects(lost.balance(1, { timeoutMs: 2000 }), {
+    kind: "timeout",
+    message: /refused/,
+  });
+
+  const [good, key] = order("a", 9, 6, 1n);
+  await assert.rejects(client.pay({ ...good, placedAt: 1_800_000_000 }, key), /13 digits/);
+  await assert.rejects(client.pay({ ...good, amount: 2.5 as never }, key), /must be a bigint/);
+  await assert.rejects(client.pay({ ...good, amount: -1n }, key), /amount/);
+  assert.throws(() => new Client(network, []), { kind: "value" });
+  assert.throws(() => network.verify("00"), { kind: "malformed" });
+  assert(!inspect(key).includes(key.reveal()));
+});
