@@ -39,7 +39,7 @@ impl TryFrom<String> for AccountList {
 #[serde(deny_unknown_fields)]
 pub struct BalancesQuery {
     /// Up to 500 accounts, with commas between them.
-    #[param(value_type = String, pattern = "^[0-9]{1,10}(,[0-9]{1,10})*$")]
+    #[param(value_type = String, pattern = "^[0-9]{1,9}(,[0-9]{1,9}){0,499}$")]
     pub numbers: AccountList,
     /// Answer from this height or a later one, after a short wait if need be, or not at all.
     #[serde(skip_serializing_if = "Option::is_none")]
