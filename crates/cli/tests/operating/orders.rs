@@ -130,7 +130,12 @@ async fn replicas_pay_once_though_they_are_killed_have_wrong_clocks_and_a_liar_h
     assert_eq!(replicas.pay(&nodes), paid);
     let hoard: HashSet<_> = hoard.into_iter().chain(liar.hoard()).collect();
     for outcome in client.deliver(&Vec::from_iter(hoard), TIMEOUT).await {
-        let is_the_payment = serde_json::json!(outcome.position()) == paid["position"];
+        // A later attempt may be signed once it has expired. The payment then holds its id.
+        let position = match &outcome {
+            Outcome::Duplicate(holder) => Some(holder.position),
+            other => other.position(),
+        };
+        let is_the_payment = serde_json::json!(position) == paid["position"];
         assert!(is_the_payment || matches!(outcome, Outcome::Expired { .. }), "{outcome:?}");
     }
     let marker = succeed(root, "pay --dir network --from 3 --to 4 --amount 1");
