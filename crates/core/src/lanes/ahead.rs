@@ -26,7 +26,7 @@ pub(super) struct Ahead {
     supplied: u64,
     askers: BTreeSet<PeerId>,
     /// The leader of the last cut.
-    leader: Option<PeerId>,
+    pub leader: Option<PeerId>,
     request: Request,
     /// What that leader has supplied, until this node has the batches before it.
     waiting: BTreeMap<ValidatorIndex, Vec<Slot>>,

@@ -88,11 +88,21 @@ impl Lanes {
         let vouches = self.take_vouches(now);
         let endorsements = std::mem::take(&mut self.endorsements);
         let salt = Salt(self.rng.random());
-        let mut claims = self.take_claims(salt, now);
-        let is_empty =
-            batch.is_none() && claims.is_empty() && vouches.is_empty() && endorsements.is_empty();
-        if !self.is_validator() || (is_empty && self.last_frame.as_ref().is_some_and(is_told)) {
+        let is_empty = batch.is_none() && vouches.is_empty() && endorsements.is_empty();
+        let has_news = !(is_empty && self.last_frame.as_ref().is_some_and(is_told));
+        // Claims that are early only because a block nears are not worth a message to everyone.
+        let is_early = now < self.claimed_to_all_at + self.limits.report_pause();
+        let sole_receiver =
+            self.ahead.leader.filter(|_| is_early && !has_news && !self.claims_in_full);
+        let mut claims = self.due_claims(salt, now);
+        if !self.is_validator() || (claims.is_empty() && !has_news) {
             return;
+        }
+        if !claims.is_empty() {
+            self.claimed_at = now;
+            if sole_receiver.is_none() {
+                self.note_claimed_to_all(&claims, now);
+            }
         }
         if self.claims_in_full {
             claims = self.lanes.iter().map(|lane| Some(lane.claim(salt))).collect();
@@ -100,15 +110,21 @@ impl Lanes {
         let capacity = Capacity { budget: self.own_budget, room, executed: self.executed };
         let frame =
             Frame { batch, capacity, stance: self.stance, salt, claims, vouches, endorsements };
-        self.actions.push(Action::Broadcast(frame));
-        self.last_frame = Some((news, now));
+        match sole_receiver {
+            Some(leader) if leader == self.me => {}
+            Some(leader) => self.actions.push(Action::SendFrame(leader, frame)),
+            None => {
+                self.actions.push(Action::Broadcast(frame));
+                self.last_frame = Some((news, now));
+            }
+        }
     }
 
-    /// The claims that are due. Every node reads every validator's, so a large network sends them seldom.
-    /// The pause between them shrinks as a block nears.
+    /// Every node reads every validator's claims, so a large network sends them seldom. The pause between
+    /// them shrinks as a block nears.
     ///
     /// A claim is repeated in case it was lost: soon if it is of an uncommitted batch, and otherwise rarely.
-    fn take_claims(&mut self, salt: Salt, now: SystemTime) -> Vec<Option<Claim>> {
+    fn due_claims(&self, salt: Salt, now: SystemTime) -> Vec<Option<Claim>> {
         let pause = match self.next_block_in(self.claimed_at) {
             Duration::ZERO => self.limits.report_pause(),
             left => self.limits.report_pause().min(left / 3),
@@ -117,23 +133,22 @@ impl Lanes {
             return Vec::new();
         }
         let lifetime = self.epoch.rules().batch_lifetime();
-        let claims = Vec::from_iter(self.lanes.iter_mut().map(|lane| {
+        let claims = Vec::from_iter(self.lanes.iter().map(|lane| {
             let (held, ready) = (lane.log.held(), lane.claims.ready());
             let repeat_after = if held == lane.log.committed() { lifetime } else { HEARTBEAT };
             let is_told = |told: Told| {
                 (told.held, told.ready) == (held, ready) && now < told.at + repeat_after
             };
-            if lane.told.is_some_and(is_told) {
-                return None;
-            }
-            lane.told = Some(Told { held, ready, at: now });
-            Some(lane.claim(salt))
+            if lane.told.is_some_and(is_told) { None } else { Some(lane.claim(salt)) }
         }));
-        if claims.iter().all(Option::is_none) {
-            return Vec::new();
+        if claims.iter().all(Option::is_none) { Vec::new() } else { claims }
+    }
+
+    fn note_claimed_to_all(&mut self, claims: &[Option<Claim>], now: SystemTime) {
+        self.claimed_to_all_at = now;
+        for (lane, _) in self.lanes.iter_mut().zip(claims).filter(|(_, claim)| claim.is_some()) {
+            lane.told = Some(Told { held: lane.log.held(), ready: lane.claims.ready(), at: now });
         }
-        self.claimed_at = now;
-        claims
     }
 
     /// Has every frame claim every lane, so that whoever alters frames has all the claims to work on. Only

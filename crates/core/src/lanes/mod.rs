@@ -139,10 +139,10 @@ pub struct ChainTip {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "most actions are frames")]
 pub enum Action {
     /// To every node.
     Broadcast(Frame),
+    SendFrame(PeerId, Frame),
     Send(PeerId, Repair),
     /// Run it on another thread, and bring back [`Event::Checked`].
     Check(Check),
@@ -201,6 +201,7 @@ pub struct Lanes {
     /// When this node last sent vouches, and claims.
     vouched_at: SystemTime,
     claimed_at: SystemTime,
+    claimed_to_all_at: SystemTime,
     claims_in_full: bool,
     /// The work that has come since checks last caught up, in signatures, and when it stops waiting for more.
     unchecked: u64,
@@ -321,6 +322,7 @@ impl Lanes {
             verified: Arc::default(),
             vouched_at: now,
             claimed_at: now - limits.report_pause(),
+            claimed_to_all_at: now - limits.report_pause(),
             claims_in_full: false,
             check_turn: 0,
             unchecked: 0,

@@ -183,7 +183,10 @@ impl Node<'_> {
                 }
                 Action::Disconnect(peer, _) => assert_eq!(peer, LIAR),
                 Action::Send(peer, Repair::Request { .. }) => self.asked.push(peer),
-                Action::Send(..) | Action::Broadcast(_) | Action::StanceChanged => {}
+                Action::Send(..)
+                | Action::Broadcast(_)
+                | Action::SendFrame(..)
+                | Action::StanceChanged => {}
             }
         }
         assert!(self.lanes.wake_at().is_some_and(|at| at > self.now), "the timer would spin");

@@ -141,6 +141,9 @@ impl Lanes {
         let Shared { host, peers, metrics, recorder, .. } = &*self.0;
         match action {
             Action::Broadcast(frame) => peers.send(To::All, Channel::Frames, encode(&frame)),
+            Action::SendFrame(peer, frame) => {
+                peers.send(To::One(peer), Channel::Frames, encode(&frame));
+            }
             Action::Send(peer, message) => {
                 if let Repair::Request { .. } = message {
                     metrics.event("lane_repair_asked");

@@ -142,3 +142,22 @@ fn a_sender_that_voters_may_not_know_yet_is_not_cut_ahead() {
     network.pass_blocks(3);
     assert_eq!(network.choose(0, 1000).reaches[1].batches, 1);
 }
+
+#[test]
+fn just_before_a_cut_only_the_leader_hears_claims_that_would_need_a_frame_of_their_own() {
+    let mut network = Network::new(100, 3);
+    network.run(200);
+    network.seek(1, 0, &network.cut_to(&[]));
+    network.apply(1, Event::BlockDue(Duration::from_millis(85)));
+    for batch in network.batches(9, 6, 1) {
+        network.send(9, 1, &[batch]);
+        network.run(10);
+    }
+    let heard = |network: &Network| {
+        [0, 2].map(|node| network.peers[node].machine.lanes[9].claims.claimed_by(ValidatorIndex(1)))
+    };
+    let [leader, other] = heard(&network);
+    assert!(leader >= 4 && other < leader, "{leader} and {other}");
+    network.run(200);
+    assert_eq!(heard(&network), [6, 6]);
+}

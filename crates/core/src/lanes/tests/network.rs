@@ -237,6 +237,7 @@ impl Network {
                     self.frames.push((me, self.ms, frame.clone()));
                     self.broadcast(me, Message::Frame(frame));
                 }
+                Action::SendFrame(to, frame) => self.post(me, number(to), Message::Frame(frame)),
                 Action::Send(to, repair) => {
                     self.repairs.push((me, number(to), repair.clone()));
                     self.post(me, number(to), Message::Repair(repair));
