@@ -7,6 +7,7 @@
 //! never change, so following a fork undoes nothing, and a rollback only forgets.
 
 pub mod ancestry;
+mod delay;
 #[cfg(test)]
 pub(crate) mod tests;
 mod update;
@@ -22,6 +23,7 @@ use tollway_protocol::{
     Block, ChainSpec, CompactBlock, Epoch, Finality, Hash, Header, Height, Rules, Transfer,
 };
 
+pub use self::delay::execution_delay;
 pub use self::update::{Commit, Settled, Tip, Update};
 
 /// Uncommitted blocks without children that stay in memory, besides the newest.

@@ -21,7 +21,7 @@ use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
-    chain::{Chain, Event, Job, unsigned},
+    chain::{Chain, Event, Job, execution_delay, unsigned},
 };
 use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
 use tollway_protocol::{Rules, Timestamp, Transfer};
@@ -183,6 +183,13 @@ impl Executor {
         let advance = async {
             loop {
                 let job = self.chain.find(Chain::next_to_execute).await;
+                let (rules, age) =
+                    (self.rules_after(&job.before), self.host.now().since(job.block.header().time));
+                let capacity = self.pace.lock().budget(&rules, 0);
+                let delay = execution_delay(&rules, job.block.weight(), capacity.into(), age);
+                if !delay.is_zero() {
+                    self.host.sleep(delay).await;
+                }
                 let result = self.state_after(&job).await;
                 self.chain.apply(Event::Executed(job, result)).await;
             }
