@@ -143,7 +143,9 @@ fn a_committee_that_has_voted_for_its_last_block_proves_nothing_fresh() {
         assert!(scene.within(LIMIT, is_last_next).await);
         world.sleep(world.interval() / 4).await;
         // Each validator signs its vote to finalize, and none can tell whether the others have got theirs out.
-        scene.lose(0, [0, 1, 2, 3], [0, 1, 2, 3], Traffic::On(Channel::Entered));
+        for channel in [Channel::Entered, Channel::SealedVotes] {
+            scene.lose(0, [0, 1, 2, 3], [0, 1, 2, 3], Traffic::On(channel));
+        }
         world.sleep(2 * world.interval()).await;
         assert!(is_last_next());
         assert_eq!(node.certified_bound().await, None);
