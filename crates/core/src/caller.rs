@@ -29,6 +29,9 @@ pub struct Caller {
     connection: u16,
 }
 
+/// Set in the connection of a forwarder's light clients. No peer's number is so high.
+const LIGHT: u16 = 1 << 15;
+
 impl Source {
     /// All nodes that forward transfers, together.
     pub(crate) const FORWARDERS: Self = Self(NO_ADDRESS | 1 << 32);
@@ -91,6 +94,11 @@ impl Caller {
         Self::new(Source::FORWARDERS, node.0)
     }
 
+    /// A forwarder's light clients are a caller apart, or they would wait behind the backlog of its others.
+    pub(crate) fn light_clients_of(node: PeerId) -> Self {
+        Self::new(Source::FORWARDERS, node.0 | LIGHT)
+    }
+
     /// The same connection, once it has shown a credential. Equal ports of two addresses seldom stay equal.
     pub fn with_name(self, name: Source) -> Self {
         let address = self.source.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - u16::BITS);
@@ -108,7 +116,7 @@ impl Caller {
     /// The node that this is, unless it is a client.
     pub(crate) fn peer(self) -> Option<PeerId> {
         if self.source == Source::FORWARDERS || self.source.is_guest() {
-            Some(PeerId(self.connection))
+            Some(PeerId(self.connection & !LIGHT))
         } else {
             None
         }

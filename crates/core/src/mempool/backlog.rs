@@ -179,8 +179,11 @@ impl<R> Backlog<R> {
         }
     }
 
-    fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
-        let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN);
+    /// What is under way counts too. Blocks that commit together after an outage leave nothing of the offers,
+    /// and a hot sender's expired batches would then be queued again in front of the riders.
+    pub fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
+        let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN)
+            || self.pending.under_way(sender).transfers >= u64::from(HOT_TRANSFERS_MIN);
         Flow::new(caller, is_hot.then_some(sender))
     }
 

@@ -6,6 +6,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_protocol::{Batch, SignedTransfer, Timestamp, ValidatorIndex};
@@ -14,7 +15,29 @@ use super::{
     limits::FORWARD_LOSSES_DECAY_BLOCKS,
     pending::{Key, key_of},
 };
-use crate::lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX};
+use crate::{
+    Caller, PeerId,
+    lanes::{Load, Offer, Room, limits::FRAME_PAUSE_MAX},
+};
+
+/// What one node hands another at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Forwarded {
+    /// From the flows that one turn emptied.
+    pub light: Vec<SignedTransfer>,
+    pub backlog: Vec<SignedTransfer>,
+}
+
+impl Forwarded {
+    pub fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> {
+        self.light.iter().chain(&self.backlog)
+    }
+
+    /// As the receiver submits them, if they came from this `peer`.
+    pub fn by_caller(self, peer: PeerId) -> [(Caller, Vec<SignedTransfer>); 2] {
+        [(Caller::light_clients_of(peer), self.light), (Caller::forwarder(peer), self.backlog)]
+    }
+}
 
 /// What a forwarder may take of a lane that has nothing spare.
 #[derive(Clone, Copy)]
@@ -111,8 +134,8 @@ impl Forwarder {
         offers
     }
 
-    pub fn hand(&mut self, offer: Offer, transfers: &[SignedTransfer], now: Timestamp) {
-        let (awaited, ready) = (transfers.iter().map(key_of).collect(), Vec::new());
+    pub fn hand(&mut self, offer: Offer, forwarded: &Forwarded, now: Timestamp) {
+        let (awaited, ready) = (forwarded.transfers().map(key_of).collect(), Vec::new());
         self.handovers.push(Handover { to: offer.lane, after: offer.end, at: now, awaited, ready });
     }
 

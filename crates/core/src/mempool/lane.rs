@@ -11,7 +11,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Caller, Source,
+    Caller, PeerId, Source,
     lanes::{LaneBatch, Load, Writer},
 };
 
@@ -43,7 +43,7 @@ pub(super) struct Returned {
     /// Nothing is known against them.
     pub dropped: Vec<Outgoing>,
     /// By validator: what became of those of its forwarded transfers that a cut named.
-    pub guests: BTreeMap<u16, Fates>,
+    pub guests: BTreeMap<PeerId, Fates>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -175,8 +175,10 @@ impl Lane {
         let (mut returned, mut paid) = (Returned::default(), HashMap::default());
         for outgoing in ended.cut.iter().flat_map(transfers_of) {
             let found = admitted.next_if_eq(&&outgoing.signed);
-            if outgoing.caller.source().is_guest() {
-                let fates = returned.guests.entry(outgoing.caller.connection()).or_default();
+            if let Some(guest) = outgoing.caller.peer()
+                && outgoing.caller.source().is_guest()
+            {
+                let fates = returned.guests.entry(guest).or_default();
                 *found.map_or(&mut fates.refused, |_| &mut fates.ordered) += 1;
             }
             match found {

@@ -49,6 +49,7 @@ use self::{
 };
 pub use self::{
     checks::{Check, Checked, Submission, Verdict, check_each},
+    forward::Forwarded,
     lag::Lag,
     lane::{Batching, OwnBatch},
     lifetime::BlockTimes,
@@ -151,7 +152,7 @@ impl<R: Clone> Mempool<R> {
             if self.roster.index_of(peer).is_some() {
                 let is_copier = self.backlog.waste.is_copier(peer);
                 let source = if is_copier { Source::COPIERS } else { Source::GUESTS };
-                *caller = Caller::new(source, peer.0);
+                *caller = Caller::new(source, caller.connection());
             }
         }
         let (tip, room) = (self.tip.clone(), self.backlog.room(*caller, load, now));
@@ -285,7 +286,7 @@ impl<R: Clone> Mempool<R> {
         load: &Load,
         now: Timestamp,
         offers: impl FnOnce() -> Vec<Offer>,
-    ) -> Vec<(ValidatorIndex, Vec<SignedTransfer>)> {
+    ) -> Vec<(ValidatorIndex, Forwarded)> {
         let Some(tip) = &self.tip else { return Vec::new() };
         self.outlet.forward(&mut self.backlog, tip, load, now, offers)
     }

@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Batch, Block, SignedTransfer, Timestamp, ValidatorIndex};
+use foldhash::HashMap;
+use tollway_protocol::{Batch, Block, Timestamp, ValidatorIndex};
 
 use super::{
     BlockTimes,
     backlog::{Backlog, Class},
-    forward::{Forwarder, Role},
+    forward::{Forwarded, Forwarder, Role},
     lane::{Batching, Fates, Lane, Outgoing, OwnBatch, Returned},
-    limits::FORWARD_TICK,
+    limits::{FORWARD_TICK, QUANTUM_TRANSFERS},
     pending::{Stage, key_of},
     review::Reviews,
 };
 use crate::{
-    PeerId, Source,
+    Source,
     chain::Tip,
     fair_queue::Flows,
     lanes::{Load, Offer, Queued},
@@ -132,7 +133,7 @@ impl Outlet {
         load: &Load,
         now: Timestamp,
         offers: impl FnOnce() -> Vec<Offer>,
-    ) -> Vec<(ValidatorIndex, Vec<SignedTransfer>)> {
+    ) -> Vec<(ValidatorIndex, Forwarded)> {
         let kept = self.lane.as_ref().and_then(|lane| lane.room_in_time(load));
         let queue = backlog.queue(Class::Client);
         let mut excess = queue.size().saturating_sub(kept.unwrap_or(0));
@@ -171,13 +172,13 @@ impl Outlet {
                 Some(next)
             };
             let outgoing = in_order_of_acceptance((0..count).map_while(next).collect());
-            let transfers: Vec<_> = outgoing.into_iter().map(|outgoing| outgoing.signed).collect();
-            if transfers.is_empty() {
+            if outgoing.is_empty() {
                 break;
             }
-            self.forwarded += transfers.len() as u64;
-            self.forwarder.hand(offer, &transfers, now);
-            handed.push((offer.lane, transfers));
+            self.forwarded += outgoing.len() as u64;
+            let forwarded = set_light_apart(backlog, &outgoing);
+            self.forwarder.hand(offer, &forwarded, now);
+            handed.push((offer.lane, forwarded));
         }
         handed
     }
@@ -205,7 +206,7 @@ impl Outlet {
         let Returned { refused, dropped, guests } = returned.unwrap_or_default();
         for (validator, Fates { ordered, refused }) in guests {
             if refused > self.tolerated_copies && 2 * refused > ordered {
-                backlog.waste.charge_copier(PeerId(validator));
+                backlog.waste.charge_copier(validator);
             }
         }
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
@@ -242,6 +243,24 @@ impl Outlet {
             .map(|wait| now.plus(wait.max(FORWARD_TICK)));
         [lane, self.forward_at, review].into_iter().flatten().min()
     }
+}
+
+/// `outgoing` has just left the clients' queue.
+fn set_light_apart<R>(backlog: &Backlog<R>, outgoing: &[Outgoing]) -> Forwarded {
+    let flows =
+        Vec::from_iter(outgoing.iter().map(|it| backlog.flow(it.caller, it.signed.transfer.from)));
+    let mut counts = HashMap::<_, i64>::default();
+    flows.iter().for_each(|&flow| *counts.entry(flow).or_default() += 1);
+    let is_emptied = |flow| backlog.queue(Class::Client).first_expiry(flow).is_none();
+    let mut forwarded = Forwarded::default();
+    for (Outgoing { signed, .. }, flow) in outgoing.iter().zip(flows) {
+        if counts[&flow] <= QUANTUM_TRANSFERS && is_emptied(flow) {
+            forwarded.light.push(*signed);
+        } else {
+            forwarded.backlog.push(*signed);
+        }
+    }
+    forwarded
 }
 
 /// A request's rows stay together, so that one proof covers them.

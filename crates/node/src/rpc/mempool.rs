@@ -90,16 +90,17 @@ impl MempoolHandle {
     async fn take_forwarded(self, node: Arc<Node>) {
         let mut inbox = node.peers.take_inbox(Channel::Forwards);
         while let Some((peer, bytes)) = inbox.next().await {
-            let Ok(transfers) = decode::<Vec<SignedTransfer>>(&bytes) else { continue };
+            let Ok(forwarded) = decode::<mempool::Forwarded>(&bytes) else { continue };
             if node.validator().is_none() || check_lasting_lag(&node).is_err() {
                 continue;
             }
             let (verdicts, notices) = (unbounded().0, unbounded().0);
             let submitter =
                 Arc::new(Submitter { arrived_at: node.host.clock(), verdicts, notices });
-            for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
-                self.submit(Submission::new(Caller::forwarder(peer), submitter.clone(), 0, part))
-                    .await;
+            for (caller, transfers) in forwarded.by_caller(peer) {
+                for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
+                    self.submit(Submission::new(caller, submitter.clone(), 0, part)).await;
+                }
             }
         }
     }

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tollway_core::lanes::Repair;
+use tollway_core::mempool::Forwarded;
 use tollway_node::{
     Priority,
     limits::FETCH_HEADERS_MAX,
@@ -73,7 +74,12 @@ impl Flood {
     fn forwards(&self) -> Vec<(Channel, Bytes)> {
         let copies = self.liar.memory.lock().copies(&self.liar, self.size);
         let messages = copies.chunks(self.liar.limits.batch_length as usize);
-        messages.map(|transfers| (Channel::Forwards, encode(&transfers.to_vec()).into())).collect()
+        let split = |transfers: &[_]| {
+            // As two callers it gets twice the turns.
+            let (light, backlog) = transfers.split_at(transfers.len() / 2);
+            Forwarded { light: light.to_vec(), backlog: backlog.to_vec() }
+        };
+        messages.map(|transfers| (Channel::Forwards, encode(&split(transfers)).into())).collect()
     }
 
     fn request(&self) -> Option<(Channel, Bytes)> {

@@ -5,13 +5,14 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use tollway_core::{
     lanes::{Capacity, Claim, Frame, LaneBatch, Repair, Room, ShortNumber, Stance, Vouch},
+    mempool::Forwarded,
     term::Term,
 };
 use tollway_node::{
     Node,
     p2p::{Channel, PeerId, To},
 };
-use tollway_protocol::{Height, SignedTransfer, decode, encode};
+use tollway_protocol::{Height, decode, encode};
 
 use super::{
     Liar, Lie, Part,
@@ -31,10 +32,10 @@ impl Tactic for Frames {
         match channel {
             Channel::Frames => send_frame(liar, decode(&bytes).expect("the node encoded it")),
             Channel::Forwards if liar.lies.contains(&Lie::Censor) => {
-                let mut transfers: Vec<SignedTransfer> =
-                    decode(&bytes).expect("the node encoded it");
-                transfers.retain(|signed| !is_victim(signed));
-                outbox.send(to, channel, encode(&transfers).into());
+                let mut forwarded: Forwarded = decode(&bytes).expect("the node encoded it");
+                forwarded.light.retain(|signed| !is_victim(signed));
+                forwarded.backlog.retain(|signed| !is_victim(signed));
+                outbox.send(to, channel, encode(&forwarded).into());
             }
             _ => outbox.send(to, channel, bytes),
         }
@@ -63,7 +64,8 @@ impl Tactic for Frames {
             feign_lack(liar, peer, channel, bytes);
         }
         if channel == Channel::Forwards && liar.lies.contains(&Lie::Bury) {
-            liar.memory.lock().remember_forwarded(decode(bytes).unwrap_or_default());
+            let forwarded: Forwarded = decode(bytes).unwrap_or_default();
+            liar.memory.lock().remember_forwarded(forwarded.transfers().copied().collect());
             return false;
         }
         true

@@ -53,7 +53,7 @@ pub struct Network {
     pub burying: Vec<usize>,
     /// From whom and to whom each transfer has been forwarded.
     pub forwarded: Vec<(usize, usize)>,
-    in_transit: Vec<(usize, ValidatorIndex, Vec<SignedTransfer>)>,
+    in_transit: Vec<(usize, ValidatorIndex, Forwarded)>,
     /// How many transfers the lanes have carried, and the rows of which clients have had notice.
     pub spread: usize,
     pub ordered: Vec<Row>,
@@ -224,7 +224,9 @@ impl Network {
             self.now.0 += TICK_MS;
             for (from, to, transfers) in std::mem::take(&mut self.in_transit) {
                 if !self.dropping.contains(&to.index()) {
-                    self.offer(to.index(), Caller::forwarder(PeerId(from as u16)), &transfers);
+                    for (caller, rows) in transfers.by_caller(PeerId(from as u16)) {
+                        self.offer(to.index(), caller, &rows);
+                    }
                 }
             }
             for (gateway, load) in loads.iter().enumerate() {
@@ -251,7 +253,7 @@ impl Network {
         }
         let of_others = || offers.iter().copied().filter(|offer| offer.lane.index() != gateway);
         for (to, transfers) in gateways[gateway].forward(&load, now, || of_others().collect()) {
-            self.forwarded.extend(transfers.iter().map(|_| (gateway, to.index())));
+            self.forwarded.extend(transfers.transfers().map(|_| (gateway, to.index())));
             self.in_transit.push((gateway, to, transfers));
         }
     }
