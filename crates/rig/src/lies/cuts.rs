@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::{
-    lanes::{Budget, Cut, Named, Reach},
+    lanes::{Budget, Cut, Lanes, Named, Reach, limits::OVERFULL_BUDGETS},
     voter::earliest_time,
 };
 use tollway_ledger::Reserve;
@@ -21,6 +21,9 @@ use super::{
 
 const HOUR: Duration = Duration::from_secs(3600);
 const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// How much smaller a voter may find the budget, as a part of it.
+const BUDGET_DOUBT: f64 = 0.05;
 
 /// Each pays the same for a minority's block, so more would only slow a network on one machine.
 const MINORITY_MAX: usize = 2;
@@ -99,6 +102,11 @@ impl Draft {
                     liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
             }
             Lie::Overfill => self.fill(rules.block_transfers_max),
+            Lie::OverfillSlightly => {
+                let budget = self.node.lanes.read(Lanes::budget).shared as f64;
+                let most = (budget * (OVERFULL_BUDGETS - BUDGET_DOUBT)) as u32;
+                self.fill(most.min(rules.block_transfers_max));
+            }
             Lie::Backdate | Lie::Lapse | Lie::Bide => {
                 let (parent, now) = (self.parent.header(), liar.host.now());
                 if lie == Lie::Lapse && now >= parent.time.plus(rules.batch_lifetime()) {

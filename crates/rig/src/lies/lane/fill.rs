@@ -22,6 +22,9 @@ const BATCHES_A_TICK_MAX: u64 = 64;
 /// How many batch lifetimes a liar keeps to one of its lies.
 const TURN_LIFETIMES: u32 = 2;
 
+/// How many equal parts even full blocks take from a lane well within a batch's lifetime.
+const PAID_BACKLOG_PARTS: u64 = 6;
+
 /// How many senders a flood has, at most.
 const STOCK_TRANSFERS: u32 = 4096;
 
@@ -81,7 +84,7 @@ impl Filler {
                 lie if lie.part() != Part::Flood && !liar.has_seen_load.get() => {}
                 lie @ (Lie::Ambush | Lie::ForkLane) => self.ambush(lie).await,
                 // Under an honest leader it would only be a customer.
-                Lie::Overfill if !liar.has_term(liar.term()) => {}
+                Lie::Overfill | Lie::OverfillSlightly if !liar.has_term(liar.term()) => {}
                 lie @ (Lie::Decoy | Lie::Blindside) => self.decoy(lie).await,
                 Lie::Leech => self.leech().await,
                 lie => self.fill(lie).await,
@@ -126,8 +129,11 @@ impl Filler {
             }
             // One batch that its leader does not cut is enough.
             Lie::StaleFork => Filling { pace: 2, backlog: 1, is_short_lived: false, ..flood },
-            Lie::FillPool | Lie::Overfill | Lie::PaidFlood => {
-                Filling { is_short_lived: false, ..flood }
+            Lie::FillPool | Lie::Overfill => Filling { is_short_lived: false, ..flood },
+            // More would expire in the lane, which would then get only its equal part.
+            Lie::PaidFlood | Lie::HalfPaidFlood | Lie::OverfillSlightly => {
+                let backlog = (PAID_BACKLOG_PARTS * load.equal_part()).min(flood.backlog);
+                Filling { backlog, is_short_lived: false, ..flood }
             }
             // With one more honest holder, the others would ask for the batches and a cut would name them.
             Lie::Hoard => Filling { audience: liar.some_honest(0, liar.epoch().faults()), ..flood },
@@ -196,7 +202,7 @@ impl Filler {
         load: &Load,
     ) -> Vec<SignedTransfer> {
         let liar = self.liar.clone();
-        if matches!(lie, Lie::Overfill | Lie::PaidFlood) {
+        if matches!(lie, Lie::Overfill | Lie::OverfillSlightly | Lie::PaidFlood) {
             let pay = move || liar.sign_own((0..count).map(|_| liar.own_payment()));
             return self.liar.host.compute(Priority::Intake, pay).await;
         }
@@ -224,8 +230,9 @@ impl Filler {
             }
             Lie::Scatter if self.stage() == Stage::Discredit => {}
             // One refusal is enough for a batch to be hashed and stored a second time.
-            Lie::Scatter | Lie::Ambush => {
-                let length = load.limits.batch_length as usize;
+            Lie::Scatter | Lie::Ambush | Lie::HalfPaidFlood => {
+                let length =
+                    if lie == Lie::HalfPaidFlood { 2 } else { load.limits.batch_length as usize };
                 let pay = move || {
                     let mut payments = liar.sign_own((0..count).map(|_| liar.own_payment()));
                     for slot in (1..count).step_by(length) {

@@ -1,4 +1,4 @@
-//! Each lie about voting and sharing a block does what it says. A third of the validators lie, and none leads.
+//! Each lie about voting and sharing a block does what it says. A third of the validators lie.
 
 use std::time::Duration;
 
@@ -116,6 +116,15 @@ fn a_paid_flood_is_ordered_and_costs_no_honest_lane_its_part_however_the_liars_v
 }
 
 #[test]
+fn half_of_a_half_paid_flood_is_ordered() {
+    attack(7, &[HalfPaidFlood], async |attack| {
+        attack.commits(12).await;
+        attack.assert_honest_lanes_have_their_parts();
+        assert_eq!((attack.liars_transfers() + 50) / 100, 2);
+    });
+}
+
+#[test]
 fn commits_wait_for_a_slow_validator_only_once_a_deserter_has_fallen_silent() {
     attack(4, &[Desert], async |attack| {
         attack.slow_down(1, Traffic::All, 50);
@@ -208,4 +217,13 @@ fn no_lie_about_voting_breaks_a_verdict() {
         assert_eq!(outcome.failures, [""; 0], "{lie}");
         assert!(outcome.events.contains_key(&format!("lie: {lie}")), "{lie} was not told");
     }
+}
+
+#[test]
+fn a_leader_that_overfills_slightly_breaks_no_verdict() {
+    let (lies, storm) = (vec![OverfillSlightly], Duration::from_secs(8));
+    let plan = Plan { lies, storm, ..calm_network(0, Rules::default()) };
+    let outcome = run(Plan { liars: plan.leaders().take(1).collect(), ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    assert!(outcome.events[&format!("lie: {OverfillSlightly}")] >= 8);
 }
