@@ -15,7 +15,7 @@ use futures::{
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, oneshot};
 use tollway_core::{
-    Caller, Limit,
+    Limit,
     chain::{Commit, Update},
     lanes::{self, Lanes},
     mempool::{

@@ -442,3 +442,18 @@ fn a_hot_sender_keeps_half_of_its_connection_beside_riders_both_old_and_new() {
     }
     assert_fair([hot, all - hot]);
 }
+
+#[test]
+fn a_rider_does_not_wait_behind_a_hot_senders_batches_that_an_outage_made_expire() {
+    let mut network = Network::new(1);
+    let debits = Vec::from_iter((0..200).map(|id| network.payment(BANK, id, 2)));
+    assert_eq!(network.offer(0, TILL, &debits), []);
+    network.wait_for_block();
+    for _ in 0..LIFETIME_BLOCKS {
+        network.run_elsewhere(&[]);
+    }
+    network.budget = 50;
+    let fare = network.fares(500..501);
+    assert_eq!(network.offer(0, TILL, &fare), []);
+    assert!(network.run().transfers().any(|ordered| *ordered == fare[0]));
+}

@@ -526,3 +526,14 @@ fn while_every_lane_is_slow_a_forwarder_sends_no_copies_and_still_takes_back_wha
         assert_eq!((copies, waiting), (0, 0), "dropping: {:?}", network.dropping);
     }
 }
+
+#[test]
+fn a_followers_light_client_does_not_wait_behind_what_that_follower_forwarded_before() {
+    let mut network = Network::new(1);
+    network.budget = 100;
+    network.step();
+    network.offer(0, Caller::forwarder(PeerId(1)), &network.fares(1000..1400));
+    let fare = network.fares(500..501);
+    assert_eq!(network.offer(network.follower(), TILL, &fare), []);
+    assert!(network.run().transfers().any(|ordered| *ordered == fare[0]));
+}
