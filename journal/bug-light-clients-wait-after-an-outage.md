@@ -1,6 +1,6 @@
 # While an outage's backlog drains, a light client can wait just over three blocks
 
-**Open.** Found by seed 7302959, the only one to fail of the 5,000 from 7300000, at 581492a. No fare expired, and no other verdict broke.
+Found by seed 7302959, the only one to fail of the 5,000 from 7300000, at 581492a. No fare expired, and no other verdict broke.
 
 **How it shows.** No vote to finalize gets through for 10 s, a flood begins meanwhile, and a leader crashes and returns. Afterwards a light client waits just over the three blocks that are allowed.
 
@@ -19,4 +19,11 @@ The links take 40 ms, so [the held vote to finalize](vote-guard.md) explains the
 **With no outage.** Of the 5,000 seeds from 7400000, at 14abd7d, only 7403999 failed, by the same verdict: 3.2 blocks, with k = 6, links of 40 ms, a flood and no fault. Its plan and seed give 2.0 on 0.1.0, whose schedule differs.
 It was not traced, and may be [the wait as a flood begins](bug-light-clients-wait-with-k-0.md).
 
-**Test.** `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage`.
+**The real cause.** The guess about a deep lane was wrong. We logged each step of every transfer, with its gateway's load. In the slow seeds that we read, the lane was writing, and the fare shared a connection with
+a hot sender that had 430 to 1,010 transfers queued. A sender is hot by its offers, which halve with each block. After an outage many blocks commit at once, so the sender was forgotten just as its expired
+batches were queued again. They went into the riders' flow, with earlier expiries than any new fare.
+
+**Fix.** A sender is also hot while it has as many transfers under way. With the plan above, the worst wait in blocks was over 3 in 3 seeds of 15 before, and 7.4 in one. After, it is at most 2.0 in 120 seeds.
+Those also had [the fix for forwarded fares](bug-light-clients-wait-with-k-0.md), though this plan has no follower. Seed 7403999 was not run again.
+
+**Tests.** `a_rider_does_not_wait_behind_a_hot_senders_batches_that_an_outage_made_expire`, which fails without the fix, and `no_light_client_loses_a_block_as_a_backlog_follows_an_outage`.

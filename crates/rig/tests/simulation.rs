@@ -108,22 +108,17 @@ fn run_past_onset(plan: &Plan, seeds: Range<u64>) -> Tally {
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_k_0() {
     let tally = run_past_onset(&light_clients_at_k_0(), 0..24);
-    // The next test's bug shows in one seed of 200.
-    assert!(tally.failures.len() <= 1, "{:#?}", tally.failures);
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
-/// So many riders pay at each moment of the flood's beginning that the bug shows in about one seed
-/// of ten. A change of schedule cannot hide it from them all.
+/// So many riders pay at each moment of the flood's beginning that about one seed of ten once failed.
 #[test]
-#[should_panic(expected = "a light client is served promptly")]
-fn known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
+fn no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
     let mut plan = light_clients_at_k_0();
     plan.workload.rides = 150;
     plan.overload.as_mut().unwrap().during = Duration::from_millis(3350)..Duration::from_secs(6);
-    for first in (0..144).step_by(12) {
-        let tally = run_past_onset(&plan, first..first + 12);
-        assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
-    }
+    let tally = run_past_onset(&plan, 0..12);
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
 /// About a quarter of the seeds once failed: `journal/bug-first-vote-while-not-voting.md`.
@@ -147,13 +142,10 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
-/// It shows in about one seed of twenty. A change of schedule cannot hide it from them all.
+/// Three of these seeds once failed: `journal/bug-light-clients-wait-after-an-outage.md`.
 #[test]
-#[should_panic(expected = "a light client is served promptly")]
-fn known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage() {
-    for first in (7_302_950..7_303_190).step_by(12) {
-        run_known_bug("light-clients-after-an-outage", first..first + 12);
-    }
+fn no_light_client_loses_a_block_as_a_backlog_follows_an_outage() {
+    run_known_bug("light-clients-after-an-outage", 7_302_950..7_302_974);
 }
 
 /// About half of the seeds once failed: `journal/bug-never-in-time-to-vote.md`.

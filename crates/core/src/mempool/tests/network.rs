@@ -15,7 +15,9 @@ use crate::{
         tests::{Node, payment},
     },
     lanes::{LaneLimits, Load, Named, Offer},
-    mempool::{Checked, Forwarded, Mempool, Notice, OwnBatch, Submission, limits::SIGNATURE_BATCH_MAX},
+    mempool::{
+        Checked, Forwarded, Mempool, Notice, OwnBatch, Submission, limits::SIGNATURE_BATCH_MAX,
+    },
     voter::derive,
 };
 
