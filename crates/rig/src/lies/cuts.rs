@@ -103,7 +103,7 @@ impl Draft {
             }
             Lie::Overfill => self.fill(rules.block_transfers_max),
             Lie::OverfillSlightly => {
-                let budget = self.node.lanes.read(Lanes::budget).shared as f64;
+                let budget = self.node.lanes().read(Lanes::budget).shared as f64;
                 let most = (budget * (OVERFULL_BUDGETS - BUDGET_DOUBT)) as u32;
                 self.fill(most.min(rules.block_transfers_max));
             }
