@@ -161,7 +161,8 @@ impl Node {
         let (header, finalization) =
             (valid.block.header().clone(), Finalization(Default::default()));
         let finality = Finality { header, descendants: [].into(), finalization };
-        self.chain.live_ids.commit(&valid.summary, finality.header.time);
+        let needed_from = finality.header.time.minus(self.spec.longest_lifetime());
+        self.chain.live_ids.commit(&valid.summary, needed_from);
         self.apply(Event::Finalized(valid.clone(), finality));
     }
 
