@@ -1,6 +1,6 @@
 # A quiet network's payments can be guessed from its roots
 
-**Open.** A review of the private network found it.
+**Fixed in protocol version 3.** A review of the private network found it.
 
 ## How it shows
 
@@ -22,10 +22,12 @@ The ceremony also told operators to publish the folder with the opening balances
 | Hide `state_root` in `/v1/blocks` | No use: the header has the root k blocks later |
 | `tollway genesis` adds accounts with random balances | It changes the supply and the accounts' numbers, which each operator checks against its own list. It does nothing for a running network |
 | Nodes make random payments by themselves | They have no accounts |
-| Hash the root with a secret that only nodes and the scope `ledger` have | The right one. It changes headers, balance proofs and genesis, and a running network needs an epoch to turn it on |
+| Hash the root with a secret that only nodes and the scope `ledger` have | Somebody must hand it out, to joiners too, and one leak is for ever |
+| Put a salt in the tree's unused slots | Old proofs would hold, but a full tree has no slot. One more level is unsafe, since a leaf and a branch have the same length |
+| **Hash the root with a salt made from all signatures so far** | Chosen. Nodes have them anyway, and each block that a stranger does not wholly know renews the salt. Ids would not do, since an order's can be guessed |
 
-Until then [access.md](../docs/access.md#guessing-from-roots) says how operators can put unguessable balances in the state. That advice was reasoned, and not tried.
+A client of 0.1.0 cannot check such a proof. It cannot read a private network anyway, so public test networks stay at version 2.
 
 ## Its test
 
-`known_bug_a_stranger_who_knows_the_opening_balances_finds_a_payment_from_the_root`, in `crates/node/tests/api/privacy.rs`.
+`a_stranger_who_knows_the_opening_balances_finds_no_payment_from_the_root`, in `crates/node/tests/api/privacy.rs`. One simulated seed in five is salted.

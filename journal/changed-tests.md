@@ -423,3 +423,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `replicas_pay_once_though_…` in `operating::orders` | Each hoarded copy was the payment, or expired | Or it is a `Duplicate` whose holder is the payment | [Expired attempts are now signed together](bug-orders-start-over.md), later ones too. The balance is checked as before | Pending |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Pending |
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Pending |
+| `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Pending |

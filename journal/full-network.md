@@ -43,3 +43,18 @@ There the p99 rose from about 880 to 1,180 ms as they came back.
 
 **The question.** In the model, adoption takes a crash beside a too-slow machine from 16 s to 1 s. Its slow machine is stopped by signals, and it has ten validators.
 Does that hold with real steal and a bare quorum of 67, where a state needs the word of half the honest machines? And which of a commit's steps is long among 100? 32 cores cannot run that load.
+
+**The runs.** One of each at `81270efa`, as above, with the slow machines left in. The worst lost 4.9 cores, and adopted every block.
+
+| Run at 90,000/s | Seconds judged | p99 | A commit | Longest gap |
+|---|---|---|---|---|
+| 33 killed | 10 to 30 after the kill | 986 ms | 254 ms | 2.1 s, at the kill |
+| All back, in the same run | Each of the last 15 | 623 to 632 ms | | |
+| `scatter,no-votes` | 10 to 30 | 1,215 ms | 379 ms | 2.7 s, at the onset |
+| `paid-flood,boast-holdings,no-votes` | Each of 10 to 29 | 965 to 2,036 ms | 435 ms | 1.6 s |
+| `just-in-time` | 10 to 30 | 840 ms | | |
+
+The 33 voted again after 7.0 to 10.3 s, five of them wiped. The first two runs were audited. My script stopped the validators before the other two had been, and spoiled two more runs altogether.
+
+Adoption holds, and the chain no longer goes at the slowest machine's speed. That machine still sets a commit's length: with 33 down it took 39 ms for the batches, 43 to derive, and 42 for its two votes.
+Under the lies, slow machines verified 60,000 to 150,000 signatures a second, and honest leaders were evicted.

@@ -151,15 +151,18 @@ impl Proof {
         let in_force = Rules { genesis_fees: None, ..*spec.epoch_at(self.state.height).rules() };
         ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
         let at_first = accounts.with_keys(&self.first_keys).context("it names unknown accounts")?;
-        let are_same = at_first.are_those_of(&self.state, spec.genesis());
+        let profiles =
+            self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
+        let balances_root =
+            profiles.as_ref().map_or(self.state.balances_root, |it| it.balances_root);
+        let are_same =
+            at_first.are_those_of(&StateSummary { balances_root, ..self.state }, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         let height = self.state.height;
         if height == Height::GENESIS || spec.version_at(height) < Version::FARES {
             ensure!(self.first_keys.is_empty(), "no key can have been replaced");
             return Ok(());
         }
-        let profiles =
-            self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
         let profiles = profiles.context("it does not prove the accounts' profiles")?;
         for account in (0..self.state.accounts).map(AccountId) {
             let heir = heir(account, |account| Ok(profiles.get(account)))?;

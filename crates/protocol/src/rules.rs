@@ -86,7 +86,7 @@ impl Default for Rules {
             block_transfers_floor: 75_000,
             lanes_transfers_max: 480_000,
             genesis_fees: None,
-            version: Version::NEWEST,
+            version: Version::default(),
         }
     }
 }

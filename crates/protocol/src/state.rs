@@ -32,6 +32,11 @@ impl StateSummary {
         Hash::tagged("tollway/state", self)
     }
 
+    /// What `balances_root` is from the first transfer of version 3.
+    pub fn hash_salted(tree_root: Hash, salt: Hash) -> Hash {
+        Hash::tagged("tollway/salted", &(tree_root, salt))
+    }
+
     /// `indexes` are those of a block's transfers that open accounts, ascending.
     pub fn hash_openings(indexes: &[u32]) -> Hash {
         Hash::tagged("tollway/openings", &indexes)
@@ -64,7 +69,8 @@ pub struct BalanceProof {
     /// The committed block that carries the state.
     pub finality: Finality,
     pub leaf: [Amount; LEAF_BALANCES],
-    /// At each level from the leaf up, the other children in order.
+    /// At each level from the leaf up, the other children in order. If the root is salted, one more group
+    /// has the salt and two zeros.
     pub siblings: Vec<[Hash; BRANCH_CHILDREN - 1]>,
 }
 
@@ -76,18 +82,21 @@ impl BalanceProof {
         account: AccountId,
     ) -> Result<(Amount, Height), ProofError> {
         let state = &self.finality.verify(spec)?.carried;
-        if account.0 >= state.accounts || self.siblings.len() != state.balances_depth() {
-            return Err(ProofError::State);
-        }
+        let groups = self.siblings.split_at_checked(state.balances_depth());
+        let (path, salt) = match groups.filter(|_| account.0 < state.accounts) {
+            Some((path, [])) => (path, None),
+            Some((path, &[[salt, Hash::ZERO, Hash::ZERO]])) => (path, Some(salt)),
+            _ => return Err(ProofError::State),
+        };
         let mut hash = Hash::of(&[&encode(&self.leaf)]);
         let mut index = account.index() / LEAF_BALANCES;
-        for siblings in &self.siblings {
+        for siblings in path {
             let mut children = siblings.map(|sibling| sibling.0).to_vec();
             children.insert(index % BRANCH_CHILDREN, hash.0);
             hash = Hash::of(&[children.as_flattened()]);
             index /= BRANCH_CHILDREN;
         }
-        if hash != state.balances_root {
+        if salt.map_or(hash, |salt| StateSummary::hash_salted(hash, salt)) != state.balances_root {
             return Err(ProofError::Path);
         }
         Ok((self.leaf[account.index() % LEAF_BALANCES], state.height))

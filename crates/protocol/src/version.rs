@@ -34,8 +34,12 @@ impl Version {
 
     /// Transfers may have [`Terms`](crate::Terms), and the state has profiles.
     pub const FARES: Self = Self(2);
-    /// The last that this program has. New networks begin with it.
-    pub const NEWEST: Self = Self(2);
+
+    /// The root of the balances is salted, so clients of 0.1.0 can prove no balance. Private networks begin with it.
+    pub const SALTED: Self = Self(3);
+
+    /// The last that this program has.
+    pub const NEWEST: Self = Self::SALTED;
 
     /// Whether this program can admit and execute blocks of this version.
     pub fn is_supported(self) -> bool {
@@ -58,7 +62,7 @@ impl Version {
 
 impl Default for Version {
     fn default() -> Self {
-        Self::NEWEST
+        Self::FARES
     }
 }
 

@@ -17,7 +17,7 @@ use tollway_node::{
     },
 };
 use tollway_protocol::{
-    Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret,
+    Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
 };
 
 use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
@@ -169,6 +169,7 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     };
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
+    let rules = Rules { version: Version::NEWEST, ..rules };
     let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
     write_json(&options.dir.join(ADDRESSES_FILE), &addresses)?;
     Ok(Agreement::of(&spec))

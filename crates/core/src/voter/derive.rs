@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
-use tollway_protocol::{Batch, Block, Code, CompactBlock, EpochMark, LaneTip, Timestamp, Transfer};
+use tollway_protocol::{
+    Batch, Block, Code, CompactBlock, EpochMark, LaneTip, SignedTransfer, Timestamp, Transfer,
+};
 
 use super::{Doubt, Fault, Objection};
 use crate::{
@@ -109,9 +111,8 @@ pub fn derive(
 }
 
 impl Body {
-    pub fn unsigned(&self) -> Vec<&Transfer> {
-        let transfers = self.batches.iter().flat_map(|(_, batch)| batch.transfers());
-        transfers.map(|signed| &signed.transfer).collect()
+    pub fn transfers(&self) -> Vec<&SignedTransfer> {
+        self.batches.iter().flat_map(|(_, batch)| batch.transfers()).collect()
     }
 
     /// `parent` and the cut's time must be those that it was derived with.

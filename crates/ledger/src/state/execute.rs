@@ -5,12 +5,12 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Hash, Posting, PublicKey, Rules, StateSummary, Timestamp, Transfer,
+    AccountId, Amount, Posting, PublicKey, Rules, StateSummary, Timestamp, Transfer,
     limits::LEAF_BALANCES,
 };
 
 use super::{
-    Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in, hidden::Hidden, profiles::Edit,
+    Damaged, KEY_BYTES, LEAF_KEYS, Parts, Salted, State, balance_in, hidden::Hidden, profiles::Edit,
 };
 use crate::{
     Abandoned, Profile, burn,
@@ -54,7 +54,8 @@ struct BlockEffects<'a> {
 }
 
 impl State {
-    /// The state after the next block, which has this `time` and holds `transfers`.
+    /// The state after the next block, which has this `time` and holds `transfers`. From version 3,
+    /// [`Self::salted_by`] has to follow.
     pub fn execute(
         &self,
         rules: &Rules,
@@ -74,10 +75,7 @@ impl State {
         transfers: &[&Transfer],
         give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
     ) -> Result<Result<Self, Breach>, Abandoned> {
-        let (earlier_burn, salt) = match &self.0.hidden {
-            Some(hidden) => (hidden.burn, hidden.salt),
-            None => (self.summary().burn, Hash::ZERO),
-        };
+        let earlier_burn = self.0.hidden.map_or(self.summary().burn, |hidden| hidden.burn);
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
             || self.pay(rules, time, transfers, &|| _ = give_way()),
@@ -85,10 +83,11 @@ impl State {
         );
         let burn = burn?;
         Ok(parts.map(|parts| {
+            let salted = self.salt().map(|salt| Salted { tree_root: parts.balances.root(), salt });
             let hidden = Hidden::is_due(parts.summary.height, rules.version)
-                .then(|| Hidden::new(burn, salt, time, &parts.profiles));
-            let summary =
-                StateSummary { burn: hidden.map_or(burn, |hidden| hidden.hash()), ..parts.summary };
+                .then(|| Hidden::new(burn, salted, time, &parts.profiles));
+            let summary = StateSummary { burn, ..parts.summary };
+            let summary = hidden.map_or(summary, |hidden| hidden.cover(summary));
             Self(Arc::new(Parts { summary, hidden, ..parts }))
         }))
     }

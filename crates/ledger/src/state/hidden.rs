@@ -6,6 +6,7 @@ use tollway_protocol::{AccountId, Hash, Height, StateSummary, Timestamp, Version
 use super::{
     State,
     profiles::{LEAF_CELLS, Profiles},
+    salt::Salted,
 };
 use crate::{
     Profile,
@@ -18,7 +19,8 @@ use crate::{
 pub(super) struct Hidden {
     /// The result of every burn so far.
     pub burn: Hash,
-    pub salt: Hash,
+    /// From the first transfer of version 3.
+    pub salted: Option<Salted>,
     /// The block's, which has ended all holds that ran out before it. Zero while there are no profiles.
     pub time: Timestamp,
     pub head_leaves: u32,
@@ -33,10 +35,10 @@ impl Hidden {
         height > Height::GENESIS && version >= Version::FARES
     }
 
-    pub fn new(burn: Hash, salt: Hash, time: Timestamp, profiles: &Profiles) -> Self {
+    pub fn new(burn: Hash, salted: Option<Salted>, time: Timestamp, profiles: &Profiles) -> Self {
         Self {
             burn,
-            salt,
+            salted,
             time: if profiles.is_empty() { Timestamp(0) } else { time },
             head_leaves: profiles.heads.leaves() as u32,
             heads_root: profiles.heads.root(),
@@ -57,6 +59,13 @@ impl Hidden {
         Hash::tagged("tollway/hidden", self)
     }
 
+    /// The summary as headers have it.
+    pub fn cover(&self, summary: StateSummary) -> StateSummary {
+        let salted = self.salted.map(|it| StateSummary::hash_salted(it.tree_root, it.salt));
+        let balances_root = salted.unwrap_or(summary.balances_root);
+        StateSummary { balances_root, burn: self.hash(), ..summary }
+    }
+
     /// The leaves and the root of the profiles' heads, and of their cells.
     pub fn trees(&self) -> [(usize, Hash); 2] {
         let cell_leaves = (self.cell_count as usize).div_ceil(LEAF_CELLS);
@@ -65,7 +74,11 @@ impl Hidden {
 }
 
 /// Every profile of one state, checked against its summary.
-pub struct ProvedProfiles(Profiles);
+pub struct ProvedProfiles {
+    profiles: Profiles,
+    /// Without its salt.
+    pub balances_root: Hash,
+}
 
 impl ProvedProfiles {
     /// `None` unless `bytes` are what [`State::prove_profiles`] gives for a state with this summary.
@@ -76,12 +89,13 @@ impl ProvedProfiles {
             Some(Tree::build(count, |index, leaf| *leaf = leaves[index]))
                 .filter(|it| it.root() == root)
         });
-        Some(Self(Profiles { heads: heads?, cells: cells?, cell_count: hidden.cell_count }))
+        let profiles = Profiles { heads: heads?, cells: cells?, cell_count: hidden.cell_count };
+        Some(Self { profiles, balances_root: Salted::tree_root(summary, Some(&hidden)) })
     }
 
     /// It may have holds that have run out.
     pub fn get(&self, account: AccountId) -> Profile {
-        self.0.get(account).unwrap_or_default()
+        self.profiles.get(account).unwrap_or_default()
     }
 }
 

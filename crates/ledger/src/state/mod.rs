@@ -4,6 +4,7 @@ mod execute;
 mod hidden;
 mod keys;
 mod profiles;
+mod salt;
 mod snapshot;
 mod write_set;
 
@@ -20,7 +21,7 @@ pub use self::{
     keys::{DamagedKey, GenesisKeys},
     snapshot::{BadChunk, Chunk, Restore},
 };
-use self::{hidden::Hidden, profiles::Profiles};
+use self::{hidden::Hidden, profiles::Profiles, salt::Salted};
 use crate::{
     Profile,
     tree::{Leaf, Span, Tree},
@@ -150,10 +151,12 @@ impl State {
 
     /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.
     pub fn prove(&self, account: AccountId) -> Result<Option<BalancePath>, Damaged> {
-        let Parts { summary, balances, .. } = &*self.0;
+        let Parts { summary, balances, hidden, .. } = &*self.0;
         let span = Span::new(balances.leaves(), 0, account.index() / LEAF_BALANCES);
         let Some(span) = span.filter(|_| self.has(account)) else { return Ok(None) };
-        let excerpt = balances.excerpt(span, summary.balances_root).ok_or(Damaged)?;
+        let root = Salted::tree_root(summary, hidden.as_ref());
+        let mut excerpt = balances.excerpt(span, root).ok_or(Damaged)?;
+        excerpt.siblings.extend(self.salt().map(|salt| [salt, Hash::ZERO, Hash::ZERO]));
         let leaf = std::array::from_fn(|at| balance_in(&excerpt.leaves[0], at));
         Ok(Some(BalancePath { leaf, siblings: excerpt.siblings }))
     }

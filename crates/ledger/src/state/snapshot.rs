@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tollway_protocol::{Hash, StateSummary, Version, encode, limits::LEAF_BALANCES};
 
-use super::{Damaged, GenesisKeys, Hidden, KEY_BYTES, LEAF_KEYS, Parts, Profiles, State};
+use super::{Damaged, GenesisKeys, Hidden, KEY_BYTES, LEAF_KEYS, Parts, Profiles, Salted, State};
 use crate::{
     limits::CHUNK_LEVELS,
     tree::{Excerpt, Leaf, Span, Tree},
@@ -38,6 +38,8 @@ pub struct Restore {
     summary: StateSummary,
     genesis_keys: GenesisKeys,
     needs_hidden: bool,
+    /// If so, no other chunk can be checked before chunk 0.
+    may_be_salted: bool,
     /// Known once chunk 0 has been checked.
     hidden: OnceLock<Hidden>,
 }
@@ -93,12 +95,13 @@ impl Restore {
     /// known. If it is too low, a liar can leave the profiles out: see [`State::has_layout_of`].
     pub fn new(summary: StateSummary, version: Version, genesis_keys: GenesisKeys) -> Self {
         let needs_hidden = Hidden::is_due(summary.height, version);
-        Self { summary, genesis_keys, needs_hidden, hidden: OnceLock::new() }
+        let may_be_salted = needs_hidden && version >= Version::SALTED;
+        Self { summary, genesis_keys, needs_hidden, may_be_salted, hidden: OnceLock::new() }
     }
 
     /// How many chunks are known of. Once chunk 0 has been checked, that is all of them.
     pub fn chunks(&self) -> u32 {
-        self.layout().chunks()
+        if self.may_be_salted && self.hidden.get().is_none() { 1 } else { self.layout().chunks() }
     }
 
     pub fn check(&self, number: u32, bytes: Bytes) -> Result<Chunk, BadChunk> {
@@ -152,7 +155,7 @@ impl Layout {
         let opened = accounts.saturating_sub(genesis_keys.len() / KEY_BYTES);
         let [heads, cells] = hidden.map_or([(0, Tree::EMPTY.root()); 2], Hidden::trees);
         Self([
-            (accounts.div_ceil(LEAF_BALANCES), summary.balances_root),
+            (accounts.div_ceil(LEAF_BALANCES), Salted::tree_root(summary, hidden)),
             (opened.div_ceil(LEAF_KEYS), summary.keys_root),
             heads,
             cells,

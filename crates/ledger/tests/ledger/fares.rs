@@ -131,7 +131,7 @@ fn the_root_of_the_largest_profile_is_pinned() {
     assert_eq!(state.profile(CARD).unwrap().holds.len(), HOLDS_MAX);
     assert_eq!(
         state.summary().root().to_string(),
-        "9eca75011084f61c4bd66a65ea1e34b19f8b0994d752c87f45807c048235e854"
+        "55c02ce4b2c0700cb4f699adcebaea828fe10a1796821cd4d4f69e5f73c6ee99"
     );
 }
 

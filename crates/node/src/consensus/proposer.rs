@@ -146,7 +146,7 @@ impl Proposer {
         let derive = move || deriver.derive(&reserve, &block, cut.time, &named);
         let body = Arc::new(host.compute_on_all_cores(derive).await.ok()?);
         let after =
-            self.executor.execute(before, cut.time, body.clone(), |body| body.unsigned()).await;
+            self.executor.execute(before, cut.time, body.clone(), |body| body.transfers()).await;
         let after = after.inspect_err(|breach| chain.report_damage(breach)).ok()?;
         let cut = Cut { carried: *after.summary(), ..cut };
         chain.apply(Event::Insert(body.seal(parent.compact(), &cut), Some(after))).await;

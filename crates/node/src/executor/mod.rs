@@ -21,10 +21,10 @@ use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
-    chain::{Chain, Event, Job, execution_delay, unsigned},
+    chain::{Chain, Event, Job, execution_delay},
 };
 use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
-use tollway_protocol::{Rules, Timestamp, Transfer};
+use tollway_protocol::{Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
@@ -112,7 +112,7 @@ impl Executor {
         before: State,
         time: Timestamp,
         source: S,
-        transfers: fn(&S) -> Vec<&Transfer>,
+        transfers: fn(&S) -> Vec<&SignedTransfer>,
     ) -> Result<State, Breach> {
         let execution = self.execute_until(pending(), before, time, source, transfers).await;
         execution.result.expect("nobody can abandon it")
@@ -124,7 +124,7 @@ impl Executor {
         before: State,
         time: Timestamp,
         source: S,
-        transfers: fn(&S) -> Vec<&Transfer>,
+        transfers: fn(&S) -> Vec<&SignedTransfer>,
     ) -> Execution {
         let rules = self.rules_after(&before);
         let endorses = self.write_sets.is_validator()
@@ -139,9 +139,11 @@ impl Executor {
                     false => ControlFlow::Continue(()),
                 }
             };
-            let transfers = transfers(&source);
+            let signed = transfers(&source);
+            let transfers = Vec::from_iter(signed.iter().map(|signed| &signed.transfer));
             let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
             let result = before.execute_giving_way(&rules, time, &transfers, &give_way);
+            let result = result.map(|it| it.map(|after| after.salted_by(rules.version, signed)));
             let write_set = match &result {
                 Ok(Ok(after)) if endorses => Some(after.write_set(&before)),
                 _ => None,
@@ -259,7 +261,7 @@ impl Executor {
         *self.running.lock() = Some((block.weight(), started));
         let execution =
             self.execute_until(abandon, before.clone(), block.header().time, block.clone(), |it| {
-                unsigned(it)
+                it.transfers().collect()
             });
         let mut execution = pin!(execution);
         let (endorsed_after, Execution { result, write_set, took }) = select! {

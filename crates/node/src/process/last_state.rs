@@ -260,7 +260,10 @@ async fn replay(
             "data/epochs lacks a change that block {height} has recorded. Try another node"
         );
         let rules = *spec.epoch_at(height).rules();
-        let execute = move || state.execute(&rules, block.header().time, &unsigned(&block));
+        let execute = move || {
+            let after = state.execute(&rules, block.header().time, &unsigned(&block));
+            after.map(|after| after.salted_by(rules.version, block.transfers()))
+        };
         let after = host.compute(Priority::Background, execute).await;
         state = after.with_context(|| format!("cannot execute block {height}"))?;
         executed.push((height, header.transfers));

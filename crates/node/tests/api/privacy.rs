@@ -12,7 +12,7 @@ use tollway_node::{
     rpc::{Holder, Privacy, Source, http::Server},
 };
 use tollway_protocol::{
-    AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Code, Payee, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, Version,
     access::{Credential, Grant, SHOWN_TRANSFER_HEADER, Token},
     api::{Answer, AttestedAccount, Block, Stage, Status, TransferReport},
     encode,
@@ -40,7 +40,7 @@ struct Private {
 }
 
 fn serve_private(test: impl AsyncFnOnce(Private)) {
-    serve_as(Privacy::Private, rules(), 1, async |served| {
+    serve_as(Privacy::Private, Rules { version: Version::SALTED, ..rules() }, 1, async |served| {
         served.until_ready().await;
         let (issuer, holder) = (SecretKey::generate(), SecretKey::generate());
         let (origins, issuers) = ([ORIGIN.into()].into(), [issuer.public()].into());
@@ -362,8 +362,7 @@ fn the_operators_listener_serves_the_metrics_and_the_peers_and_no_account() {
 }
 
 #[test]
-#[should_panic(expected = "the public root gave the payment away")]
-fn known_bug_a_stranger_who_knows_the_opening_balances_finds_a_payment_from_the_root() {
+fn a_stranger_who_knows_the_opening_balances_finds_no_payment_from_the_root() {
     serve_private(async |node| {
         let paid_at = node.served.pay(node.served.sign(unsigned(5, 6, 10))).await.height;
         let path = format!("/v1/blocks/{}", paid_at.plus(rules().k));

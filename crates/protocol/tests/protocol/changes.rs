@@ -212,7 +212,7 @@ fn the_longest_change_has_the_stated_length() {
 
 #[test]
 fn the_version_rises_at_a_boundary_and_never_falls() {
-    let (network, now) = (with_operators(), Version::NEWEST);
+    let (network, now) = (with_operators(), Version::default());
     for stale in [Version::FIRST, now] {
         let signed = network.approved(vec![Edit::Version(stale)]);
         assert_eq!(network.judge(&signed), Err(ChangeError::Version(now)));

@@ -68,7 +68,8 @@ fn burn(model: &Model, state: &StateSummary, findings: &mut Findings) {
         Height::GENESIS => Some(model.history.genesis.state.burn),
         parent => model.carrier(parent).map(|carrier| carrier.carried.burn),
     };
-    let has_work = model.rules.burn_rounds > 0 && !block.transfers.is_empty();
+    let has_work = (model.rules.burn_rounds > 0 || model.rules.version >= Version::SALTED)
+        && !block.transfers.is_empty();
     // From version 2 it covers the accounts' profiles too.
     let may_be_first = (state.height == Height(1) && model.rules.version > Version::FIRST)
         || model

@@ -30,6 +30,7 @@ pub struct State {
     pub time: Timestamp,
     pub accounts: u32,
     pub balances_root: Hash,
+    pub salt: Option<Hash>,
     pub keys_root: Hash,
     pub openings: Vec<u32>,
 }
@@ -50,6 +51,7 @@ impl<'a> Model<'a> {
             time: Timestamp(0),
             accounts: balances.len() as u32,
             balances_root: tree.update(&balances, 0..balances.len()),
+            salt: None,
             keys_root: keys_root(&[]),
             openings: Vec::new(),
         };
@@ -216,16 +218,31 @@ impl<'a> Model<'a> {
             time: block.header.time,
             accounts: self.balances.len() as u32,
             balances_root: self.tree.update(&self.balances, reserved.keys().map(|a| a.index())),
+            salt: self.salt_after(block),
             keys_root,
             openings,
         });
         unpaid
     }
 
+    /// For a network that has had its version since genesis.
+    fn salt_after(&self, block: &LedgerBlock) -> Option<Hash> {
+        let earlier = self.states[self.states.len() - 1].salt;
+        if self.rules.version < tollway_protocol::Version::SALTED || block.transfers.is_empty() {
+            return earlier;
+        }
+        let starts = block.transfers.iter().map(|signed| signed.signature.0.as_chunks().0[0]);
+        let sum = starts.map(u128::from_le_bytes).fold(0, u128::wrapping_add);
+        Some(Hash::tagged("tollway/salt", &(earlier.unwrap_or(Hash::ZERO), sum)))
+    }
+
     /// Whether all of `summary` that the documents define is the model's.
     pub fn agrees_with(&self, summary: &StateSummary) -> bool {
         self.state(summary.height).is_some_and(|state| {
-            (summary.accounts, summary.balances_root) == (state.accounts, state.balances_root)
+            let salted =
+                state.salt.map(|salt| Hash::tagged("tollway/salted", &(state.balances_root, salt)));
+            (summary.accounts, summary.balances_root)
+                == (state.accounts, salted.unwrap_or(state.balances_root))
                 && summary.keys_root == state.keys_root
                 && summary.openings == self.hash_receipts(summary.height, &state.openings)
         })

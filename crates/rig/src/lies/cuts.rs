@@ -224,10 +224,10 @@ impl Draft {
         }
         let (body, rules) = (self.body(), self.liar.epoch().rules());
         if rules.k == 0 {
-            let transfers = body.iter().flat_map(|(_, batch)| batch.transfers());
-            let transfers = Vec::from_iter(transfers.map(|signed| &signed.transfer));
+            let signed = body.iter().flat_map(|(_, batch)| batch.transfers());
+            let transfers = Vec::from_iter(signed.clone().map(|signed| &signed.transfer));
             if let Ok(after) = self.reserve.base().execute(rules, self.cut.time, &transfers) {
-                self.cut.carried = *after.summary();
+                self.cut.carried = *after.salted_by(rules.version, signed).summary();
             }
         }
         if let Some(root) = self.false_root {

@@ -16,7 +16,7 @@ use tollway_node::{
     limits::least_retention,
     p2p::{Channel, PeerId},
 };
-use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::{Rules, Version, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
     overload::{Bulk, Overload},
@@ -244,6 +244,7 @@ impl Plan {
             block_interval_ms: block_interval_ms
                 .unwrap_or_else(|| draw.one_of([50, 200, 500, 500, 1000, 1000, 2000])),
             lifetime_max_ms: draw.one_of([4000, 4000, 8000, 15_000, 60_000]),
+            version: if seed % 5 == 4 { Version::SALTED } else { Version::default() },
             ..Rules::default()
         };
         let mut plan = Self {

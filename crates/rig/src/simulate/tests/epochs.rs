@@ -129,7 +129,7 @@ fn a_network_goes_on_at_a_later_version_and_its_nodes_stop_before_one_that_they_
     let rules = Rules { version: Version::FIRST, ..Rules::default() };
     Scene::play(calm_network(0, rules), async |scene @ Scene(world)| {
         scene.change(0, Vec::new()).await;
-        scene.change(0, vec![Edit::Version(Version::NEWEST)]).await;
+        scene.change(0, vec![Edit::Version(Version::FARES)]).await;
         assert!(scene.pays_within(LIMIT, 0).await);
         let node = scene.gateway(0).node;
         let unknown = world.approve(vec![Edit::Version(Version(Version::NEWEST.0 + 1))], 6);
