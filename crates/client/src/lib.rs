@@ -26,7 +26,7 @@
 //!     OrderOutcome::Paid(payment) => println!("paid in block {}", payment.position.height),
 //!     OrderOutcome::Conflict(payment) => println!("paid on other terms: {:?}", payment.signed),
 //!     OrderOutcome::Refused(code) => println!("these terms cannot be paid: {code}"),
-//!     OrderOutcome::Expired { .. } => println!("not paid, and never will be"),
+//!     OrderOutcome::Expired { .. } | OrderOutcome::Cancelled(_) => println!("never to be paid"),
 //!     OrderOutcome::Unknown { .. } => println!("call again with the same order"),
 //! }
 //! # Ok(())
@@ -63,7 +63,7 @@ pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;
 pub use node::Node;
-pub use order::{OrderOutcome, Payment};
+pub use order::{Canceller, OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use signer::Signer;

@@ -11,6 +11,7 @@ use tollway_protocol::{
     TransferId,
 };
 
+use self::payer::Goal;
 use crate::{Client, Policy, Updates};
 
 /// What became of an order, claiming no more than is known.
@@ -20,6 +21,8 @@ pub enum OrderOutcome {
     Paid(Payment),
     /// It was paid with another payee or amount, and will not be paid again.
     Conflict(Payment),
+    /// It is not paid and never will be. This cancel has taken its place in the ledger.
+    Cancelled(Payment),
     /// No block can hold these terms, so nothing was sent. The order may have been paid on others.
     Refused(Code),
     /// It is not paid and never will be, on any terms: f + 1 validators say so of every attempt.
@@ -35,7 +38,7 @@ pub enum OrderOutcome {
 }
 
 impl OrderOutcome {
-    /// What the ledger has for the order, on whatever terms.
+    /// What paid the order, on whatever terms.
     pub fn payment(&self) -> Option<&Payment> {
         match self {
             Self::Paid(payment) | Self::Conflict(payment) => Some(payment),
@@ -45,7 +48,9 @@ impl OrderOutcome {
 
     /// For an order of which `payment` is an attempt.
     pub fn of_payment(order: &Order, payment: Payment) -> Self {
-        if order.is_paid_by(&payment.signed.transfer) {
+        if payment.signed.transfer.is_cancel() {
+            Self::Cancelled(payment)
+        } else if order.is_paid_by(&payment.signed.transfer) {
             Self::Paid(payment)
         } else {
             Self::Conflict(payment)
@@ -60,6 +65,15 @@ pub struct Payment {
     pub position: Position,
     /// It may cover other transfers too.
     pub certificate: Arc<Certificate>,
+}
+
+/// Who signs an order's cancel, and pays its fee.
+#[derive(Clone, Debug)]
+pub enum Canceller {
+    Payer,
+    /// With this key. It works even if the payer cannot afford a fee. An order that is neither a payment
+    /// nor a hold has no one payee, and is cancelled by its payer.
+    Payee(Arc<SecretKey>),
 }
 
 impl Client {
@@ -82,8 +96,44 @@ impl Client {
         orders: Vec<(Order, Arc<SecretKey>)>,
         timeout: Duration,
     ) -> Updates<OrderOutcome> {
+        self.start(orders, Goal::Pay, timeout)
+    }
+
+    /// As [`Self::pay_each`], but it cancels each order that is declined, for a final no within two blocks.
+    ///
+    /// One node's word is then enough to have a funded order cancelled. The payment may still come first.
+    pub fn pay_each_or_cancel(
+        &self,
+        orders: Vec<(Order, Arc<SecretKey>)>,
+        canceller: Canceller,
+        timeout: Duration,
+    ) -> Updates<OrderOutcome> {
+        self.start(orders, Goal::PayOrCancel(canceller), timeout)
+    }
+
+    /// Ends the order, unless it is paid or has expired already. `key` is its payer's.
+    ///
+    /// A payee's cancel quotes the signed payment, which a lying node can then have ordered in its place.
+    pub async fn cancel(
+        &self,
+        order: &Order,
+        key: &SecretKey,
+        canceller: Canceller,
+        timeout: Duration,
+    ) -> OrderOutcome {
+        let updates =
+            self.start(vec![(*order, key.clone().into())], Goal::Cancel(canceller), timeout);
+        updates.outcomes().await.pop().unwrap_or(OrderOutcome::Unknown { last_refusal: None })
+    }
+
+    fn start(
+        &self,
+        orders: Vec<(Order, Arc<SecretKey>)>,
+        goal: Goal,
+        timeout: Duration,
+    ) -> Updates<OrderOutcome> {
         let (sender, updates) = Updates::channel(orders.len());
-        tokio::spawn(payer::run(self.clone(), orders, timeout, sender));
+        tokio::spawn(payer::run(self.clone(), orders, goal, timeout, sender));
         updates
     }
 }

@@ -52,6 +52,17 @@ impl<T> Updates<T> {
 pub(crate) fn is_decline(code: Code) -> bool {
     matches!(
         code,
-        Code::InsufficientReserve | Code::UnknownAccount | Code::BadSignature | Code::AccountsFull
+        Code::InsufficientReserve
+            | Code::UnknownAccount
+            | Code::BadSignature
+            | Code::AccountsFull
+            | Code::NotEnabled
+            | Code::WrongKey
+            | Code::Frozen
+            | Code::TooManyHolds
+            | Code::OverHold
+            | Code::NotController
+            | Code::TapUsed
+            | Code::TapExpired
     )
 }

@@ -1,22 +1,30 @@
 // What changed an account's balance, newest first.
 
 import { Problem, read } from "./api.js";
-import { element, grouped, link } from "./page.js";
+import { element, grouped, link, textOf } from "./page.js";
 
 const LINES_LISTED = 20;
+const LINES_SEARCHED = 1000;
 
-/** The account's latest lines, and a button that adds older ones. */
-export async function history(account) {
+const WORDS = {
+  debit: ({ amount, to, fee }) => `Paid ${grouped(amount)} to account ${to}, and a fee of ${grouped(fee)}`,
+  credit: ({ amount, from }) => `Received ${grouped(amount)} from account ${from}`,
+  fees: ({ amount }) => `Collected ${grouped(amount)} in fees`,
+  terms: describeTerms,
+};
+
+/** The account's latest lines, and a button that adds older ones. With a `reference`, only those that have it. */
+export async function history(account, reference) {
   const [list, note, older] = [element("ul", "history"), element("p", "note"), element("button", "", "Older")];
   let cursor;
   async function extend() {
     older.disabled = true;
     try {
-      const page = await statement(account, cursor, LINES_LISTED);
-      list.append(...page.lines.map(line));
+      const page = await statement(account, cursor, reference ? LINES_SEARCHED : LINES_LISTED);
+      list.append(...page.lines.filter(({ movement }) => !reference || movement.reference === reference).map(line));
       cursor = page.next;
       older.hidden = !cursor;
-      note.textContent = cursor ? "" : `That is all, from block ${grouped(page.first_height)} on.`;
+      note.textContent = cursor ? `That goes back to block ${grouped(cursor.height)}.` : `That is all, from block ${grouped(page.first_height)} on.`;
     } catch (error) {
       older.hidden = error.code === "not_found";
       note.textContent = error instanceof Problem ? `The node says: ${error.detail ?? error.message}.` : "The node is not answering.";
@@ -33,12 +41,16 @@ function statement(account, cursor, limit) {
   return read(`accounts/${account}/statement?newest_first=true&limit=${limit}${start}`);
 }
 
-function line({ position, time_ms, movement: { kind, amount, fee, from, to } }) {
-  const words = {
-    debit: () => `Paid ${grouped(amount)} to account ${to}, and a fee of ${grouped(fee)}`,
-    credit: () => `Received ${grouped(amount)} from account ${from}`,
-    fees: () => `Collected ${grouped(amount)} in fees`,
-  }[kind]();
-  const target = kind === "fees" ? `block/${position.height}` : `payment/${position.height}/${position.index}`;
-  return element("li", "", element("span", "note", new Date(time_ms).toLocaleString()), " ", link(target, words));
+function line({ position, time_ms, movement }) {
+  const target = movement.kind === "fees" ? `block/${position.height}` : `payment/${position.height}/${position.index}`;
+  return element("li", "", element("span", "note", new Date(time_ms).toLocaleString()), " ", link(target, WORDS[movement.kind](movement)));
+}
+
+function describeTerms({ action, counterparty, paid, received, fee, reference }) {
+  const sums = Object.entries({ paid, received, fee }).filter(([, amount]) => amount !== "0");
+  return [
+    `“${action.replace("_", " ")}”${counterparty === null ? "" : ` with account ${counterparty}`}`,
+    ...sums.map(([name, amount]) => `${name} ${grouped(amount)}`),
+    ...(reference ? [`reference “${textOf(reference)}”`] : []),
+  ].join(", ");
 }

@@ -3,7 +3,7 @@
 import { isDenial } from "./access.js";
 import { Problem, read } from "./api.js";
 import { history as accountHistory } from "./history.js";
-import { byId, element, grouped, link, write } from "./page.js";
+import { byId, element, grouped, link, textOf, write } from "./page.js";
 
 const TRANSFERS_LISTED = 6;
 const ORDER_ATTEMPTS = 20;
@@ -14,6 +14,7 @@ const KINDS = {
   transfer: { title: "Transfer", hint: "sender/id", form: /^(\d+)\/([0-9a-f]{32})(?:\/(\d+))?$/i, describe: transfer },
   payment: { title: "Transfer", hint: "height/index", form: /^(\d+)\/(\d+)$/, describe: payment },
   order: { title: "Order", hint: "payer time-in-ms id", form: /^(\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
+  reference: { title: "Reference", hint: "account reference", form: /^(\d+)[\s/](.+)$/, describe: byReference, isText: true },
 };
 
 const STAGES = {
@@ -80,7 +81,8 @@ async function block(height) {
   const unlessDenied = (error) => (isDenial(error) ? { transfers: [] } : Promise.reject(error));
   const { transfers } = await read(`blocks/${height}/transfers?limit=${TRANSFERS_LISTED}`).catch(unlessDenied);
   const line = ({ from, to, amount, id, expires_at }) => {
-    const words = `Account ${from} pays ${grouped(amount)} to ${to.new ? "a new account" : `account ${to}`}`;
+    const deed = to.kind ? `sends a “${to.kind.replace("_", " ")}”` : `pays ${grouped(amount)} to ${to.new ? "a new account" : `account ${to}`}`;
+    const words = `Account ${from} ${deed}`;
     return element("li", "", link(`transfer/${from}/${id}/${expires_at}`, words));
   };
   const more = found.transfers - transfers.length;
@@ -106,6 +108,10 @@ async function payment(height, index) {
   return found ? transfer(found.from, found.id, found.expires_at) : { Status: "The block has no such transfer" };
 }
 
+async function byReference(number, text) {
+  return { Account: accountLink(number), Reference: text, History: await accountHistory(number, hex(new TextEncoder().encode(text))) };
+}
+
 /** An order fixes its transfers' id and expiries, as docs/wire.md says. */
 async function order(payer, placedAt, name) {
   if (!crypto.subtle) return { Status: "A browser can find an order only on a page that is served over HTTPS." };
@@ -115,7 +121,7 @@ async function order(payer, placedAt, name) {
   const text = new TextEncoder().encode(name);
   const hashed = await new Blob(["tollway/order", numbers, Uint32Array.of(text.length), text]).arrayBuffer();
   const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", hashed), 0, 16);
-  const id = Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const id = hex(hash);
 
   const lifetime = Math.floor((await read("genesis")).rules.lifetime_max_ms / 2);
   for (let attempt = 1; attempt <= ORDER_ATTEMPTS; attempt++) {
@@ -127,12 +133,21 @@ async function order(payer, placedAt, name) {
 }
 
 function describeReport(from, id, { status, transfer, position, receipt }) {
-  const payee = transfer?.to.new ? receipt?.opened : transfer?.to;
+  const to = transfer?.to;
+  const payee = receipt?.opened ?? to?.to ?? to;
+  const leg = ({ to, amount }) => element("li", "", `${grouped(amount)} to `, accountLink(to));
   return {
     Status: stage(status),
+    Kind: ["cancel", "decline"].includes(to?.kind) ? "A cancel: the payment with this id was not made" : to?.kind?.replace("_", " "),
     Amount: transfer && element("b", "", grouped(transfer.amount)),
-    From: accountLink(from),
-    To: transfer && (Number.isInteger(payee) ? accountLink(payee) : "a new account"),
+    // A capture or a tap is sent by its payee.
+    From: accountLink(to?.payer ?? to?.card ?? from),
+    To: to?.legs?.length ? element("ul", "", ...to.legs.map(leg))
+      : ["capture", "tap"].includes(to?.kind) ? accountLink(from)
+      : Number.isInteger(payee) ? accountLink(payee)
+      : (to?.new || to?.kind === "open") && "a new account",
+    Concerns: Number.isInteger(to?.account) && accountLink(to.account),
+    Reference: to?.reference && textOf(to.reference),
     Fee: transfer && (receipt ? grouped(receipt.fee) : `at most ${grouped(transfer.fee_limit)}`),
     Position: position && [blockLink(position.height), `, index ${position.index}`],
     Id: code(id),
@@ -140,6 +155,7 @@ function describeReport(from, id, { status, transfer, position, receipt }) {
 }
 
 const stage = (name) => element("span", `light ${STAGES[name][0]}`, STAGES[name][1]);
+const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const code = (text) => element("code", "", text);
 const accountLink = (number) => link(`account/${number}`, `account ${number}`);
 const blockLink = (height) => link(`block/${height}`, `block ${grouped(height)}`);

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tollway_client::Client;
 use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Certificate, ChainSpec, ForkProof, GenesisError,
-    ReceiptProof, SignedTransfer, Timestamp, Transfer, api, decode,
+    PublicKey, ReceiptProof, SignedTap, SignedTransfer, Tap, Timestamp, Transfer, api, decode,
 };
 
 use crate::{
@@ -37,6 +37,20 @@ enum Operation {
     },
     Attempts {
         order: OrderFields,
+    },
+    Cancel {
+        transfer: Unsigned,
+    },
+    Decline {
+        transfer: api::Transfer,
+    },
+    SignTap {
+        tap: Tap,
+        key: Seed,
+    },
+    VerifyTap {
+        tap: SignedTap,
+        key: PublicKey,
     },
     CheckClient(Options),
     Token {
@@ -104,6 +118,17 @@ impl Network {
             }
             Operation::Attempts { order } => {
                 answer(Vec::from_iter(order.checked()?.attempts(spec).map(Unsigned::from)))
+            }
+            Operation::Cancel { transfer } => {
+                answer(Unsigned::from(Transfer::from(transfer).cancel(spec)))
+            }
+            Operation::Decline { transfer } => match SignedTransfer::from(transfer).decline(spec) {
+                Some(decline) => answer(Unsigned::from(decline)),
+                None => Err(Failure::value("only a payment or a hold can be declined")),
+            },
+            Operation::SignTap { tap, key } => answer(tap.sign(spec, &key.secret())),
+            Operation::VerifyTap { tap, key } => {
+                answer(SignedTap::are_signed_by(spec, [(tap, key)]))
             }
             Operation::CheckClient(options) => self.client(options).and_then(|_| answer(())),
             Operation::Token { signer, url, expires_at } => {

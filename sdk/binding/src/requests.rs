@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::try_join_all;
 use serde::Deserialize;
-use tollway_client::Client;
+use tollway_client::{Canceller, Client};
 use tollway_protocol::{
     AccountId, Amount, Height, Order, Position, PublicKey, SecretKey, Timestamp, api,
 };
@@ -35,6 +35,12 @@ pub struct Call {
 enum Request {
     Pay {
         orders: Vec<(OrderFields, Seed)>,
+        or_cancel: Option<CancelAs>,
+    },
+    Cancel {
+        order: Box<OrderFields>,
+        key: Seed,
+        by: CancelAs,
     },
     Deliver {
         transfers: Vec<api::Transfer>,
@@ -51,6 +57,9 @@ enum Request {
     },
     LearnEpochs {},
     LatestBlock {},
+    Account {
+        account: AccountId,
+    },
     Balance {
         account: AccountId,
         min_height: Option<Height>,
@@ -80,14 +89,30 @@ enum Request {
     },
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CancelAs {
+    payee_key: Option<Seed>,
+}
+
+impl From<CancelAs> for Canceller {
+    fn from(CancelAs { payee_key }: CancelAs) -> Self {
+        payee_key.map_or(Self::Payer, |key| Self::Payee(key.secret().into()))
+    }
+}
+
 impl Call {
     /// Payments' updates go to `post` as they happen, each time as a [`Batch`].
     pub async fn answer(self, client: &Client, post: impl Fn(String)) -> Result<String, Failure> {
         let (began_at, timeout) = (Instant::now(), Duration::from_millis(self.timeout_ms));
         match self.request {
-            Request::Pay { orders } => {
+            Request::Pay { orders, or_cancel } => {
                 let orders = with_keys(orders).await?;
-                relay(client, client.pay_each(orders, timeout), post).await
+                let updates = match or_cancel {
+                    Some(by) => client.pay_each_or_cancel(orders, by.into(), timeout),
+                    None => client.pay_each(orders, timeout),
+                };
+                relay(client, updates, post).await
             }
             Request::Deliver { transfers } => {
                 relay(client, client.deliver_each(signed(transfers), timeout), post).await
@@ -108,6 +133,11 @@ async fn answer_whole(
 ) -> Result<String, Failure> {
     match request {
         Request::Pay { .. } | Request::Deliver { .. } => unreachable!("they are answered in parts"),
+        Request::Cancel { order, key, by } => {
+            let outcome = client.cancel(&order.checked()?, &key.secret(), by.into(), timeout).await;
+            answer(Batch::of_outcomes(client, vec![outcome]))
+        }
+        Request::Account { account } => answer(client.account(account, timeout).await?),
         Request::Resolve { transfers } => {
             let outcomes = client.resolve(&signed(transfers), timeout).await;
             answer(Batch::of_outcomes(client, outcomes))

@@ -121,6 +121,7 @@ impl From<OrderOutcome> for Line {
         match outcome {
             OrderOutcome::Paid(payment) => Self::paid("paid", payment),
             OrderOutcome::Conflict(payment) => Self::paid("conflict", payment),
+            OrderOutcome::Cancelled(cancel) => Self::paid("cancelled", cancel),
             OrderOutcome::Refused(code) => Self::unpaid("refused", Some(code)),
             OrderOutcome::Expired { last_refusal } => Self::unpaid("expired", last_refusal),
             OrderOutcome::Unknown { last_refusal } => Self::unpaid(UNKNOWN, last_refusal),

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use tollway_client::Signer;
 use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Certificate, ForkProof, Header, Malformed, Order,
-    Payee, ReceiptProof, Rules, SecretKey, Signature, SignedTransfer, Timestamp, Transfer,
-    TransferId, Version,
+    Payee, PublicKey, ReceiptProof, Reference, Rules, SecretKey, Signature, SignedTap,
+    SignedTransfer, Terms, Timestamp, Transfer, TransferId, Version,
     access::Credential,
     api::{self, Hex},
     decode,
@@ -23,6 +23,8 @@ enum Operation {
     DecodeTransfer { bytes: Bytes },
     Fee { transfer: Unsigned, rules: (Rules, u16) },
     Flaw { transfer: Unsigned, rules: (Rules, u16) },
+    Annotate { to: api::Payee, reference: Option<Reference>, key: Option<PublicKey> },
+    PresentTap { tap: SignedTap },
     TransferId { order: OrderFields },
     IsPaidBy { order: OrderFields, transfer: Unsigned },
     CheckEncoding { kind: ProofKind, bytes: Bytes },
@@ -57,6 +59,12 @@ pub fn call(request: &str) -> Result<String, Failure> {
         Operation::Flaw { transfer, rules } => {
             answer(Transfer::from(transfer).worst_case_debit(&versioned(rules)).err())
         }
+        Operation::Annotate { to, reference, key } => {
+            let terms = payee(to).terms();
+            let (key, reference) = (key.or(terms.key), reference.unwrap_or(terms.reference));
+            answer(shown(Terms { key, reference, ..terms }.into()))
+        }
+        Operation::PresentTap { tap } => answer(shown(tap.present())),
         Operation::TransferId { order } => answer(order.checked()?.transfer_id()),
         Operation::IsPaidBy { order, transfer } => {
             answer(order.checked()?.is_paid_by(&transfer.into()))
@@ -133,6 +141,11 @@ impl From<Transfer> for Unsigned {
             SignedTransfer { transfer, signature: BLANK }.into();
         Self { from, to, amount, fee_limit, id, expires_at }
     }
+}
+
+fn shown(to: Payee) -> api::Payee {
+    let (from, amount, fee_limit, expires_at) = Default::default();
+    Unsigned::from(Transfer { from, to, amount, fee_limit, id: TransferId([0; 16]), expires_at }).to
 }
 
 pub fn payee(to: api::Payee) -> Payee {

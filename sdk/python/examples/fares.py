@@ -25,6 +25,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tollway import (
+    Cancelled,
     Certified,
     Client,
     Code,
@@ -266,6 +267,8 @@ class BackEnd:
                 return {"verdict": "paid", "certificate": proof.encode()}
             case Conflict(certificate=proof):
                 return {"verdict": "paid on other terms", "certificate": proof.encode()}
+            case Cancelled(certificate=proof):
+                return {"verdict": "cancelled", "certificate": proof.encode()}
             case Refused(code):
                 return {"verdict": code}
             case Expired() if await self.is_unfunded(fare):

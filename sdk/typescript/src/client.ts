@@ -24,7 +24,12 @@ export interface Signer {
   credential?: unknown;
 }
 
-export interface PayOptions extends CallOptions {
+export interface PayEachOptions extends CallOptions {
+  /** Cancel what is declined: as its payer, or given the payee's key, at the payee's expense. */
+  orCancel?: boolean | SecretKey;
+}
+
+export interface PayOptions extends PayEachOptions {
   /** Called as soon as a node turns the payment away. That is provisional. */
   onDecline?: (decline: Declined) => void;
 }
@@ -69,6 +74,9 @@ function updatesOf<T>({ updates, certificates }: Batch): Indexed<T>[] {
   return updates as Indexed<T>[];
 }
 
+const canceller = (who?: boolean | SecretKey) =>
+  who ? { payeeKey: who === true ? null : who.reveal() } : null;
+
 const row = ({ id, placedAt, from, to, amount }: Order, key: SecretKey) => [
   { id, placedAt, from, to, amount },
   key.reveal(),
@@ -100,14 +108,23 @@ export class Client {
    * anything. After `unknown`, call again with the same order, and place no other in its stead.
    */
   async pay(order: Order, key: SecretKey, options: PayOptions = {}): Promise<OrderOutcome> {
-    const [outcome] = await this.#outcomes({ pay: { orders: [row(order, key)] } }, options);
+    const pay = { orders: [row(order, key)], orCancel: canceller(options.orCancel) };
+    const [outcome] = await this.#outcomes({ pay }, options);
     return outcome as OrderOutcome;
   }
 
   /** As `pay`, for any number of orders. Yields each decline and outcome as it happens. */
-  payEach(orders: Iterable<[Order, SecretKey]>, options: CallOptions = {}) {
+  payEach(orders: Iterable<[Order, SecretKey]>, options: PayEachOptions = {}) {
     const rows = Array.from(orders, ([order, key]) => row(order, key));
-    return this.#updates<Declined | OrderOutcome>({ pay: { orders: rows } }, options);
+    const pay = { orders: rows, orCancel: canceller(options.orCancel) };
+    return this.#updates<Declined | OrderOutcome>({ pay }, options);
+  }
+
+  /** Ends the order, unless it is paid or has expired already. With `payeeKey` its payee pays the fee. */
+  async cancel(order: Order, key: SecretKey, options: CallOptions & { payeeKey?: SecretKey } = {}) {
+    const [fields, seed] = row(order, key);
+    const cancel = { order: fields, key: seed, by: canceller(options.payeeKey ?? true) };
+    return updatesOf<OrderOutcome>(await this.#session.ask({ cancel }, options))[0] as OrderOutcome;
   }
 
   /** Each account is an order, so the same call can be made again, and opens none twice. */
@@ -146,6 +163,11 @@ export class Client {
   /** A settled balance, at most k blocks behind any certificate that was held when the call began. */
   balance(account: number, options: ReadOptions = {}): Promise<Account> {
     return this.#session.ask({ balance: { account, minHeight: options.minHeight } }, options);
+  }
+
+  /** The account after the latest executed block, all on one node's word. */
+  account(account: number, options: CallOptions = {}): Promise<Account> {
+    return this.#session.ask({ account: { account } }, options);
   }
 
   /** An account that is proved not to exist has `null`. */

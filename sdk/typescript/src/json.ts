@@ -2,7 +2,18 @@
 
 import { TollwayError } from "./types.js";
 
-const MONEY = new Set(["amount", "balance", "fee", "feeLimit", "openingFee", "spendable"]);
+const MONEY = new Set([
+  "amount",
+  "balance",
+  "fee",
+  "feeLimit",
+  "openingFee",
+  "paid",
+  "quotedAmount",
+  "quotedFeeLimit",
+  "received",
+  "spendable",
+]);
 
 function remembering(convert: (name: string) => string): (name: string) => string {
   const known = new Map<string, string>();

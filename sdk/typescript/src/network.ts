@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 import { type Callable, call, checked, native } from "./engine.js";
 import { randomHex, type SecretKey } from "./keys.js";
-import type { Hex, Position, SignedTransfer, Terms, Transfer } from "./types.js";
+import type { Hex, Payment, Position, SignedTap, SignedTransfer, Tap, Transfer } from "./types.js";
 
 export interface Rules {
   k: number;
@@ -37,7 +37,7 @@ export class Network {
   }
 
   /** With a random id and the least fee limit. Half the longest lifetime is left for clocks to differ by. */
-  newTransfer({ from, to, amount }: Terms, lifetimeMs = this.rules.lifetimeMaxMs / 2): Transfer {
+  newTransfer({ from, to, amount }: Payment, lifetimeMs = this.rules.lifetimeMaxMs / 2): Transfer {
     const feeLimit = BigInt(call<string>(this.native, { feeLimit: { to, amount } }));
     const expiresAt = Math.floor(Date.now() + lifetimeMs);
     return { from, to, amount, feeLimit, id: randomHex(16), expiresAt };
@@ -45,6 +45,24 @@ export class Network {
 
   sign(transfer: Transfer, key: SecretKey): SignedTransfer {
     return call(this.native, { sign: { transfer, key: key.reveal() } });
+  }
+
+  /** For its sender to sign. The ledger takes only one of the two. */
+  cancel(transfer: Transfer): Transfer {
+    return call(this.native, { cancel: { transfer } });
+  }
+
+  /** The cancel of a payment or a hold, for its payee to sign. */
+  decline(transfer: SignedTransfer): Transfer {
+    return call(this.native, { decline: { transfer } });
+  }
+
+  signTap(tap: Tap, key: SecretKey): SignedTap {
+    return call(this.native, { signTap: { tap, key: key.reveal() } });
+  }
+
+  isTapSignedBy(tap: SignedTap, key: Hex): boolean {
+    return call(this.native, { verifyTap: { tap, key } });
   }
 
   /** The transfers that a certificate proves. Throws if it does not hold. */
@@ -65,4 +83,9 @@ export function publicKey(key: SecretKey): Hex {
 /** A certificate for each transfer alone, by its position's `index`. */
 export function splitCertificate(bytes: Hex): Map<number, Hex> {
   return new Map(call<[number, [number, Hex][]]>(native, { splitCertificate: { bytes } })[1]);
+}
+
+/** What the tap's payee signs to collect it. */
+export function presentTap(tap: SignedTap): Payment {
+  return { from: tap.to, to: call(native, { presentTap: { tap } }), amount: tap.amount };
 }

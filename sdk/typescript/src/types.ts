@@ -6,28 +6,62 @@ export type Hex = string;
 /** Why something was refused, such as `insufficient_reserve`. `docs/api.md` lists them. */
 export type Code = string;
 
-/** An account's number, or the public key of one to open. */
-export type Payee = number | { new: Hex };
+/** An account's number, the public key of one to open, or the terms of another kind of transfer. */
+export type Payee = number | { new: Hex } | Terms;
+
+/** `docs/fares.md` has the kinds. A sender whose key has been replaced must name it in `key`. */
+export type Terms = { reference?: Hex; key?: Hex } & (
+  | { kind: "pay"; to: number }
+  | { kind: "open"; owner: Hex; controller: number | null }
+  | { kind: "split"; legs: Leg[] }
+  | { kind: "hold"; to: number; lastsMs: number }
+  | { kind: "capture"; payer: number; hold: Position; legs?: Leg[] }
+  | { kind: "freeze" | "unfreeze"; account: number }
+  | { kind: "replace_key"; account: number; owner: Hex }
+  | { kind: "set_controller"; account: number; controller: number }
+  // `Network.cancel`, `Network.decline` and `presentTap` make these.
+  | { kind: "cancel" | "decline" | "tap" }
+);
+
+export interface Leg {
+  to: number;
+  amount: bigint;
+}
+
+/** A card's promise to pay, made offline. The ledger pays each `counter` at most once. */
+export interface Tap {
+  card: number;
+  to: number;
+  amount: bigint;
+  counter: number;
+  validUntil: number;
+  key?: Hex;
+  reference?: Hex;
+}
+
+export interface SignedTap extends Tap {
+  signature: Hex;
+}
 
 export interface Position {
   height: number;
   index: number;
 }
 
-export interface Terms {
+export interface Payment {
   from: number;
   to: Payee;
   amount: bigint;
 }
 
 /** The payer, the id and the time say which order it is. */
-export interface Order extends Terms {
+export interface Order extends Payment {
   id: string;
   /** In milliseconds since 1970. Take it from the order's own record: another time is another order. */
   placedAt: number;
 }
 
-export interface Transfer extends Terms {
+export interface Transfer extends Payment {
   feeLimit: bigint;
   id: Hex;
   /** The latest block time at which it may be ordered. */
@@ -60,9 +94,11 @@ type Unpaid = { status: "refused"; code: Code } | { status: "expired"; code?: Co
 export type Outcome =
   Certified | ({ status: "duplicate"; transfer: SignedTransfer } & Proved) | Unpaid | Unknown;
 
-/** A `conflict` was paid with another payee or amount, and will not be paid again. */
+/** A `conflict` was paid with another payee or amount, and a `cancelled` order never will be. */
 export type OrderOutcome =
-  ({ status: "paid" | "conflict"; transfer: SignedTransfer } & Proved) | Unpaid | Unknown;
+  | ({ status: "paid" | "conflict" | "cancelled"; transfer: SignedTransfer } & Proved)
+  | Unpaid
+  | Unknown;
 
 export interface Receipt {
   position: Position;
@@ -77,10 +113,17 @@ export interface Balance {
   height: number;
 }
 
-/** Its `key` and `spendable` are one node's word. */
+/** All but the balance is one node's word. */
 export interface Account extends Balance {
   key: Hex;
   spendable: bigint;
+  profile?: {
+    controller: number | null;
+    frozen: boolean;
+    keyReplaced: boolean;
+    tapCounter: number;
+    holds: { hold: string; amount: bigint; until: number }[];
+  };
 }
 
 export interface Block {
@@ -99,7 +142,18 @@ export interface FeedPage {
 export type Movement =
   | { kind: "debit"; id: Hex; to: number; amount: bigint; fee: bigint }
   | { kind: "credit"; id: Hex; from: number; amount: bigint }
-  | { kind: "fees"; amount: bigint };
+  | { kind: "fees"; amount: bigint }
+  | {
+      kind: "terms";
+      action: Terms["kind"];
+      from: number;
+      id: Hex;
+      reference: Hex;
+      counterparty: number | null;
+      paid: bigint;
+      received: bigint;
+      fee: bigint;
+    };
 
 export interface Statement {
   firstHeight: number;

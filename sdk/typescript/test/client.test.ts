@@ -6,6 +6,7 @@ import {
   Client,
   fromJson,
   type Order,
+  presentTap,
   publicKey,
   SecretKey,
   type SignedTransfer,
@@ -94,6 +95,34 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
     [400n, undefined],
   );
   await assert.rejects(owner.balance(8), { kind: "refused", code: "forbidden" });
+});
+
+test("a hold, a tap and a split are paid, and a decline is made final", async () => {
+  const [card, gate] = [10, 11];
+  const pay = (id: string, payment: Omit<Order, "id" | "placedAt">, orCancel?: SecretKey) =>
+    client.pay({ id, placedAt, ...payment }, folder.testKey(payment.from), { orCancel });
+  const tap = { card, to: gate, amount: 15n, counter: 1, validUntil: placedAt + 3_600_000 };
+  const legs = [
+    { to: gate, amount: 200n },
+    { to: 12, amount: 50n },
+  ];
+  const outcomes = await Promise.all([
+    pay("in", { from: card, to: { kind: "hold", to: gate, lastsMs: 3_600_000 }, amount: 900n }),
+    pay("tap", presentTap(network.signTap(tap, folder.testKey(card)))),
+    pay("split", { from: card, to: { kind: "split", legs, reference: "07" }, amount: 250n }),
+    pay("dear", { from: card, to: gate, amount: 2n * BALANCE }, folder.testKey(gate)),
+    client.cancel(...order("unsent", card, gate, 5n)),
+  ]);
+  assert.deepEqual(
+    outcomes.map((outcome) => outcome.status),
+    ["paid", "paid", "paid", "cancelled", "cancelled"],
+  );
+  assert(outcomes[0].status === "paid");
+  const to = { kind: "capture", payer: card, hold: outcomes[0].position } as const;
+  const out = await pay("out", { from: gate, to, amount: 340n });
+  assert(out.status === "paid");
+  const { balance } = await client.balance(gate, { minHeight: out.position.height });
+  assert.equal(balance, BALANCE + 15n + 200n + 340n - 3n);
 });
 
 test("a call ends when it is aborted or its client is closed", async () => {

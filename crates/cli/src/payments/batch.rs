@@ -65,6 +65,7 @@ enum Status {
     Paid,
     Refused,
     Expired,
+    Cancelled,
     Conflict,
     Unknown,
 }
@@ -203,6 +204,7 @@ impl Report {
             let (status, code) = match *outcome {
                 OrderOutcome::Paid(_) => (Status::Paid, None),
                 OrderOutcome::Conflict(_) => (Status::Conflict, None),
+                OrderOutcome::Cancelled(_) => (Status::Cancelled, None),
                 OrderOutcome::Refused(code) => (Status::Refused, Some(code)),
                 OrderOutcome::Expired { last_refusal } => (Status::Expired, last_refusal),
                 OrderOutcome::Unknown { last_refusal } => (Status::Unknown, last_refusal),

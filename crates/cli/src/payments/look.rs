@@ -2,10 +2,10 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::Error;
+use tollway_client::{Client, Error};
 use tollway_protocol::{
     AccountId, Code, Height, Position, SignedTransfer, Timestamp, TransferId,
     api::{self, Stage},
@@ -18,6 +18,8 @@ use crate::{credentials, exit::Exit};
 pub struct BalanceOptions {
     /// The account's number.
     account: AccountId,
+    /// With more accounts it lists only their balances.
+    pub more: Vec<AccountId>,
     /// Take in every block up to this one, waiting for it to settle [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     min_height: Option<Height>,
@@ -50,13 +52,41 @@ pub struct Balance(api::Account);
 #[derive(Serialize)]
 pub struct Report(api::TransferReport);
 
-pub async fn balance(options: BalanceOptions) -> Result<Balance> {
-    let client = options.connection.client_as(options.key.as_deref())?;
-    let timeout = *options.connection.timeout;
-    let min_height = match options.min_height {
-        Some(height) => height,
-        None => client.latest_block(timeout).await.map_err(explain)?.height,
+#[derive(Serialize)]
+pub struct Balances(Vec<api::Balance>);
+
+impl BalanceOptions {
+    async fn client_and_height(&self) -> Result<(Client, Height)> {
+        let client = self.connection.client_as(self.key.as_deref())?;
+        let min_height = match self.min_height {
+            Some(height) => height,
+            None => client.latest_block(*self.connection.timeout).await.map_err(explain)?.height,
+        };
+        Ok((client, min_height))
+    }
+}
+
+pub async fn balances(options: BalanceOptions) -> Result<Balances> {
+    let (client, min_height) = options.client_and_height().await?;
+    let accounts = [&[options.account], &options.more[..]].concat();
+    let found = client.balances(&accounts, Some(min_height), *options.connection.timeout).await;
+    let existing = |(found, account): (Option<api::Balance>, AccountId)| {
+        found
+            .with_context(|| format!("account {account} does not exist yet"))
+            .context(Exit::Refused)
     };
+    found
+        .map_err(explain)?
+        .into_iter()
+        .zip(accounts)
+        .map(existing)
+        .collect::<Result<_>>()
+        .map(Balances)
+}
+
+pub async fn balance(options: BalanceOptions) -> Result<Balance> {
+    let (client, min_height) = options.client_and_height().await?;
+    let timeout = *options.connection.timeout;
     match client.balance(options.account, Some(min_height), timeout).await {
         Ok(account) => Ok(Balance(account)),
         // From this call alone it is proved, and not just the last thing that some node said.
@@ -82,6 +112,15 @@ fn explain(error: Error) -> anyhow::Error {
         Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
         None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
         None => error.into(),
+    }
+}
+
+impl fmt::Display for Balances {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let lines = self.0.iter().map(|api::Balance { account, balance, height }| {
+            format!("Account {account} holds {balance} after block {height}.")
+        });
+        formatter.write_str(&Vec::from_iter(lines).join("\n"))
     }
 }
 

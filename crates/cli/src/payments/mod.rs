@@ -129,6 +129,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Fares(command) => fares::run(command, output).await,
         Command::Resolve(options) => pay::resolve(options, output).await,
         Command::Verify { file, trust } => verify(file, &trust.spec()?, output),
+        Command::Balance(options) if !options.more.is_empty() => {
+            output.print(&look::balances(options).await?)
+        }
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),

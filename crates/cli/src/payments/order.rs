@@ -38,7 +38,7 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     };
     match outcome {
         OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
-        OrderOutcome::Conflict(cancel) if cancel.signed.transfer.is_cancel() => {
+        OrderOutcome::Cancelled(cancel) => {
             let (by, height) = (cancel.signed.transfer.signer(), cancel.position.height);
             Err(anyhow!("account {by} cancelled the order in block {height}")
                 .context(Exit::Refused))

@@ -130,6 +130,15 @@ def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, dev
     sees(browser, "#found-body", "Amount 3 From account 5 To account 6")
 
 
+def test_a_payment_is_found_by_its_reference(browser, devnet):
+    for amount, reference in ("11", "<i>café</i>"), ("12", "another"):
+        terms = "--from", "7", "--to", "8", "--amount", amount, "--reference", reference
+        subprocess.run([devnet.program, "pay", "--dir", devnet.folder, *terms], check=True)
+    finds(browser, "account", 7, "paid 12, fee 1, reference “another”")
+    finds(browser, "reference", "8 <i>café</i>", "account 7, received 11, reference “<i>café</i>”")
+    assert len(texts(browser, ".history li")) == 1
+
+
 @pytest.mark.parametrize(
     ("kind", "what", "answer"),
     [

@@ -42,7 +42,9 @@ async fn a_batch_pays_each_row_once_however_often_it_is_run() {
     fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\nf0,{now},10,2,6"))
         .unwrap();
     exit_with(root, command, DUPLICATE, "other terms");
-    assert_eq!(succeed(root, "balance --dir network 2")["balance"], (BALANCE + 1500).to_string());
+    let balances = succeed(root, &format!("balance --dir network 2 {ACCOUNTS}"));
+    assert_eq!(balances[0]["balance"], (BALANCE + 1500).to_string());
+    assert_eq!(balances[1]["balance"], "70");
 }
 
 #[tokio::test]

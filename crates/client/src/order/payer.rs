@@ -19,7 +19,7 @@ use tollway_protocol::{
 };
 
 use super::{
-    OrderOutcome,
+    Canceller, OrderOutcome,
     attempts::{Attempts, Step},
 };
 use crate::{
@@ -32,6 +32,12 @@ use crate::{
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+
+pub enum Goal {
+    Pay,
+    PayOrCancel(Canceller),
+    Cancel(Canceller),
+}
 
 struct Open {
     attempts: Attempts,
@@ -59,10 +65,26 @@ struct Unsigned {
     transfer: Transfer,
     key: Arc<SecretKey>,
     phase: Phase,
+    canceller: Option<Canceller>,
+}
+
+impl Unsigned {
+    fn sign(&self, spec: &ChainSpec) -> SignedTransfer {
+        let payment = || self.transfer.sign(spec, &self.key);
+        let cancel = || self.transfer.cancel(spec).sign(spec, &self.key);
+        match &self.canceller {
+            None => payment(),
+            Some(Canceller::Payer) => cancel(),
+            Some(Canceller::Payee(key)) => {
+                payment().decline(spec).map_or_else(cancel, |decline| decline.sign(spec, key))
+            }
+        }
+    }
 }
 
 struct Payer {
     client: Client,
+    goal: Goal,
     orders: Vec<Open>,
     updates: Option<updates::Sender<OrderOutcome>>,
     unreported: usize,
@@ -78,6 +100,7 @@ struct Payer {
 pub async fn run(
     client: Client,
     orders: Vec<(Order, Arc<SecretKey>)>,
+    goal: Goal,
     timeout: Duration,
     updates: updates::Sender<OrderOutcome>,
 ) {
@@ -95,6 +118,7 @@ pub async fn run(
         unfinished: orders.len(),
         orders: orders.into_iter().map(open).collect(),
         updates: Some(updates),
+        goal,
         to_sign,
         block_time: Timestamp(0),
         dating: Vec::new(),
@@ -127,7 +151,7 @@ impl Payer {
                 time = &mut self.reading_time => self.on_block_time(time),
                 _ = ticks.tick() => if signed_for != epochs() {
                     signed_for = epochs();
-                    self.on_new_fees();
+                    (0..self.orders.len()).for_each(|index| self.sign_another_version(index));
                 },
                 Some(report) = outcomes.next_report() => self.on_report(report),
             }
@@ -144,6 +168,9 @@ impl Payer {
                     && !std::mem::replace(&mut open.is_declined, true)
                 {
                     _ = updates.send((index, Update::Declined(code)));
+                    if matches!(self.goal, Goal::PayOrCancel(_)) {
+                        self.sign_another_version(index);
+                    }
                 }
             }
             Report::Delivered(delivered, _capacity) => {
@@ -176,11 +203,9 @@ impl Payer {
     }
 
     /// Two versions of an attempt share an id and an expiry, so the ledger takes only one.
-    fn on_new_fees(&mut self) {
-        for index in 0..self.orders.len() {
-            if self.orders[index].phase == Phase::Live && !self.is_late {
-                self.sign(index);
-            }
+    fn sign_another_version(&mut self, index: usize) {
+        if self.orders[index].phase == Phase::Live && !self.is_late {
+            self.sign(index);
         }
     }
 
@@ -223,7 +248,12 @@ impl Payer {
     }
 
     fn sign(&mut self, index: usize) {
-        let Open { attempts, key, phase, .. } = &mut self.orders[index];
+        let Open { attempts, key, phase, is_declined, .. } = &mut self.orders[index];
+        let canceller = match &self.goal {
+            Goal::Cancel(canceller) => Some(canceller),
+            Goal::PayOrCancel(canceller) if *is_declined => Some(canceller),
+            _ => None,
+        };
         for attempt in attempts.sign() {
             let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
             _ = self.to_sign.send(Unsigned {
@@ -231,6 +261,7 @@ impl Payer {
                 transfer: transfer.expect("a round ends with the last attempt"),
                 key: key.clone(),
                 phase: *phase,
+                canceller: canceller.cloned(),
             });
         }
     }
@@ -295,7 +326,7 @@ async fn sign_and_send(
 
 async fn sign(spec: Arc<ChainSpec>, rows: Vec<Unsigned>) -> Vec<(Phase, (Tag, SignedTransfer))> {
     let is_single = rows.len() == 1;
-    let sign = move |row: Unsigned| (row.phase, (row.tag, row.transfer.sign(&spec, &row.key)));
+    let sign = move |row: Unsigned| (row.phase, (row.tag, row.sign(&spec)));
     let sign_all = move || rows.into_iter().map(sign).collect();
     if is_single {
         return sign_all();

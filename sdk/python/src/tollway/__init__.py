@@ -10,6 +10,7 @@ from .history import FeedPage, Statement, StatementLine
 from .keys import SecretKey
 from .order import Order
 from .outcome import (
+    Cancelled,
     Certified,
     Conflict,
     Declined,
@@ -22,13 +23,16 @@ from .outcome import (
     Unknown,
 )
 from .proofs import Absence, BalanceProof, Certificate, ForkProof, Position, Receipt, ReceiptProof
-from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit
+from .tap import SignedTap, Tap
+from .terms import Terms
+from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit, with_key, with_reference
 
 __all__ = [
     "Absence",
     "Account",
     "Balance",
     "BalanceProof",
+    "Cancelled",
     "Certificate",
     "Certified",
     "Client",
@@ -59,13 +63,18 @@ __all__ = [
     "RefusedError",
     "Rules",
     "SecretKey",
+    "SignedTap",
     "SignedTransfer",
     "Signer",
     "Statement",
     "StatementLine",
+    "Tap",
+    "Terms",
     "TollwayError",
     "Transfer",
     "Unknown",
     "add_epochs",
     "fee_limit",
+    "with_key",
+    "with_reference",
 ]

@@ -3,7 +3,7 @@
 import asyncio
 import weakref
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 from ._engine import call
@@ -26,6 +26,8 @@ class Account:
     height: int
     #: The most that one node says it would accept from the account now, fee limits included.
     spendable: int
+    #: That node's word of its holds, controller and freeze, as `docs/api.md` has it.
+    profile: Any = field(default=None, compare=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +75,7 @@ class Client:
         key: SecretKey,
         timeout: float = 60,
         on_decline: Callable[[Declined], object] | None = None,
+        or_cancel: bool | SecretKey = False,
     ) -> OrderOutcome:
         """Pays the order unless it is paid already, and returns that one payment.
 
@@ -82,22 +85,40 @@ class Client:
 
         `Expired` says that the order is not paid and never will be. `Refused` is only about these
         terms. After `Unknown`, call again with the same order, and place no other in its stead.
-        `on_decline` is called as soon as a node turns it away.
+        `on_decline` is called as soon as a node turns it away. With `or_cancel` it is then
+        cancelled: by its payer, or given the payee's key, at the payee's expense.
         """
         order = Order(order_id, placed_at, sender, payee, amount)
-        request = {"pay": {"orders": [(order.to_json(), key._seed)]}}
+        request = {
+            "pay": {"orders": [(order.to_json(), key._seed)], "or_cancel": _canceller(or_cancel)}
+        }
         outcomes: list[OrderOutcome] = await self._outcomes(request, 1, timeout, on_decline)
         return outcomes[0]
 
     def pay_each(
-        self, orders: Iterable[tuple[Order, SecretKey]], timeout: float = 60
+        self,
+        orders: Iterable[tuple[Order, SecretKey]],
+        timeout: float = 60,
+        or_cancel: bool | SecretKey = False,
     ) -> AsyncGenerator[tuple[int, Declined | OrderOutcome], None]:
         """As `pay`, for any number of orders, each with its payer's key.
 
         Yields each decline and outcome as it happens, with its order's index.
         """
         rows = [(order.to_json(), key._seed) for order, key in orders]
-        return self._updates({"pay": {"orders": rows}}, timeout)
+        return self._updates({"pay": {"orders": rows, "or_cancel": _canceller(or_cancel)}}, timeout)
+
+    async def cancel(
+        self, order: Order, key: SecretKey, timeout: float = 60, payee_key: SecretKey | None = None
+    ) -> OrderOutcome:
+        """Ends the order, unless it is paid or has expired already.
+
+        Its payer pays the fee, or with `payee_key` its payee does.
+        """
+        by = _canceller(payee_key or True)
+        updates = await self._ask("cancel", timeout, order=order.to_json(), key=key._seed, by=by)
+        outcome: OrderOutcome = next(read_updates(updates))[1]
+        return outcome
 
     async def open_accounts(
         self,
@@ -164,7 +185,8 @@ class Client:
         Its balance is one that f + 1 validators have signed, and so many must be listed.
         """
         found = await self._ask("balance", timeout, account=account, min_height=min_height)
-        return Account(int(found["balance"]), found["height"], int(found["spendable"]))
+        balance, spendable = int(found["balance"]), int(found["spendable"])
+        return Account(balance, found["height"], spendable, found.get("profile"))
 
     async def balances(
         self, accounts: Iterable[int], min_height: int = 0, timeout: float = 60
@@ -310,3 +332,9 @@ def _rows(transfers: Iterable[SignedTransfer]) -> list[object]:
 def _cursor(position: Position) -> dict[str, int]:
     height, index = position
     return {"height": height, "index": index}
+
+
+def _canceller(who: bool | SecretKey) -> object:
+    if isinstance(who, SecretKey):
+        return {"payee_key": who._seed}
+    return {"payee_key": None} if who else None

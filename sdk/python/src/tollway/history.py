@@ -36,6 +36,9 @@ class StatementLine:
     #: The payee of a debit or the sender of a credit. A block's fees have neither this nor an id.
     other: int | None
     id: bytes | None
+    #: Only a transfer with terms has these.
+    kind: str | None = None
+    reference: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +68,10 @@ def _line(line: Any) -> StatementLine:
         int(line["time_ms"]),
         line["movement"],
     )
+    if moved["kind"] == "terms":
+        change = int(moved["received"]) - int(moved["paid"]) - int(moved["fee"])
+        terms = bytes.fromhex(moved["id"]), moved["action"], bytes.fromhex(moved["reference"])
+        return StatementLine(position, time_ms, change, moved["counterparty"], *terms)
     amount = int(moved["amount"])
     if moved["kind"] == "fees":
         return StatementLine(position, time_ms, amount, None, None)

@@ -93,10 +93,20 @@ class Conflict(_Payment):
     """The order was paid with another payee or amount, and will not be paid again."""
 
 
-Outcome = Certified | Duplicate | Refused | Expired | Unknown
-OrderOutcome = Paid | Conflict | Refused | Expired | Unknown
+@dataclass(frozen=True, slots=True)
+class Cancelled(_Payment):
+    """The order is not paid and never will be. This cancel has taken its place in the ledger."""
 
-_WITH_TRANSFER = {"paid": Paid, "conflict": Conflict, "duplicate": Duplicate}
+
+Outcome = Certified | Duplicate | Refused | Expired | Unknown
+OrderOutcome = Paid | Conflict | Cancelled | Refused | Expired | Unknown
+
+_WITH_TRANSFER = {
+    "paid": Paid,
+    "conflict": Conflict,
+    "cancelled": Cancelled,
+    "duplicate": Duplicate,
+}
 _WITH_CODE: dict[str, Any] = {"declined": Declined, "refused": Refused, "expired": Expired}
 
 

@@ -9,6 +9,7 @@ from ._engine import call
 from .chain_spec import ChainSpec, Rules
 from .codes import Code
 from .keys import SecretKey
+from .terms import Terms
 
 ID_BYTES = 16
 _KEY_BYTES = 32
@@ -25,20 +26,34 @@ class NewAccount:
         _fix_bytes(self, "public_key", _KEY_BYTES)
 
 
-Payee = int | NewAccount
+Payee = int | NewAccount | Terms
+
+
+def with_reference(payee: Payee, reference: bytes) -> Payee:
+    """A note of up to 32 bytes, which stays in the ledger for ever."""
+    return _payee_from_json(call("annotate", to=payee_to_json(payee), reference=reference.hex()))
+
+
+def with_key(payee: Payee, public_key: bytes) -> Payee:
+    """A sender whose key has been replaced must name its key in all that it signs."""
+    return _payee_from_json(call("annotate", to=payee_to_json(payee), key=public_key.hex()))
 
 
 def payee_to_json(payee: Payee) -> object:
-    return payee if isinstance(payee, int) else {"new": payee.public_key.hex()}
+    if isinstance(payee, int):
+        return payee
+    return payee.to_json() if isinstance(payee, Terms) else {"new": payee.public_key.hex()}
 
 
 def _payee_from_json(payee: Any) -> Payee:
-    return payee if isinstance(payee, int) else NewAccount(bytes.fromhex(payee["new"]))
+    if isinstance(payee, int):
+        return payee
+    return NewAccount(bytes.fromhex(payee["new"])) if "new" in payee else Terms.of(**payee)
 
 
 def check_terms(sender: int, payee: Payee, amount: int) -> None:
     check_number("sender", sender, 32)
-    if not isinstance(payee, NewAccount):
+    if not isinstance(payee, (NewAccount, Terms)):
         check_number("payee", payee, 32)
     check_number("amount", amount, 64)
 
@@ -83,6 +98,10 @@ class Transfer:
     def sign(self, spec: ChainSpec, key: SecretKey) -> "SignedTransfer":
         signed = call("sign", spec.native, transfer=self.to_json(), key=key._seed)
         return SignedTransfer(self, bytes.fromhex(signed["signature"]))
+
+    def cancel(self, spec: ChainSpec) -> "Transfer":
+        """For its sender to sign. The ledger takes only one of the two."""
+        return Transfer.from_json(call("cancel", spec.native, transfer=self.to_json()))
 
     def fee(self, rules: Rules) -> int:
         return int(call("fee", transfer=self.to_json(), rules=rules.to_json()))
@@ -130,6 +149,10 @@ class SignedTransfer:
 
     def __post_init__(self) -> None:
         _fix_bytes(self, "signature", _SIGNATURE_BYTES)
+
+    def decline(self, spec: ChainSpec) -> Transfer:
+        """The cancel of a payment or a hold, for its payee to sign."""
+        return Transfer.from_json(call("decline", spec.native, transfer=self.to_json()))
 
     def encode(self) -> bytes:
         return self.transfer.encode() + self.signature

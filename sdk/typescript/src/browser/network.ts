@@ -7,9 +7,9 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { randomHex, type SecretKey } from "../keys.js";
 import {
   type Hex,
+  type Payment,
   type Position,
   type SignedTransfer,
-  type Terms,
   TollwayError,
   type Transfer,
 } from "../types.js";
@@ -73,7 +73,7 @@ export class Network {
   }
 
   /** With a random id. If fees have risen since genesis, replace its `feeLimit`. */
-  newTransfer({ from, to, amount }: Terms): Transfer {
+  newTransfer({ from, to, amount }: Payment): Transfer {
     const { fee, opening_fee, lifetime_max_ms } = this.genesis.rules;
     const feeLimit = BigInt(typeof to === "number" ? fee : opening_fee);
     const expiresAt = Date.now() + Math.floor(Number(lifetime_max_ms) / 2);

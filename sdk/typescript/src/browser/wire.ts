@@ -25,6 +25,9 @@ export function whole(value: number | bigint | string, bytes: number): Uint8Arra
 }
 
 export function encodeTransfer({ from, to, amount, feeLimit, id, expiresAt }: Transfer) {
+  if (typeof to !== "number" && !("new" in to)) {
+    throw new TollwayError("value", "in a browser, only a plain payment or opening can be made");
+  }
   const payee =
     typeof to === "number" ? [whole(0, 1), whole(to, 4)] : [whole(1, 1), hexToBytes(to.new)];
   const money = [whole(amount, 8), whole(feeLimit, 8)];

@@ -1,0 +1,116 @@
+"""Splits, holds, lost cards, cancels and taps."""
+
+import asyncio
+
+import pytest
+from conftest import BALANCE, PAUPER
+from test_examples import final_balance
+from test_orders import ago
+
+from tollway import (
+    Cancelled,
+    Certified,
+    Client,
+    Code,
+    Declined,
+    Duplicate,
+    Folder,
+    Order,
+    Paid,
+    SecretKey,
+    Tap,
+    Terms,
+    Transfer,
+    with_key,
+    with_reference,
+)
+from tollway.transfer import Payee
+
+pytestmark = pytest.mark.anyio
+
+
+async def paid(client: Client, key: SecretKey, sender: int, payee: Payee, amount: int = 0) -> Paid:
+    outcome = await client.pay(repr(payee), ago(0), sender, payee, amount, key)
+    assert isinstance(outcome, Paid) and outcome.signed.transfer.payee == payee
+    return outcome
+
+
+async def test_a_split_a_hold_and_a_tap_are_paid_by_order(folder: Folder) -> None:
+    card, gate, other = 4730, 4731, 4732
+    card_key, gate_key = map(folder.test_key, (card, gate))
+    split = with_reference(Terms.split([(gate, 200), (other, 50)]), b"trip-7")
+    tap = Tap(card, gate, 15, counter=1, valid_until=ago(-3600)).sign(folder.spec, card_key)
+    assert [tap.is_signed_by(folder.spec, it.public) for it in (card_key, gate_key)] == [
+        True,
+        False,
+    ]
+    async with folder.client() as client:
+        hold, *_ = await asyncio.gather(
+            paid(client, card_key, card, Terms.hold(gate, 3600), 900),
+            paid(client, card_key, card, split, 250),
+            paid(client, gate_key, gate, tap.present(), 15),
+        )
+        [held] = (await client.balance(card, hold.position.height)).profile["holds"]
+        last = await paid(client, gate_key, gate, Terms.capture(card, hold.position), 340)
+        while (statement := await client.statement(card)).last_height < last.position.height:
+            await asyncio.sleep(0.05)
+    assert held["amount"] == "900"
+    assert {(line.kind, line.change, line.reference) for line in statement.lines} == {
+        ("split", -251, b"trip-7"),
+        ("hold", -1, b""),
+        ("tap", -15, b""),
+        ("capture", -340, b""),
+    }
+
+
+async def test_a_lost_card_is_frozen_and_gets_a_new_key(folder: Folder) -> None:
+    issuer, issuer_key, lost, new = (
+        4733,
+        folder.test_key(4733),
+        SecretKey.generate(),
+        SecretKey.generate(),
+    )
+    async with folder.client() as client:
+        opening = await paid(client, issuer_key, issuer, Terms.open(lost.public, issuer), 500)
+        card = (await client.receipt(opening.signed)).opened
+        assert card is not None
+        await client.receipt((await paid(client, issuer_key, issuer, Terms.freeze(card))).signed)
+        theft = client.pay_each([(Order("theft", ago(0), card, 1, 5), lost)])
+        assert await anext(theft) == (0, Declined(Code.FROZEN))
+        await theft.aclose()
+        await paid(client, issuer_key, issuer, Terms.replace_key(card, new.public))
+        await paid(client, new, card, with_key(issuer, new.public), 99)
+    assert await final_balance(folder, card) == 400
+
+
+async def test_a_declined_order_is_cancelled_for_good_and_a_paid_one_is_not(folder: Folder) -> None:
+    rider, till, placed_at = 4734, 4735, ago(0)
+    key, till_key, paupers_key = map(folder.test_key, (rider, till, PAUPER))
+    async with folder.client() as client:
+        outcomes = await asyncio.gather(
+            client.pay("dear", placed_at, rider, till, 2 * BALANCE, key, or_cancel=True),
+            client.pay("empty", placed_at, PAUPER, till, 5, paupers_key, or_cancel=till_key),
+            client.cancel(Order("unsent", placed_at - 65_000, rider, till, 5), key),
+            client.pay("fair", placed_at, rider, till, 5, key, or_cancel=True),
+        )
+        again = await asyncio.gather(
+            client.pay("dear", placed_at, rider, till, 5, key),
+            client.pay("empty", placed_at, PAUPER, till, 5, paupers_key),
+            client.pay("unsent", placed_at - 65_000, rider, till, 5, key),
+            client.cancel(Order("fair", placed_at, rider, till, 5), key),
+        )
+    assert list(map(type, outcomes)) == list(map(type, again)) == [Cancelled] * 3 + [Paid]
+    assert await final_balance(folder, till) == BALANCE + 5 - 1
+
+
+async def test_a_signed_transfer_is_cancelled_by_its_sender_or_its_payee(folder: Folder) -> None:
+    spec, (key, payees_key) = folder.spec, map(folder.test_key, (4736, 4737))
+    fares = [Transfer.new(spec, 4736, 4737, 5).sign(spec, key) for _ in range(2)]
+    cancels = [
+        fares[0].transfer.cancel(spec).sign(spec, key),
+        fares[1].decline(spec).sign(spec, payees_key),
+    ]
+    async with folder.client() as client:
+        assert all(isinstance(outcome, Certified) for outcome in await client.deliver(cancels))
+        outcomes = await client.deliver(fares)
+    assert [outcome.holder for outcome in outcomes if isinstance(outcome, Duplicate)] == cancels
