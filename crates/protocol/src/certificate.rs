@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    ChainSpec, EngineFinalization, Entry, Hash, Header, Position, SignedTransfer, encode,
+    ChainSpec, Entry, Hash, Header, Position, SignedTransfer, encode,
     merkle::{Paths, root_from},
 };
 
@@ -46,11 +46,6 @@ impl Finality {
     /// The header that the finalization itself names.
     pub fn finalized_header(&self) -> &Header {
         self.descendants.last().unwrap_or(&self.header)
-    }
-
-    /// The finalization as the engine has it. Its signature is not checked.
-    pub fn decode_finalization(&self, spec: &ChainSpec) -> Result<EngineFinalization, ProofError> {
-        spec.epoch_at(self.finalized_header().height).decode_finalization(&self.finalization)
     }
 
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {

@@ -1,33 +1,21 @@
 //! An epoch: a run of heights with one set of rules and validators.
 
+#[cfg(feature = "engine")]
+pub mod engine;
+mod votes;
+
 use std::{
     collections::VecDeque,
     sync::{Arc, Mutex, OnceLock},
 };
 
-use commonware_codec::{Decode, Encode};
-use commonware_consensus::{
-    simplex::{self, scheme::bls12381_multisig},
-    types::{self, Round, View},
-};
-use commonware_cryptography::{
-    bls12381::primitives::{group::G2, variant::MinSig},
-    certificate::{Scheme, Verifier},
-    ed25519, sha256,
-};
-use commonware_parallel::Sequential;
-use commonware_utils::{Participant, ordered::BiMap};
+use commonware_cryptography::{bls12381::primitives::group::G2, ed25519};
+use commonware_utils::ordered::BiMap;
 
 use crate::{
     Boundary, Edit, EpochMark, Finality, Finalization, GenesisError, Hash, Height, ProofError,
-    PublicKey, Rules, Validator, ValidatorIndex, ValidatorSecret,
+    PublicKey, Rules, Validator, ValidatorIndex,
 };
-
-/// How the consensus engine signs and checks votes: BLS multisignatures.
-pub type VoteScheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
-
-/// A [`Finalization`], decoded.
-pub type EngineFinalization = simplex::types::Finalization<VoteScheme, sha256::Digest>;
 
 /// Every node assembles its own finalization of a block, but one proves it as well as another. So
 /// a block that was proved once is remembered, and a client pays for one pairing a block.
@@ -54,7 +42,8 @@ struct Committee {
     validators: Vec<Validator>,
     vote_namespace: Vec<u8>,
     vote_keys: BiMap<ed25519::PublicKey, G2>,
-    verifier: VoteScheme,
+    #[cfg(feature = "engine")]
+    verifier: engine::VoteScheme,
     proved: Mutex<VecDeque<(Hash, Finalization)>>,
 }
 
@@ -81,7 +70,8 @@ impl Committee {
             number: 0,
             validator_numbers: (0..validators.len() as u16).collect(),
             next_validator_number: validators.len() as u16,
-            verifier: VoteScheme::verifier(&vote_namespace, vote_keys.clone()),
+            #[cfg(feature = "engine")]
+            verifier: engine::VoteScheme::verifier(&vote_namespace, vote_keys.clone()),
             validators,
             vote_namespace,
             vote_keys,
@@ -227,12 +217,6 @@ impl Epoch {
         Some(ValidatorIndex(number as u16))
     }
 
-    /// The validator that the engine calls `participant`. The engine numbers them by key.
-    pub fn voter(&self, participant: Participant) -> Option<ValidatorIndex> {
-        let key = self.committee.verifier.participants().get(usize::from(participant))?;
-        self.index_of(&PublicKey(key.as_ref().try_into().ok()?))
-    }
-
     /// f: how many validators may be faulty at once.
     pub fn faults(&self) -> usize {
         (self.validators().len() - 1) / 3
@@ -243,46 +227,12 @@ impl Epoch {
         self.validators().len() - self.faults()
     }
 
-    /// The engine's name for a view. Views count on from one committee to the next.
-    pub fn round(&self, view: u64) -> Round {
-        Round::new(types::Epoch::new(self.committee()), View::new(view))
-    }
-
-    pub fn vote_verifier(&self) -> &VoteScheme {
-        &self.committee.verifier
-    }
-
-    /// `None` if the secret is not a validator's.
-    pub fn vote_signer(&self, secret: &ValidatorSecret) -> Option<VoteScheme> {
-        VoteScheme::signer(
-            &self.committee.vote_namespace,
-            self.committee.vote_keys.clone(),
-            secret.vote_key.clone(),
-        )
-    }
-
-    /// Decodes a finalization without checking its signature.
-    pub fn decode_finalization(
-        &self,
-        finalization: &Finalization,
-    ) -> Result<EngineFinalization, ProofError> {
-        let limits = self.committee.verifier.certificate_codec_config();
-        let decoded = EngineFinalization::decode_cfg(finalization.0.clone(), &limits).ok();
-        decoded
-            .filter(|it| it.proposal.round.epoch().get() == self.committee())
-            .ok_or(ProofError::Finalization)
-    }
-
     /// The hash of the header that a quorum finalized.
     pub fn finalized(&self, finalization: &Finalization) -> Result<Hash, ProofError> {
         if let Some((hash, _)) = self.proved().iter().rfind(|(_, known)| known == finalization) {
             return Ok(*hash);
         }
-        let decoded = self.decode_finalization(finalization)?;
-        if !decoded.verify(&mut rand::rng(), &self.committee.verifier, &Sequential) {
-            return Err(ProofError::Finalization);
-        }
-        let hash = decoded.proposal.payload.into();
+        let hash = self.check_votes(finalization).ok_or(ProofError::Finalization)?;
         let mut proved = self.proved();
         if proved.len() == REMEMBERED_BLOCKS {
             proved.pop_front();
@@ -310,11 +260,5 @@ impl Drop for Epoch {
         while let Some(mut next) = self.next.take().and_then(Arc::into_inner) {
             self.next = std::mem::take(&mut next.next);
         }
-    }
-}
-
-impl From<&EngineFinalization> for Finalization {
-    fn from(finalization: &EngineFinalization) -> Self {
-        Self(finalization.encode())
     }
 }

@@ -43,7 +43,9 @@ pub use certificate::{Certificate, Finality, Finalization, Inclusion, ProofError
 pub use chain_spec::ChainSpec;
 pub use change::{Appointment, Approval, Change, ChangeError, Edit, Joiner, Limits, SignedChange};
 pub use code::Code;
-pub use epoch::{EngineFinalization, Epoch, VoteScheme};
+pub use epoch::Epoch;
+#[cfg(feature = "engine")]
+pub use epoch::engine::{EngineFinalization, VoteScheme};
 pub use freshness::{FreshnessProof, Nonce, SignedHeight, Survey};
 pub use genesis::{Genesis, GenesisError};
 pub use hash::Hash;
