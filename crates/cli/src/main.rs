@@ -1,5 +1,6 @@
 //! The `tollway` program.
 
+mod audit;
 mod burn;
 mod change;
 mod conviction;
@@ -49,6 +50,8 @@ enum Command {
     Devnet(devnet::Options),
     #[command(flatten)]
     Payments(payments::Command),
+    #[command(flatten)]
+    Audit(audit::Command),
     /// Write a test network: genesis, and a folder for each node.
     Init {
         /// The folder to write.
@@ -92,6 +95,7 @@ impl Command {
         match self {
             Self::Devnet(options) => devnet::run(options, output),
             Self::Payments(command) => payments::run(command, output),
+            Self::Audit(command) => audit::run(command, output),
             Self::Init { dir, options } => output.print(&init::run(&dir, &options)?),
             Self::Keygen(options) => output.print(&ceremony::keygen(options)?),
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),

@@ -271,14 +271,33 @@ impl Node {
     ) -> Result<api::TransferReport, Error> {
         let path = format!("transfers/{from}/{id}");
         let request = Read { header, ..Read::short(&path, api::TransferQuery { expires_at }) };
-        let mut report: api::TransferReport = self.json(request).await?;
+        let report: api::TransferReport = self.json(request).await?;
         let signed = report.transfer.map(SignedTransfer::from);
         let is_it = |SignedTransfer { transfer, .. }| {
             (transfer.from, transfer.id) == (from, id)
                 && expires_at.is_none_or(|meant| meant == transfer.expires_at)
         };
         require(signed.is_none_or(is_it), "it is about another transfer")?;
+        self.verify_report(report).await
+    }
 
+    /// The transfer behind a line of the account's statement, verified as in [`Self::transfer`].
+    pub async fn statement_line(
+        &self,
+        account: AccountId,
+        position: Position,
+    ) -> Result<api::TransferReport, Error> {
+        let path = format!("accounts/{account}/statement/{}/{}", position.height, position.index);
+        let report: api::TransferReport = self.json(Read::short(&path, NO_QUERY)).await?;
+        require(report.position == Some(position), "it is about another position")?;
+        self.verify_report(report).await
+    }
+
+    async fn verify_report(
+        &self,
+        mut report: api::TransferReport,
+    ) -> Result<api::TransferReport, Error> {
+        let signed = report.transfer.map(SignedTransfer::from);
         let find = |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
         let mut position = None;
         if let Some(Hex(certificate)) = &mut report.certificate {

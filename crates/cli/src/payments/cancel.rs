@@ -48,9 +48,11 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
         record.certificate = Some(Hex(certificate.clone()));
         let Position { height, index } = position;
         let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.transfer.id));
+        let dated = record.dated();
         let warn = |error| note(format_args!("warning: the certificate is not saved: {error:#}"));
         let file = record.create_or_read(&file, spec).map(|_| file).map_err(warn).ok();
-        let paid = Paid { transfer: holder.into(), position, opened: None, file, resumed: false };
+        let paid =
+            Paid { dated, transfer: holder.into(), position, opened: None, file, resumed: false };
         if !holder.transfer.is_cancel() {
             return Err(anyhow!("it is too late. {paid}").context(Exit::Duplicate));
         }

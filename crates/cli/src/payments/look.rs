@@ -12,7 +12,7 @@ use tollway_protocol::{
 };
 
 use super::{Connection, describe::describe};
-use crate::{credentials, exit::Exit};
+use crate::{audit, credentials, exit::Exit};
 
 #[derive(Args)]
 pub struct BalanceOptions {
@@ -36,7 +36,7 @@ pub struct TransferOptions {
     from: AccountId,
     /// Its id, as `pay` shows it.
     id: TransferId,
-    /// Its expiry in milliseconds since 1970, without which only a recent transfer is found.
+    /// Its expiry in milliseconds since 1970, without which only a follower finds an old transfer.
     #[arg(long, value_name = "MS")]
     expires_at: Option<Timestamp>,
     /// The sender's secret key, for a private network.
@@ -101,10 +101,16 @@ pub async fn transfer(options: TransferOptions) -> Result<Report> {
     let TransferOptions { from, id, expires_at, key, connection } = options;
     let client = connection.client_as(key.as_deref())?;
     let report = client.transfer(from, id, expires_at, *connection.timeout).await;
-    Ok(Report(report.map_err(explain)?))
+    let report = report.map_err(explain)?;
+    if (report.status, expires_at) == (Stage::Unknown, None)
+        && let Some(old) = audit::find(&client, from, id, *connection.timeout).await
+    {
+        return Ok(Report(old));
+    }
+    Ok(Report(report))
 }
 
-fn explain(error: Error) -> anyhow::Error {
+pub fn explain(error: Error) -> anyhow::Error {
     match error.code() {
         Some(code) if code.denies_access() => {
             credentials::advise(error.into(), "--key and --credential")

@@ -5,10 +5,10 @@ mod cancel;
 mod describe;
 pub mod ended;
 mod fares;
-mod look;
+pub mod look;
 mod order;
-mod pay;
-mod record;
+pub mod pay;
+pub mod record;
 mod signing;
 mod tap;
 mod unfinished;
@@ -30,7 +30,7 @@ use tollway_node::{
 use tollway_protocol::{AccountId, Action, Amount, ChainSpec, Leg, PublicKey, SecretKey};
 
 use crate::{
-    conviction,
+    audit, conviction,
     credentials::CredentialOption,
     output::{Output, note},
     state_proof::Proof,
@@ -150,7 +150,7 @@ fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
     } else if !has_transfer && let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
         output.print(&proof.verify(&file, spec)?)
     } else {
-        output.print(&pay::verify(file, spec)?)
+        output.print(&audit::verify(file, spec)?)
     }
 }
 
@@ -228,7 +228,7 @@ impl Connection {
     }
 
     /// `key` is the file of an owner's key, which is used in place of any credential.
-    fn client_as(&self, key: Option<&Path>) -> Result<Client> {
+    pub fn client_as(&self, key: Option<&Path>) -> Result<Client> {
         let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
         let spec = self.trust.spec()?.into();
         let nodes = match (self.nodes.is_empty(), self.trust.folder()) {

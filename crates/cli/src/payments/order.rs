@@ -88,7 +88,7 @@ async fn conclude(client: &Client, payment: Payment, options: &Options) -> Resul
         let receipt = client.receipt(&signed, *options.connection.timeout).await;
         record.set_opened(receipt.context(advice).context(Exit::Unknown)?.opened);
     }
-    let opened = record.opened();
+    let (opened, dated) = (record.opened(), record.dated());
     let file = options.save.clone().unwrap_or_else(|| options.default_file(signed.transfer.id));
     let file = match save(record, &file, client.spec()) {
         Ok(file) => Some(file),
@@ -98,7 +98,7 @@ async fn conclude(client: &Client, payment: Payment, options: &Options) -> Resul
             None
         }
     };
-    Ok(Paid { transfer: signed.into(), position, opened, file, resumed: false })
+    Ok(Paid { transfer: signed.into(), position, dated, opened, file, resumed: false })
 }
 
 fn save(record: Record, file: &Path, spec: &ChainSpec) -> Result<PathBuf> {

@@ -29,6 +29,7 @@ use super::{
     unfinished::Claim,
 };
 use crate::{
+    audit::Dated,
     exit::Exit,
     output::{Output, note},
     setup::accounts::Accounts,
@@ -147,6 +148,8 @@ pub struct Paid {
     #[serde(flatten)]
     pub transfer: api::Transfer,
     pub position: Position,
+    #[serde(flatten)]
+    pub dated: Option<Dated>,
     /// Known only with a network, since the certificate comes before execution.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub opened: Option<AccountId>,
@@ -314,6 +317,7 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid {
+        dated: record.dated(),
         transfer: signed[0].into(),
         position,
         opened: record.opened(),
@@ -343,6 +347,7 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     let position =
         position.context("the file has no certificate yet: `resolve` it").context(Exit::Unknown)?;
     Ok(Paid {
+        dated: record.dated(),
         transfer: record.signed().into(),
         position,
         opened: None,
@@ -426,6 +431,7 @@ async fn finish(
         file = record.update(&file).context(Exit::Unknown)?;
     }
     Ok(Paid {
+        dated: record.dated(),
         transfer: signed.into(),
         position,
         opened: record.opened(),
@@ -441,9 +447,10 @@ fn duplicate(file: &Path, holder: &Holder, spec: &ChainSpec) -> anyhow::Error {
     let (transfer, position) = (holder.signed.into(), holder.position);
     let Position { height, index } = position;
     let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.signed.transfer.id));
+    let dated = record.dated();
     let unsaved = record.create_or_read(&file, spec).err();
     let unsaved = unsaved.map(|error| format!("\nThe certificate is not saved: {error:#}"));
-    let paid = Paid { transfer, position, opened: None, file: Some(file), resumed: false };
+    let paid = Paid { transfer, position, dated, opened: None, file: Some(file), resumed: false };
     anyhow!("do not sign it anew. {paid}{}", unsaved.unwrap_or_default()).context(Exit::Duplicate)
 }
 

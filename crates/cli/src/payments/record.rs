@@ -20,7 +20,7 @@ use tollway_protocol::{
     api::{self, Hex},
 };
 
-use crate::exit::Exit;
+use crate::{audit::Dated, exit::Exit};
 
 /// How long to wait for another run that is writing the same file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -81,6 +81,11 @@ impl Record {
 
     pub fn signed(&self) -> SignedTransfer {
         self.transfer.into()
+    }
+
+    /// The time of the block in its certificate, which [`Self::position`] verifies.
+    pub fn dated(&self) -> Option<Dated> {
+        self.certificate.as_ref().map(|Hex(it)| it.inclusion.finality.header.time.into())
     }
 
     pub fn signer(&self) -> Option<PublicKey> {

@@ -1,5 +1,6 @@
 //! The `tollway` program as its users meet it: real processes, sockets and files.
 
+mod audit;
 mod bad_sectors;
 mod bulk;
 mod ceremony;

@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Deserializer, de::Error};
-use tollway_protocol::{ChainSpec, Height, PublicKey};
+use tollway_protocol::{AccountId, ChainSpec, Height, PublicKey};
 
 use super::{
     Access, Address, Retention,
@@ -75,7 +75,7 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct History {
     /// How long whole blocks are kept. Beyond that a validator keeps only its share, which is 1 / (f + 1) of
@@ -93,6 +93,10 @@ pub struct History {
     /// validator's votes. Turn it on for a follower, as `init` and `join` do.
     /// See `journal/statements-and-feed.md`.
     pub statements: bool,
+    /// The only accounts that have statements. Theirs outlast the `retention`, so years fit on one disk. It
+    /// is off because a follower then serves no other account. List the accounts that are audited.
+    /// See `journal/audits.md`.
+    pub statement_accounts: Option<BTreeSet<AccountId>>,
 }
 
 impl History {
@@ -109,6 +113,7 @@ impl Default for History {
             first_height: Height(1),
             snapshot_interval: Duration::from_secs(16).into(),
             statements: false,
+            statement_accounts: None,
         }
     }
 }
@@ -193,6 +198,10 @@ impl Config {
             !(self.history.statements && in_genesis(me)),
             "`history.statements` is for followers"
         );
+        ensure!(
+            self.history.statements || self.history.statement_accounts.is_none(),
+            "`history.statement_accounts` needs `history.statements = true`"
+        );
         ensure!(self.listen != self.api.listen, "`listen` and `api.listen` are the same");
         ensure!(!self.history.snapshot_interval.is_zero(), "`history.snapshot_interval` is zero");
         Ok(())
@@ -232,6 +241,12 @@ impl fmt::Display for Config {
             }
             None => r#"# choice = { number = 1, height = 1234, hash = "9f86…" }"#.into(),
         };
+        let statement_accounts = match &self.history.statement_accounts {
+            Some(listed) => {
+                format!("statement_accounts = {:?}", Vec::from_iter(listed.iter().map(|it| it.0)))
+            }
+            None => "# statement_accounts = [0, 17]".into(),
+        };
         let validators = self.validators.iter().map(|Peer { identity, address }| {
             format!("[[validators]]\nidentity = \"{identity}\"\naddress = \"{address}\"\n\n")
         });
@@ -257,6 +272,7 @@ impl fmt::Display for Config {
             first_height = self.history.first_height,
             snapshot_interval = self.history.snapshot_interval,
             statements = self.history.statements,
+            statement_accounts = statement_accounts,
             validators = validators.collect::<String>(),
             followers = followers.collect::<String>(),
         )

@@ -189,7 +189,7 @@ setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, So
             let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());
             let browser_origins = config.access.browser_origins.iter().map(Origin::to_string);
             let server = server.with_policy(policy).with_browser_origins(browser_origins.collect());
-            let router = with_statements(server.router(), gateway.clone(), statements);
+            let router = with_statements(server.router(), gateway.clone(), statements, &config.history);
             let router = wrap_router(router, &node);
             let connections = resources.connections();
             tracing::info!(version = crate::VERSION, %network, %identity, api = %config.api.listen, threads, connections, "started");
@@ -254,9 +254,15 @@ fn clients_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
 }
 
 /// Adds statements to the API, if there is a folder to keep them in.
-fn with_statements(router: Router, gateway: Gateway, statements: Option<PathBuf>) -> Router {
+fn with_statements(
+    router: Router,
+    gateway: Gateway,
+    statements: Option<PathBuf>,
+    history: &History,
+) -> Router {
+    let listed = history.statement_accounts.clone();
     match statements {
-        Some(folder) => router.layer(Extension(Statements::start(gateway, folder))),
+        Some(folder) => router.layer(Extension(Statements::start(gateway, folder, listed))),
         None => router,
     }
 }

@@ -27,8 +27,8 @@ use tollway_core::mempool::BlockTimes;
 pub use tollway_core::{Caller, Source, access::Privacy};
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Nonce, PublicKey, SignedTransfer, Timestamp, Transfer,
-    TransferId, api,
+    AccountId, Block, Code, Height, Nonce, Position, PublicKey, SignedTransfer, Timestamp,
+    Transfer, TransferId, api,
 };
 
 pub use self::{events::Events, quota::Holder, rejection::Rejection};
@@ -118,6 +118,10 @@ impl Gateway {
     ) -> Result<api::TransferReport, Rejection> {
         let pending = self.mempool.get(from, id);
         self.hinted(receipts::report(&self.history, (from, id), expires_at, pending).await)
+    }
+
+    pub async fn transfer_at(&self, position: Position) -> Result<api::TransferReport, Rejection> {
+        self.hinted(receipts::report_at(&self.history, position).await)
     }
 
     /// The report on exactly these bytes, for someone who may know of no other transfer.

@@ -67,6 +67,14 @@ pub async fn report(
     }
 }
 
+/// The report on the transfer at a position of an executed block.
+pub async fn report_at(history: &History, position: Position) -> Result<TransferReport, Rejection> {
+    if position.index >= history.finality(position.height).await?.header.transfers {
+        return Err(Rejection::because(Code::NotFound, "a block's fees are no one transfer"));
+    }
+    report_ordered(history, position, &*tips::current(&history.node)?).await
+}
+
 async fn report_ordered(
     history: &History,
     position: Position,

@@ -106,6 +106,11 @@ impl Retention {
         unexpired.unwrap_or_default().max(self.first_height)
     }
 
+    /// The blocks below this one were given up.
+    pub fn first_height(&self) -> Height {
+        self.first_height
+    }
+
     /// The lowest block that the node fetches if a peer has it. A validator does so even below its
     /// `first_height`, or wiping validators one by one would lose the blocks that are left there.
     pub fn first_wanted(&self) -> Height {

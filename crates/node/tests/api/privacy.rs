@@ -129,7 +129,7 @@ fn every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so() {
             let Some(read) = methods.get("get") else { continue };
             let is_public = PUBLIC_PATHS.contains(&template.as_str());
             assert_eq!(read["security"].is_null(), is_public, "{template}");
-            let path = ["{height}", "{number}", "{from}"]
+            let path = ["{height}", "{index}", "{number}", "{from}"]
                 .iter()
                 .fold(template.replace("{id}", &"0".repeat(32)), |path, it| path.replace(it, "1"))
                 .replace("freshness", &format!("freshness?nonce={}", "0".repeat(32)))

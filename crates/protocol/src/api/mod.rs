@@ -14,6 +14,7 @@
 //! | `GET /v1/entries?`[`EntriesQuery`] | [`Entries`] |
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
 //! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |
+//! | `GET /v1/accounts/{number}/statement/{height}/{index}` | [`TransferReport`], from a follower |
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
 //! | `GET /v1/activity` | [`Activity`] |
 //! | `GET /v1/status` | [`Status`], always |

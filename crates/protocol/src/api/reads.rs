@@ -17,7 +17,8 @@ pub const PAGE_TRANSFERS_MAX: u32 = 1000;
 #[serde(deny_unknown_fields)]
 pub struct TransferQuery {
     /// The transfer's exact expiry, which says where in history to look. Without it, only a transfer
-    /// that is unexpired, or was ordered within the longest lifetime, is found.
+    /// that is unexpired, or was ordered within the longest lifetime, is found, unless the node is a follower
+    /// whose statements have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<Timestamp>,
 }

@@ -16,11 +16,11 @@ use futures::stream::iter;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tollway_protocol::{
-    AccountId, Code, Height,
+    AccountId, Code, Height, Position,
     access::Scope,
     api::{
         Block, BlockTransfers, Entries, EntriesQuery, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX,
-        Page, Statement, StatementQuery,
+        Page, Statement, StatementQuery, TransferReport,
     },
     encode, stream,
 };
@@ -195,8 +195,34 @@ pub(super) async fn statement(
     Parameters(query): Parameters<StatementQuery>,
 ) -> Result<Json<Statement>, Rejection> {
     reader.require_account(&api.gateway, account).await?;
-    let elsewhere = || Rejection::because(Code::NotFound, "ask a follower that keeps statements");
     statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await.map(Json)
+}
+
+/// The transfer behind one line of a statement, with its certificate and receipt
+///
+/// It is for whoever may read the statement, so a payee can prove what it was paid.
+#[utoipa::path(
+    get, path = "/v1/accounts/{number}/statement/{height}/{index}",
+    params(("number" = u32, Path), ("height" = u64, Path), ("index" = u32, Path)),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The transfer", body = TransferReport), Problems),
+)]
+pub(super) async fn statement_line(
+    State(api): State<Api>,
+    reader: Reader,
+    statements: Option<Extension<Statements>>,
+    Segments((account, height, index)): Segments<(AccountId, Height, u32)>,
+    _: NoParameters,
+) -> Result<Json<TransferReport>, Rejection> {
+    reader.require_account(&api.gateway, account).await?;
+    let (statements, position) = (statements.ok_or_else(elsewhere)?, Position { height, index });
+    api.gateway.await_commit(height).await?;
+    statements.require_line(&api.gateway, account, position).await?;
+    api.gateway.transfer_at(position).await.map(Json)
+}
+
+fn elsewhere() -> Rejection {
+    Rejection::because(Code::NotFound, "ask a follower that keeps statements")
 }
 
 #[cfg(test)]

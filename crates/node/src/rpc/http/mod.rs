@@ -69,6 +69,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
         .routes(routes!(blocks::statement))
+        .routes(routes!(blocks::statement_line))
         .routes(routes!(epochs::epochs))
         .routes(routes!(epochs::change))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
     extract::State,
     http::{HeaderMap, header::CONTENT_TYPE},
@@ -15,7 +15,7 @@ use tollway_protocol::{
     access::Scope,
     api::{
         Account, AccountQuery, Activity, AttestationQuery, AttestedAccount, Balances,
-        BalancesQuery, Freshness, FreshnessQuery, Status, TransferQuery, TransferReport,
+        BalancesQuery, Freshness, FreshnessQuery, Stage, Status, TransferQuery, TransferReport,
     },
     encode, stream,
 };
@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     limits::DOWNLOAD_PIECE_BALANCES,
-    rpc::{Gateway, Holder, Rejection},
+    rpc::{Gateway, Holder, Rejection, statements::Statements},
 };
 
 /// An account's balance, and what it can spend now
@@ -123,6 +123,7 @@ pub(super) async fn freshness(
 pub(super) async fn transfer(
     State(api): State<Api>,
     reader: Result<Reader, Rejection>,
+    statements: Option<Extension<Statements>>,
     headers: HeaderMap,
     Segments((from, id)): Segments<(AccountId, TransferId)>,
     Parameters(query): Parameters<TransferQuery>,
@@ -137,7 +138,14 @@ pub(super) async fn transfer(
         return api.gateway.shown_transfer(signed).await.map(Json);
     }
     reader?.require_account(&api.gateway, from).await?;
-    api.gateway.transfer(from, id, query.expires_at).await.map(Json)
+    let report = api.gateway.transfer(from, id, query.expires_at).await?;
+    if (report.status, query.expires_at) == (Stage::Unknown, None)
+        && let Some(statements) = statements
+        && let Some(position) = statements.find(&api.gateway, from, id).await?
+    {
+        return api.gateway.transfer_at(position).await.map(Json);
+    }
+    Ok(Json(report))
 }
 
 /// Every balance after one executed block

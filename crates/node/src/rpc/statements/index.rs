@@ -1,12 +1,13 @@
-//! Statement lines in an LSM tree, sorted by account and then by position.
+//! Statement lines in an LSM tree, sorted by account and then by position. The same tree finds a
+//! transfer by its sender and id.
 
-use std::{fs, io, ops::Bound, path::Path};
+use std::{collections::BTreeSet, fs, io, ops::Bound, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
 use rustix::io::Errno;
 use tollway_protocol::{
-    AccountId, Hash, Height, Position, Timestamp,
+    AccountId, Hash, Height, Position, Timestamp, TransferId,
     api::{Movement, STATEMENT_LINES_MAX, Statement, StatementLine, StatementQuery},
     decode, encode,
 };
@@ -21,11 +22,17 @@ const KEYSPACE: &str = "lines-2";
 /// write as its own lines, so that a write which is lost to damage is missed.
 const MARKS: AccountId = AccountId(u32::MAX);
 
+/// Nor has any account this number. The keys under it are each an id, a sender and a position.
+const IDS: AccountId = AccountId(u32::MAX - 1);
+
 /// Too short to be a line's. It is in the same tree and write as the lines, and so never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
 
 /// Nor is this a line's. It is written first, and so is never behind the lines.
 const NEWEST_KEY: [u8; 5] = [0xff; 5];
+
+/// The accounts whose lines and transfers are entered, or none for all.
+const ACCOUNTS_KEY: [u8; 6] = [0xff; 6];
 
 /// No index sees this many writes. The database panics when it runs out of numbers for them.
 const WRITES_MAX: u64 = 1 << 62;
@@ -117,6 +124,43 @@ impl Index {
         Ok(())
     }
 
+    /// Fails if blocks were entered without the lines of one of these accounts, or without their ids.
+    pub fn keep_only(&self, accounts: Option<&BTreeSet<AccountId>>) -> Result<()> {
+        let saved = self.lines.get(ACCOUNTS_KEY)?;
+        let has_all = match saved.map(|bytes| decode::<Option<BTreeSet<_>>>(&bytes)).transpose()? {
+            Some(Some(entered)) => accounts.is_some_and(|wanted| wanted.is_subset(&entered)),
+            Some(None) => true,
+            None => self.covered()?.top() == Height::GENESIS,
+        };
+        ensure!(has_all, "they are of fewer accounts, or an earlier release wrote them");
+        Ok(self.lines.insert(ACCOUNTS_KEY, encode(&accounts))?)
+    }
+
+    /// Call it before the block's lines are written.
+    pub fn note_ids(&self, ids: Vec<(AccountId, TransferId, Position)>) -> Result<()> {
+        let id_key = |(from, id, position)| [&id_prefix(id)[..], &key(from, position)].concat();
+        let mut keys = Vec::from_iter(ids.into_iter().map(id_key));
+        keys.sort_unstable();
+        let mut batch = self.database.batch();
+        keys.into_iter().for_each(|key| batch.insert(&self.lines, key, []));
+        Ok(batch.commit()?)
+    }
+
+    /// The last transfer with this sender and id.
+    pub fn find(&self, from: AccountId, id: TransferId) -> Result<Option<Position>> {
+        let prefix = [&id_prefix(id)[..], &from.0.to_be_bytes()].concat();
+        let last = self.lines.prefix(prefix).next_back().map(|row| row.key()).transpose()?;
+        Ok(last.and_then(|key| position(&key)))
+    }
+
+    /// `None` if the block is not covered.
+    pub fn has_line(&self, account: AccountId, position: Position) -> Result<Option<bool>> {
+        if !self.covered()?.contains(position.height) {
+            return Ok(None);
+        }
+        Ok(Some(account < IDS && self.lines.contains_key(key(account, position))?))
+    }
+
     /// Nothing is synced. What a power cut takes is written again from the blocks.
     pub fn write(
         &self,
@@ -183,7 +227,7 @@ impl Index {
         }
         let limit = query.limit.unwrap_or(STATEMENT_LINES_MAX).clamp(1, STATEMENT_LINES_MAX);
         let mut lines = Vec::new();
-        if oldest <= newest && account != MARKS {
+        if oldest <= newest && account < IDS {
             let mut rows = self.lines.range(key(account, oldest)..=key(account, newest));
             let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
             for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
@@ -237,8 +281,13 @@ fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
     (u128::from(account.0) << 96 | u128::from(height.0) << 32 | u128::from(index)).to_be_bytes()
 }
 
+/// What follows is the sender's key for the position.
+fn id_prefix(id: TransferId) -> Vec<u8> {
+    [&IDS.0.to_be_bytes()[..], &id.0].concat()
+}
+
 fn position(key: &[u8]) -> Option<Position> {
-    let key = u128::from_be_bytes(key.try_into().ok()?);
+    let key = u128::from_be_bytes(*key.last_chunk()?);
     Some(Position { height: Height((key >> 32) as u64), index: key as u32 })
 }
 
@@ -404,6 +453,43 @@ mod tests {
         let read = |query| statements.read(AccountId(2), query, extent).unwrap();
         assert_eq!(read(first).err(), Some(Hole::Pruned(Height(1)..=Height(2))));
         assert_eq!(read(StatementQuery::default()).unwrap().lines.len(), 2);
+    }
+
+    #[test]
+    fn the_last_use_of_an_id_is_found_until_it_is_swept_and_is_no_line_of_any_account() {
+        let folder = tempfile::tempdir().unwrap();
+        let (statements, id) = (filled(folder.path()), TransferId([0; 16]));
+        let at = |height| Position { height: Height(height), index: 1 };
+        let uses = [(1, 3), (1, 1), (2, 2)].map(|(from, height)| (AccountId(from), id, at(height)));
+        statements.note_ids(uses.into()).unwrap();
+        let found = || [1, 2, 3].map(|from| statements.find(AccountId(from), id).unwrap());
+        assert_eq!(found(), [Some(at(3)), Some(at(2)), None]);
+        assert_eq!(
+            statements.read(IDS, StatementQuery::default(), ALL).unwrap().unwrap().lines,
+            []
+        );
+        let mut sweep = Some(statements.forget(Height(3)).unwrap());
+        while let Some(rest) = sweep {
+            sweep = statements.sweep(rest).unwrap();
+        }
+        assert_eq!(found(), [Some(at(3)), None, None]);
+    }
+
+    #[test]
+    fn an_index_is_kept_only_if_it_has_every_account_that_is_wanted() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        assert!(filled(folders[0].path()).keep_only(None).is_err(), "it has no ids");
+        let statements = Index::open(folders[1].path()).unwrap();
+        for (accounts, is_kept) in [
+            (None, true),
+            (Some(vec![1, 2]), true),
+            (Some(vec![2]), true),
+            (Some(vec![1, 2]), false),
+            (None, false),
+        ] {
+            let accounts = accounts.map(|it| BTreeSet::from_iter(it.into_iter().map(AccountId)));
+            assert_eq!(statements.keep_only(accounts.as_ref()).is_ok(), is_kept, "{accounts:?}");
+        }
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! Account statements: an index of the block log by account, which only followers keep.
 //!
 //! It is derived, so it is never synced, and it is thrown away and written again if damaged. It may
-//! fall any distance behind execution, and nothing waits for it. Lines expire with their blocks.
+//! fall any distance behind execution, and nothing waits for it. Lines expire with their blocks, unless
+//! only listed accounts have any: those are kept for good, and entered from shares if need be.
 
 #![allow(clippy::disallowed_methods, reason = "only a real process keeps statements")]
 
@@ -10,7 +11,9 @@ mod index;
 mod terms;
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -20,7 +23,7 @@ use anyhow::{Result, anyhow, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::task::spawn_blocking;
 use tollway_protocol::{
-    AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer,
+    AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer, TransferId,
     api::{Gap, Movement, Statement, StatementLine, StatementQuery},
 };
 
@@ -39,6 +42,7 @@ use crate::{
         STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
         STATEMENT_MEDIUM_FAILURES_MAX, STATEMENT_REBUILD_PAUSE,
     },
+    sync::Retention,
 };
 
 #[derive(Clone)]
@@ -51,15 +55,18 @@ pub struct Statements {
     caught_up_at: Watch<Option<Height>>,
     /// No block below this is entered again, since a sweep may be deleting its lines.
     forgotten: Watch<Height>,
+    /// `None` for every account.
+    listed: Option<Arc<BTreeSet<AccountId>>>,
 }
 
 impl Statements {
-    pub fn start(gateway: Gateway, folder: PathBuf) -> Self {
+    pub fn start(gateway: Gateway, folder: PathBuf, listed: Option<BTreeSet<AccountId>>) -> Self {
         let statements = Self {
             index: Watch::default(),
             read_error: Watch::default(),
             caught_up_at: Watch::default(),
             forgotten: Watch::default(),
+            listed: listed.map(Arc::new),
         };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
         let help = "The highest block in the account statements";
@@ -105,24 +112,83 @@ impl Statements {
         query: StatementQuery,
     ) -> Result<Statement, Rejection> {
         let not_ready = || gateway.rejections.retry(Code::NotReady);
-        let index = self.index.get().ok_or_else(not_ready)?;
-        let interval = gateway.node.epoch().rules().block_interval();
+        self.require_listed(account)?;
+        let (node, retention) = (&gateway.node, &gateway.node.retention);
+        let interval = node.epoch().rules().block_interval();
         let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
-        let extent =
-            Extent { floor: gateway.node.retention.floor().max(self.forgotten.get()), reach };
-        let read = async move { spawn_blocking(move || index.read(account, query, extent)).await };
-        let read = gateway.history.reads.finish(&gateway.node.host, read).await;
-        match read.and_then(Result::ok).ok_or_else(not_ready)? {
-            Ok(Ok(statement)) => Ok(statement),
-            Ok(Err(Hole::Unknown)) => Err(not_ready()),
-            Ok(Err(Hole::Filling(run))) => {
+        let extent = Extent { floor: self.floor(retention), reach };
+        match self.ask(gateway, move |index| index.read(account, query, extent)).await? {
+            Ok(statement) => Ok(statement),
+            Err(Hole::Unknown) => Err(not_ready()),
+            Err(Hole::Filling(run)) => {
                 let detail = format!("the statements lack {} for now", Gap::from(run));
                 Err(Rejection { detail: Some(detail), ..not_ready() })
             }
-            Ok(Err(Hole::Pruned(run))) => {
+            Err(Hole::Pruned(run)) => {
                 let detail = format!("the node keeps no statements of {}", Gap::from(run));
                 Err(Rejection::because(Code::Pruned, detail))
             }
+        }
+    }
+
+    /// The last transfer with this sender and id that any statement has.
+    pub async fn find(
+        &self,
+        gateway: &Gateway,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<Position>, Rejection> {
+        self.ask(gateway, move |index| index.find(from, id)).await
+    }
+
+    /// Fails unless the account's statement has a line there.
+    pub async fn require_line(
+        &self,
+        gateway: &Gateway,
+        account: AccountId,
+        position: Position,
+    ) -> Result<(), Rejection> {
+        self.require_listed(account)?;
+        match self.ask(gateway, move |index| index.has_line(account, position)).await? {
+            Some(true) => Ok(()),
+            Some(false) => {
+                Err(Rejection::because(Code::NotFound, "the statement has no such line"))
+            }
+            None if position.height < self.floor(&gateway.node.retention) => {
+                Err(Code::Pruned.into())
+            }
+            None => Err(gateway.rejections.retry(Code::NotReady)),
+        }
+    }
+
+    fn require_listed(&self, account: AccountId) -> Result<(), Rejection> {
+        if self.listed.as_ref().is_some_and(|listed| !listed.contains(&account)) {
+            let detail =
+                format!("account {account} is not in this follower's `history.statement_accounts`");
+            return Err(Rejection::because(Code::NotFound, detail));
+        }
+        Ok(())
+    }
+
+    /// The lowest block whose lines have to be kept.
+    fn floor(&self, retention: &Retention) -> Height {
+        match self.listed {
+            Some(_) => retention.first_height(),
+            None => retention.floor().max(self.forgotten.get()),
+        }
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        gateway: &Gateway,
+        read: impl FnOnce(&Index) -> Result<T> + Send + 'static,
+    ) -> Result<T, Rejection> {
+        let not_ready = || gateway.rejections.retry(Code::NotReady);
+        let index = self.index.get().ok_or_else(not_ready)?;
+        let read = async move { spawn_blocking(move || read(&index)).await };
+        let read = gateway.history.reads.finish(&gateway.node.host, read).await;
+        match read.and_then(Result::ok).ok_or_else(not_ready)? {
+            Ok(found) => Ok(found),
             Err(error) => {
                 tracing::warn!(error = format!("{error:#}"), "could not read a statement");
                 if Failure::of(&error) == Failure::Damage || is_medium_error(&error) {
@@ -134,9 +200,23 @@ impl Statements {
         }
     }
 
+    /// The blocks that may be entered, ascending. Those in the log come last, and so are entered first.
+    fn readable(&self, node: &Node, lowest: Height) -> Vec<RangeInclusive<Height>> {
+        let logged = node.old_blocks.runs(lowest).into_iter();
+        let mut runs = Vec::from_iter(logged.map(|run| lowest.max(*run.start())..=*run.end()));
+        if let Some(first) = runs.first().filter(|_| self.listed.is_some()) {
+            let below = Height(1)..=first.start().minus(1);
+            let mut sealed = node.history.poll.census.get().stretches(&below);
+            sealed.retain(|stretch| stretch.with_shares > node.history.thresholds().faults());
+            runs.splice(..0, sealed.into_iter().map(|stretch| stretch.heights));
+        }
+        runs
+    }
+
     async fn keep(&self, gateway: &Gateway, folder: &Path, shown: &Gauge) -> Result<Infallible> {
         let (node, folder) = (&gateway.node, folder.to_owned());
         let index = Arc::new(spawn_blocking(move || Index::open(&folder)).await??);
+        index.keep_only(self.listed.as_deref())?;
         let mut covered = index.covered()?;
         match index.newest_block()? {
             Some((height, hash)) => {
@@ -150,8 +230,8 @@ impl Statements {
         let mut tried = covered.clone();
         let mut sweep = None;
         while self.index.read(Option::is_some) {
-            let unexpired = node.retention.first_unexpired().unwrap_or_default();
-            let lowest = unexpired.max(self.forgotten.get());
+            let unexpired = node.retention.first_unexpired().filter(|_| self.listed.is_none());
+            let lowest = unexpired.unwrap_or_default().max(self.forgotten.get());
             if sweep.is_none() && covered.is_sweep_due(lowest) {
                 self.forgotten.set(lowest);
                 covered.remove_below(lowest);
@@ -166,8 +246,7 @@ impl Statements {
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
-            let kept = node.old_blocks.runs(lowest).into_iter();
-            let kept: Vec<_> = kept.map(|run| lowest.max(*run.start())..=*run.end()).collect();
+            let kept = self.readable(node, lowest);
             let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
                 if sweep.is_some() {
                     continue;
@@ -181,10 +260,16 @@ impl Statements {
             tried.insert(height);
             if let Some(block) = read_block(gateway, height).await {
                 covered.insert(height);
-                let (index, covered) = (index.clone(), covered.clone());
+                let (index, covered, listed) =
+                    (index.clone(), covered.clone(), self.listed.clone());
                 let write = move || {
                     index.note_block(height, block.block.hash())?;
-                    index.write(height, lines(&block), &covered)
+                    let mut lines = lines(&block);
+                    if let Some(listed) = listed {
+                        lines.retain(|(account, _)| listed.contains(account));
+                    }
+                    index.note_ids(ids(&block, &lines))?;
+                    index.write(height, lines, &covered)
                 };
                 spawn_blocking(write).await??;
             }
@@ -252,6 +337,17 @@ fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {
         lines.push((AccountId::FEE_COLLECTOR, line(end, Movement::Fees { amount: fees })));
     }
     lines
+}
+
+/// Those of the transfers that have one of the lines.
+fn ids(
+    executed: &ExecutedBlock,
+    lines: &[(AccountId, StatementLine)],
+) -> Vec<(AccountId, TransferId, Position)> {
+    let mut has_line = vec![false; executed.block.header().transfers as usize + 1];
+    lines.iter().for_each(|(_, line)| has_line[line.position.index as usize] = true);
+    let entered = executed.receipts().filter(|(_, it)| has_line[it.position.index as usize]);
+    entered.map(|(signed, it)| (signed.transfer.from, signed.transfer.id, it.position)).collect()
 }
 
 #[cfg(test)]

@@ -1,0 +1,105 @@
+//! An auditor's commands: an account's statement for a period, and proof of any line of it.
+
+mod period;
+mod proof;
+mod statement;
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tollway_client::{Client, Error, Node};
+use tollway_protocol::{AccountId, Code};
+
+pub use self::{
+    period::Dated,
+    proof::{find, verify},
+};
+use crate::{
+    output::Output,
+    payments::{Connection, look::explain},
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print an account's statement for a period as CSV, with its opening and closing balances.
+    Statement(statement::Options),
+    /// Save proof of one line of a statement, which `verify` checks with no network.
+    Prove(proof::Options),
+}
+
+#[derive(Args)]
+struct Audited {
+    /// The account's number.
+    account: AccountId,
+    /// The account's secret key, for a private network.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl Audited {
+    fn client(&self, connection: &Connection) -> Result<Client> {
+        connection.client_as(self.key.as_deref())
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::Statement(options) => statement::run(options, output).await,
+        Command::Prove(options) => output.print(&proof::prove(options).await?),
+    }
+}
+
+/// The first answer from any node that keeps statements, and which that was. It waits for one that is behind
+/// or out of reach.
+async fn from_follower<T>(
+    nodes: &[Node],
+    timeout: Duration,
+    read: impl AsyncFn(&Node) -> Result<T, Error>,
+) -> Result<(T, &Node)> {
+    let (deadline, read) = (Instant::now() + timeout, &read);
+    let ask = async |node| match until(deadline, async || read(node).await).await {
+        Ok(answer) => Ok((answer, node)),
+        Err(error) => {
+            let status = until(deadline, async || Node::status(node).await).await;
+            Err((status.is_ok_and(|status| status.validator.is_none()), error))
+        }
+    };
+    let (mut answers, mut failures) =
+        (FuturesUnordered::from_iter(nodes.iter().map(ask)), Vec::new());
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(found) => return Ok(found),
+            Err(failure) => failures.push(failure),
+        }
+    }
+    // A validator's `not_found` says least, since it mostly keeps no statements.
+    failures
+        .sort_by_key(|(is_follower, error)| (*is_follower, error.code() != Some(Code::NotFound)));
+    Err(explain(failures.pop().map_or(Error::NoNodes, |(_, error)| error)))
+}
+
+async fn until<T>(deadline: Instant, read: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    let is_final = |code: Code| {
+        code.denies_access() || [Code::NotFound, Code::Pruned, Code::UnknownAccount].contains(&code)
+    };
+    loop {
+        let outcome = tokio::time::timeout_at(deadline.into(), read()).await;
+        match outcome.unwrap_or(Err(Error::TimedOut)) {
+            Err(error) if error.is_lie() || error.code().is_some_and(is_final) => {
+                return Err(error);
+            }
+            Err(_) if Instant::now() + 2 * RETRY_PAUSE < deadline => {
+                tokio::time::sleep(RETRY_PAUSE).await
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! `tollway prove`, and what `verify` says of a payment.
+
+use std::{fmt, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use clap::Args;
+use futures::future::select_ok;
+use serde::{Deserialize, Serialize};
+use tollway_client::{Client, Node};
+use tollway_node::process::{
+    durable::{self, Readers},
+    read_json,
+};
+use tollway_protocol::{
+    AccountId, Amount, Boundary, ChainSpec, Height, Position, ReceiptProof, TransferId,
+    api::{Hex, Stage, TransferReport},
+};
+
+use super::{Audited, from_follower};
+use crate::{
+    exit::Exit,
+    payments::{
+        Connection,
+        look::explain,
+        pay::{self, Paid},
+        record::Record,
+    },
+};
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    audited: Audited,
+    /// The line's height.
+    #[arg(required_unless_present = "id", requires = "index")]
+    height: Option<Height>,
+    /// The line's index.
+    index: Option<u32>,
+    /// The id of a payment that the account sent, in place of a line.
+    #[arg(long, conflicts_with = "height")]
+    id: Option<TransferId>,
+    /// The file to write. It is never overwritten [default: proof-HEIGHT-INDEX.json]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A payment's file, as `pay` saves it, with more that can be proved.
+#[derive(Serialize)]
+struct ProofFile {
+    #[serde(flatten)]
+    record: Record,
+    #[serde(flatten)]
+    more: More,
+}
+
+#[derive(Serialize, Deserialize)]
+struct More {
+    receipt: Option<Hex<ReceiptProof>>,
+    /// The changes since genesis, so that the file needs nothing else.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    epochs: Vec<Hex<Boundary>>,
+}
+
+#[derive(Serialize)]
+pub struct Verified {
+    #[serde(flatten)]
+    paid: Paid,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fee: Option<Amount>,
+}
+
+pub async fn prove(options: Options) -> Result<Verified> {
+    let Options { audited, height, index, id, out, connection } = options;
+    let (client, account, timeout) =
+        (audited.client(&connection)?, audited.account, *connection.timeout);
+    let report = match (height.zip(index), id) {
+        (Some((height, index)), _) => {
+            let read =
+                async |node: &Node| node.statement_line(account, Position { height, index }).await;
+            from_follower(client.nodes(), timeout, read).await?.0
+        }
+        (None, id) => {
+            let id = id.context("give a line's height and index, or --id")?;
+            match find(&client, account, id, timeout).await {
+                Some(report) => report,
+                None => client.transfer(account, id, None, timeout).await.map_err(explain)?,
+            }
+        }
+    };
+    let (Some(transfer), Some(Position { height, index })) = (report.transfer, report.position)
+    else {
+        let why = anyhow!("no node found that payment. Only a follower finds an old one by its id");
+        return Err(why.context(Exit::Unknown));
+    };
+    let mut record = Record::new(client.spec(), transfer.into(), None);
+    record.certificate = report.certificate;
+    let epochs = client.spec().boundaries().cloned().map(Hex).collect();
+    let proof = ProofFile { record, more: More { receipt: report.receipt_proof, epochs } };
+    let file = out.unwrap_or_else(|| format!("proof-{height}-{index}.json").into());
+    durable::create(&file, Readers::Owner, serde_json::to_string_pretty(&proof)? + "\n")
+        .with_context(|| format!("cannot create {}", file.display()))?;
+    verify(file, client.spec())
+}
+
+/// A settled payment by its sender and id. Every node is asked, since only a follower finds an old one.
+pub async fn find(
+    client: &Client,
+    from: AccountId,
+    id: TransferId,
+    timeout: Duration,
+) -> Option<TransferReport> {
+    let ask = async |node: &Node| {
+        node.transfer(from, id, None).await.ok().filter(|it| it.status == Stage::Settled).ok_or(())
+    };
+    let first = select_ok(client.nodes().iter().map(|node| Box::pin(ask(node))));
+    Some(tokio::time::timeout(timeout, first).await.ok()?.ok()?.0)
+}
+
+/// Checks a file that `prove`, `pay` or `open` wrote.
+pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Verified> {
+    Record::read(&file, spec).context(Exit::Unproven)?;
+    let More { receipt, epochs } = read_json(&file).context(Exit::Unproven)?;
+    epochs.into_iter().try_for_each(|Hex(it)| spec.extend(it)).context(Exit::Unproven)?;
+    let (mut paid, mut fee) = (pay::verify(file, spec)?, None);
+    if let Some(Hex(proof)) = receipt {
+        let receipts = proof.verify(spec).context(Exit::Unproven)?;
+        let receipt = receipts.into_iter().find(|receipt| receipt.position == paid.position);
+        let receipt =
+            receipt.context("the receipt is of another transfer").context(Exit::Unproven)?;
+        (paid.opened, fee) = (receipt.opened, Some(receipt.fee));
+    }
+    Ok(Verified { paid, fee })
+}
+
+impl fmt::Display for Verified {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.paid.fmt(formatter)?;
+        self.paid
+            .dated
+            .iter()
+            .try_for_each(|it| write!(formatter, "\n  time         {}", it.time))?;
+        self.fee.iter().try_for_each(|fee| write!(formatter, "\n  fee          {fee}"))
+    }
+}

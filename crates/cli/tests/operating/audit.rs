@@ -1,0 +1,147 @@
+//! An auditor's statements and proofs.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tempfile::tempdir;
+use tollway_node::process::{Config, secret_file};
+use tollway_protocol::AccountId;
+
+use crate::{
+    program::{
+        ACCOUNTS, BALANCE, UNKNOWN, UNPROVEN, WRONG_COMMAND, eventually, exit_with, fail,
+        running_network, succeed, tollway,
+    },
+    traffic,
+};
+
+const FOLLOWER: usize = 4;
+
+#[tokio::test]
+async fn a_statement_for_a_period_adds_up_and_a_payee_proves_its_lines_on_a_private_network() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "--followers 1 --private --fee 2").await;
+    let (root, folder) = (root.path(), network.folder());
+    let key = folder.seed().unwrap().account_key(AccountId(2));
+    secret_file::create(&root.join("two.key"), &key.seed()).unwrap();
+    let mut times = Vec::new();
+    for (from, to, amount) in [(1, 2, 100), (2, 3, 30), (3, 2, 7), (2, 1, 1), (4, 5, 9)] {
+        succeed(
+            root,
+            &format!(
+                "pay --dir network --from {from} --to {to} --amount {amount} --save {amount}.json"
+            ),
+        );
+        times.push(succeed(root, &format!("verify --dir network {amount}.json")));
+    }
+    let time = |payment: usize| times[payment]["time"].as_str().unwrap();
+    let nodes = Vec::from_iter((0..5).map(|node| folder.api(node))).join(",");
+    let as_two = format!("--genesis network/genesis.json --node {nodes} --key two.key");
+    let rows = |period: &str| -> Vec<(String, i64)> {
+        let row = |row: &Value| {
+            let balance: i64 = row["balance"].as_str().unwrap().parse().unwrap();
+            (row["kind"].as_str().unwrap().into(), balance - BALANCE as i64)
+        };
+        succeed(root, &format!("statement 2 {as_two} {period}"))
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(row)
+            .collect()
+    };
+    let middle = format!("--from {} --to {}", time(1), time(3));
+    for (period, expected) in [
+        (&*middle, json!([["opening", 100], ["debit", 68], ["credit", 75], ["closing", 75]])),
+        (&format!("--to {}", time(1)), json!([["opening", 0], ["credit", 100], ["closing", 100]])),
+        ("--to 2001-01-01", json!([["opening", 0], ["closing", 0]])),
+        ("--from 2999-01-01", json!([["opening", 72], ["closing", 72]])),
+    ] {
+        assert_eq!(json!(rows(period)), expected, "{period}");
+    }
+
+    let csv = tollway(root, &format!("statement 2 {as_two} {middle}")).output().unwrap().stdout;
+    let csv = String::from_utf8(csv).unwrap();
+    let position = |payment: usize| {
+        (&times[payment]["position"]["height"], &times[payment]["position"]["index"])
+    };
+    let ((height, index), id) = (position(2), times[2]["id"].as_str().unwrap());
+    assert!(
+        csv.starts_with(
+            "kind,time,height,index,id,counterparty,paid,received,fee,balance,reference"
+        ),
+        "{csv}"
+    );
+    assert!(
+        csv.contains(&format!("\ncredit,{},{height},{index},{id},3,,7,,1000075,", time(2))),
+        "{csv}"
+    );
+
+    succeed(root, &format!("prove 2 {height} {index} --out proof.json {as_two}"));
+    let verified = succeed(root, "verify --genesis network/genesis.json proof.json");
+    let fields = ["from", "amount", "fee", "time"].map(|name| &verified[name]);
+    assert_eq!(json!(fields), json!([3, "7", "2", time(2)]));
+    let text = fs::read_to_string(root.join("proof.json")).unwrap();
+    fs::write(root.join("forged.json"), text.replace(r#""amount": "7""#, r#""amount": "70""#))
+        .unwrap();
+    exit_with(root, "verify --dir network forged.json", UNPROVEN, "another transfer");
+    fail(root, &format!("prove 2 {height} {index} --out proof.json {as_two}"), "cannot create");
+
+    succeed(root, "pay --dir network --from 6 --leg 2:5 --leg 7:11 --reference A1");
+    let statement = succeed(root, &format!("statement 2 {as_two}"));
+    let split = statement.as_array().unwrap().iter().nth_back(1).unwrap();
+    let fields = ["kind", "received", "balance", "reference"].map(|name| &split[name]);
+    assert_eq!(json!(fields), json!(["split", "5", "1000077", "4131"]));
+    succeed(root, &format!("prove 2 {} {} {as_two}", split["height"], split["index"]));
+
+    let (height, index) = position(4);
+    fail(root, &format!("prove 2 {height} {index} {as_two}"), "no such line");
+    fail(root, &format!("prove 4 {height} {index} {as_two}"), "not signed by the key of account 4");
+    fail(root, &format!("statement 2 --dir network --node {}", folder.api(0)), "ask a follower");
+    exit_with(
+        root,
+        "statement 2 --dir network --from 31/01/2027",
+        WRONG_COMMAND,
+        "such as 2027-01-31",
+    );
+}
+
+#[tokio::test]
+async fn a_follower_with_listed_accounts_finds_their_expired_payments_by_id_and_no_others() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1 --lifetime-ms 5000").await;
+    let (root, dir) = (root.path(), network.folder().node_path(FOLLOWER));
+    let client = traffic::client(network.folder(), 0..4);
+    let paid = traffic::send(network.folder(), &client, 10).await;
+    let sent_by = |from| paid.values().find(|it| it.transfer.from.0 == from).unwrap().transfer;
+    let forgotten_at = sent_by(9).expires_at.plus(2 * client.spec().longest_lifetime());
+    let is_forgotten = async || {
+        let latest = client.nodes()[0].latest_block().await.ok()?;
+        (latest.time > forgotten_at).then_some(())
+    };
+    eventually("the ids are forgotten", is_forgotten).await;
+
+    network.kill(FOLLOWER);
+    fs::remove_dir_all(dir.join("data/statements")).unwrap();
+    for listed in [vec![2], vec![2, ACCOUNTS]] {
+        let mut config = Config::read(&dir).unwrap();
+        config.history.statement_accounts = Some(listed.iter().copied().map(AccountId).collect());
+        fs::write(Config::path(&dir), config.to_string()).unwrap();
+        network.kill(FOLLOWER);
+        network.start(FOLLOWER).unwrap();
+        assert_eq!(succeed(root, "statement 2 --dir network").as_array().unwrap().len(), 4);
+        fail(root, "statement 5 --dir network", "statement_accounts");
+        for (from, status) in [(1, "settled"), (2, "settled"), (5, "unknown")] {
+            let report =
+                succeed(root, &format!("transfer {from} {} --dir network", sent_by(from).id));
+            assert_eq!(report["status"], status, "from {from}");
+        }
+    }
+    let proved = succeed(root, &format!("prove 9 --id {} --dir network", sent_by(9).id));
+    assert_eq!(proved["opened"], ACCOUNTS);
+    exit_with(
+        root,
+        &format!("prove 5 --id {} --dir network", sent_by(5).id),
+        UNKNOWN,
+        "no node found",
+    );
+}
