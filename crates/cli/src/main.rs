@@ -1,6 +1,7 @@
 //! The `tollway` program.
 
 mod audit;
+mod backup;
 mod burn;
 mod change;
 mod conviction;
@@ -84,6 +85,12 @@ enum Command {
     ExportState(export_state::Options),
     /// Bring a stopped node from before 0.1.0 up to date.
     Migrate(migrate::Options),
+    /// Copy a node's blocks, snapshots and shares to a folder, while it runs.
+    #[command(after_help = backup::HELP)]
+    Backup(backup::Options),
+    /// Fetch from a backup whatever a node lacks. A node that is running takes it at its next start.
+    #[command(after_help = backup::HELP)]
+    Restore(backup::Options),
     /// Calibrate the burn, and show the time asked for beside the time measured.
     Burn(burn::Options),
     /// Print a script that completes these commands in a shell.
@@ -108,6 +115,8 @@ impl Command {
             Self::Export(options) => output.print(&export::run(options)?),
             Self::ExportState(options) => output.print(&export_state::run(options)?),
             Self::Migrate(options) => output.print(&migrate::run(&options)?),
+            Self::Backup(options) => output.print(&backup::save(options)?),
+            Self::Restore(options) => output.print(&backup::restore(options)?),
             Self::Burn(options) => output.print(&burn::run(&options)?),
             Self::Completions { shell } => {
                 let mut command = Arguments::command();

@@ -1,6 +1,6 @@
 //! An auditor's statements and proofs.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use serde_json::{Value, json};
 use tempfile::tempdir;
@@ -113,12 +113,13 @@ async fn a_follower_with_listed_accounts_finds_their_expired_payments_by_id_and_
     let client = traffic::client(network.folder(), 0..4);
     let paid = traffic::send(network.folder(), &client, 10).await;
     let sent_by = |from| paid.values().find(|it| it.transfer.from.0 == from).unwrap().transfer;
-    let forgotten_at = sent_by(9).expires_at.plus(2 * client.spec().longest_lifetime());
-    let is_forgotten = async || {
-        let latest = client.nodes()[0].latest_block().await.ok()?;
-        (latest.time > forgotten_at).then_some(())
-    };
-    eventually("the ids are forgotten", is_forgotten).await;
+    for node in client.nodes() {
+        let is_forgotten = async || {
+            let report = node.transfer(AccountId(5), sent_by(5).id, None).await.ok()?;
+            report.position.is_none().then_some(())
+        };
+        eventually("the validators have forgotten the ids", is_forgotten).await;
+    }
 
     network.kill(FOLLOWER);
     fs::remove_dir_all(dir.join("data/statements")).unwrap();
@@ -127,7 +128,11 @@ async fn a_follower_with_listed_accounts_finds_their_expired_payments_by_id_and_
         config.history.statement_accounts = Some(listed.iter().copied().map(AccountId).collect());
         fs::write(Config::path(&dir), config.to_string()).unwrap();
         network.kill(FOLLOWER);
-        network.start(FOLLOWER).unwrap();
+        // The statements' database asks for the working directory, which a service may have lost.
+        let (node, mut homeless) = (network.command(FOLLOWER), Command::new("sh"));
+        homeless.args(["-c", r#"mkdir gone && cd gone && rmdir ../gone && exec "$0" "$@""#]);
+        homeless.current_dir(root).arg(node.get_program()).args(node.get_args());
+        network.start_as(FOLLOWER, homeless).unwrap();
         assert_eq!(succeed(root, "statement 2 --dir network").as_array().unwrap().len(), 4);
         fail(root, "statement 5 --dir network", "statement_accounts");
         for (from, status) in [(1, "settled"), (2, "settled"), (5, "unknown")] {

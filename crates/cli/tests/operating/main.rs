@@ -1,6 +1,7 @@
 //! The `tollway` program as its users meet it: real processes, sockets and files.
 
 mod audit;
+mod backup;
 mod bad_sectors;
 mod bulk;
 mod ceremony;

@@ -1,6 +1,7 @@
 //! Who holds which part of the history, and what a validator may therefore delete.
 //! `docs/history.md` has the argument.
 
+mod forecast;
 mod holdings;
 #[cfg(test)]
 mod model;
@@ -10,6 +11,7 @@ mod segments;
 mod spare;
 
 pub use self::{
+    forecast::DiskForecast,
     holdings::{Census, Holdings, Stretch},
     rule::{Code, Thresholds, Verdict},
     seating::Seating,

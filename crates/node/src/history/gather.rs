@@ -108,8 +108,11 @@ impl Reader {
 
     /// Every share with its validator: this node's first, and second shares last, since most are gone.
     fn holders(&self, manifest: &Manifest) -> Vec<(PeerId, usize)> {
-        let peers = std::iter::once(self.peers.me()).chain(self.peers.shuffled());
-        let seats = peers.filter_map(|peer| Some((peer, self.seat(manifest.code, peer)?)));
+        let local =
+            self.shelves.local(manifest.code).map(|shelf| (self.peers.me(), shelf.numbers[0]));
+        let peers = self.peers.shuffled().into_iter();
+        let seats =
+            local.chain(peers.filter_map(|peer| Some((peer, self.seat(manifest.code, peer)?))));
         let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
         for (peer, seat) in seats {
             let [first, second] = manifest.code.shares_of(seat);
@@ -137,7 +140,8 @@ impl Reader {
         };
         let Manifest { segment, code, .. } = **manifest;
         if peer == self.peers.me() {
-            let own = self.shelves.of(code)?.pieces(segment, share, rows.clone()).await?;
+            let shelf = self.shelves.local(code).find(|shelf| shelf.numbers.contains(&share))?;
+            let own = shelf.pieces(segment, share, rows.clone()).await?;
             return accept(Response::Pieces(own)).await;
         }
         let (first_row, count) = (u32::try_from(rows.start).ok()?, rows.len() as u16);

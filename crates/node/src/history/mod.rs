@@ -34,6 +34,7 @@ use tollway_protocol::Height;
 use self::{keeper::Keeper, poll::Poll, sealer::Sealer, shelf::Shelf};
 pub use self::{
     reader::{Reader, groups},
+    shelf::Name as ShareName,
     shelves::Shelves,
 };
 use crate::{Setup, chain::ChainHandle, lanes::Fetcher};

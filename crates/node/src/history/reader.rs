@@ -30,7 +30,7 @@ use super::{
     share_file::ShareFile,
 };
 use crate::{
-    Host, Priority, limits,
+    Host, Priority, Watch, limits,
     old_blocks::{BlockPart, OldBlocks, entries_holding},
     p2p::{PeerId, Peers, Request, Response, Urgency},
     store::{Search, Store},
@@ -48,6 +48,8 @@ pub struct Reader {
     pub shelves: Arc<Shelves>,
     /// Limits clients' reads of shares, which cost peers far more than they cost the client.
     pub turns: Turns,
+    /// Until a disk is full. Only a real process knows.
+    pub disk_days: Watch<Option<u32>>,
     /// Held while a stripe is made for a peer.
     pub(super) next_stripe_at: tokio::sync::Mutex<SystemTime>,
     pub(super) remade: Counter,
@@ -107,6 +109,7 @@ impl Reader {
                 "Segments whose shares a peer computed",
                 Counter::default(),
             ),
+            disk_days: Watch::default(),
             recent: Mutex::default(),
         })
     }

@@ -1,7 +1,9 @@
 //! All of a node's shares: a [`Shelf`] for each code in which it has a seat. A follower has none.
+//!
+//! Any other seat's files in the folder are read too, so that with f + 1 seats' a node needs no peer.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     sync::Arc,
 };
@@ -11,7 +13,7 @@ use rangemap::RangeSet;
 use tollway_core::history::{Code, Seating};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 
-use super::Shelf;
+use super::{ShareName, Shelf, shelf::Role};
 use crate::{Host, Watch, disk::Disk};
 
 pub struct Shelves {
@@ -26,6 +28,7 @@ pub struct Shelves {
 struct Current {
     seating: Arc<Seating>,
     by_code: BTreeMap<Code, Arc<Shelf>>,
+    copies: Vec<Arc<Shelf>>,
 }
 
 impl Shelves {
@@ -36,7 +39,11 @@ impl Shelves {
         seating: Seating,
         identity: PublicKey,
     ) -> Arc<Self> {
-        let current = Current { seating: seating.clone().into(), by_code: BTreeMap::new() };
+        let current = Current {
+            seating: seating.clone().into(),
+            by_code: BTreeMap::new(),
+            copies: Vec::new(),
+        };
         let shelves = Self {
             host: host.clone(),
             spec: spec.clone(),
@@ -61,12 +68,40 @@ impl Shelves {
                 continue;
             }
             let (host, spec, disk) = (self.host.clone(), self.spec.clone(), disk.clone());
-            let shelf = Shelf::open(host, spec, disk, (code, seat), self.damaged.clone()).await;
+            let shelf =
+                Shelf::open(host, spec, disk, (code, seat), Role::Own, self.damaged.clone()).await;
             by_code.insert(code, shelf.clone());
             opened.push(shelf);
         }
-        self.current.set(Current { seating: seating.into(), by_code }.into());
+        let copies = if by_code.is_empty() { Vec::new() } else { self.open_copies(&seating).await };
+        self.current.set(Current { seating: seating.into(), by_code, copies }.into());
         opened
+    }
+
+    async fn open_copies(&self, seating: &Seating) -> Vec<Arc<Shelf>> {
+        let Some(disk) = &self.disk else { return Vec::new() };
+        let names = disk.names().await.unwrap_or_default();
+        let seat_of =
+            |name: &Vec<u8>| ShareName::parse(name)?.seat(self.spec.genesis().validators.len());
+        let mut copies = Vec::new();
+        for (code, seat) in BTreeSet::from_iter(names.iter().filter_map(seat_of)) {
+            if seating.codes().any(|it| it == code)
+                && seating.seat(code, &self.identity) != Some(seat)
+            {
+                let (host, spec, disk) = (self.host.clone(), self.spec.clone(), disk.clone());
+                copies.push(
+                    Shelf::open(host, spec, disk, (code, seat), Role::Copy, Counter::default())
+                        .await,
+                );
+            }
+        }
+        copies
+    }
+
+    /// Every shelf of the code that is on this disk, its own first.
+    pub fn local(&self, code: Code) -> impl Iterator<Item = Arc<Shelf>> + use<> {
+        let copies = self.current.get().copies.clone().into_iter();
+        self.of(code).into_iter().chain(copies.filter(move |shelf| shelf.code == code))
     }
 
     pub fn seating(&self) -> Arc<Seating> {
@@ -123,7 +158,7 @@ impl Shelves {
     }
 
     fn unseated(&self) -> RangeSet<u64> {
-        let Current { seating, by_code } = &*self.current.get();
+        let Current { seating, by_code, .. } = &*self.current.get();
         let runs = seating.runs().filter(|(_, code)| !by_code.contains_key(code));
         runs.map(|(run, _)| range_of(&run)).collect()
     }

@@ -81,7 +81,7 @@ fn code_of(spec: &ChainSpec) -> Code {
     Code::among(spec.genesis().validators.len())
 }
 
-/// Validator 0's shelves, and the only one among them.
+/// A validator's shelves, and the only one among them.
 #[derive(Clone)]
 struct Own(Arc<Shelves>, Arc<Shelf>);
 
@@ -94,8 +94,12 @@ impl std::ops::Deref for Own {
 }
 
 async fn open(host: &Host, spec: &Arc<ChainSpec>, disk: Box<dyn Disk>) -> Own {
+    open_as(0, host, spec, disk).await
+}
+
+async fn open_as(seat: usize, host: &Host, spec: &Arc<ChainSpec>, disk: Box<dyn Disk>) -> Own {
     let seating = Seating::of(spec, spec.epoch_at(Height::GENESIS), SEGMENT_HEIGHTS);
-    let identity = spec.genesis().validators[0].identity;
+    let identity = spec.genesis().validators[seat].identity;
     let shelves = Shelves::open(host, spec, Some(disk), seating, identity).await;
     Own(shelves.clone(), shelves.due_at(Height(1)).unwrap())
 }
@@ -289,7 +293,7 @@ fn damaged_manifests_pieces_heads_and_names_do_no_harm() {
 /// Seals the segment unless it is held.
 async fn seal(shelf: &Own, spec: &ChainSpec) {
     let blocks = &chain(spec)[..SEALED];
-    let mut coder = Coder::new(spec, &headers(blocks), shelf.code, 0);
+    let mut coder = Coder::new(spec, &headers(blocks), shelf.code, shelf.numbers[0]);
     let Some(mut draft) = shelf.begin(coder.segment()) else { return };
     draft.append(coder.add(blocks.iter().map(|block| &**block))).await;
     let (pieces, manifest, proofs) = coder.finish();
@@ -469,6 +473,26 @@ fn blocks_are_read_from_fewer_holders_than_there_are_liars_but_nothing_is_called
         reads_every_block(&reader).await;
         assert_eq!(reader.find(&[transfer(3, 250), transfer(3, 300)]).await, [Search::Pruned; 2]);
     });
+}
+
+#[test]
+fn a_node_whose_peers_have_nothing_reads_copies_of_other_validators_shares() {
+    for (copied, expected) in [(1, [Search::Pruned; 2]), (2, [FOUND, Search::Absent])] {
+        Testbed::run(7, 3, async |bed| {
+            let disk = || partition(bed.context(), "shares");
+            for seat in 0..=copied {
+                let shelf = open_as(3 * seat, &bed.host, &bed.spec, disk()).await;
+                seal(&shelf, &bed.spec).await;
+                shelf.drop_second(shelf.held_at(Height(1)).unwrap()).await;
+            }
+            let shelf = open(&bed.host, &bed.spec, disk()).await;
+            let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Wiped).await;
+            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0, prunes: true };
+            keeper.place(shelf.1).await;
+            assert_eq!(reader.find(&[transfer(3, 250), transfer(3, 300)]).await, expected);
+            assert_eq!(reader.block(Height(3)).await.is_some(), copied == 2);
+        });
+    }
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Node {
             earliest_height: self.retention.earliest(),
             gaps: gaps.map(Into::into).collect(),
             spare: self.history.poll.spare(),
+            disk_days: self.history.disk_days.get(),
             voting: condition.is_voting(),
             activity: self.describe(condition.activity()),
             conflicting_chain: self.is_halted(),

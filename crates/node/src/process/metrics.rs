@@ -12,9 +12,16 @@ use prometheus_client::{
     metrics::{counter::ConstCounter, gauge::ConstGauge},
 };
 use rustix::time::{ClockId, clock_gettime};
+use tokio::task::spawn_blocking;
+use tollway_core::history::DiskForecast;
 use tollway_protocol::Height;
 
-use super::{os, refusals::Refusals, share_folder};
+use super::{
+    backup::{NodeFiles, Section},
+    os,
+    refusals::Refusals,
+    share_folder,
+};
 use crate::{Node, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
@@ -50,6 +57,24 @@ impl Collector for ProcessMetrics {
     }
 }
 
+/// Keeps `disk_days` of the node in `dir` up to date.
+pub async fn forecast_disks(node: Node, dir: PathBuf) {
+    let (files, started) = (NodeFiles::of(&dir), Instant::now());
+    let mut disks =
+        [Section::Blocks, Section::Shares].map(|it| (files.folder(it), DiskForecast::default()));
+    loop {
+        let mut fewest = Vec::new();
+        for (folder, forecast) in &mut disks {
+            let folder = folder.clone();
+            if let Ok(Some(free)) = spawn_blocking(move || os::free_bytes(&folder)).await {
+                fewest.extend(forecast.days_left(started.elapsed(), free));
+            }
+        }
+        node.history.disk_days.set(fewest.into_iter().min());
+        node.host.sleep(DiskForecast::INTERVAL).await;
+    }
+}
+
 /// What alert rules need to know of the network, so that they hold for any network.
 pub struct NetworkMetrics(pub Node, pub Refusals);
 
@@ -79,10 +104,22 @@ impl Collector for NetworkMetrics {
             ("tollway_history_segments", "Segments of which the node has a share", segments),
         ];
         let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
-        let spare = ConstGauge::new(node.history.poll.spare().map_or(f64::NAN, f64::from));
-        let (name, help) =
-            ("tollway_history_spare", "More disks that may be lost, if a poll is recent");
-        spare.encode(encoder.encode_descriptor(name, help, None, spare.metric_type())?)?;
+        let (spare, days) = (node.history.poll.spare(), node.history.disk_days.get());
+        for (name, help, value) in [
+            (
+                "tollway_history_spare",
+                "More disks that may be lost, if a poll is recent",
+                spare.map(f64::from),
+            ),
+            (
+                "tollway_disk_days",
+                "Days until a disk is full, if one is filling",
+                days.map(f64::from),
+            ),
+        ] {
+            let gauge = ConstGauge::new(value.unwrap_or(f64::NAN));
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
         encode_gauges(&mut encoder, gauges)
     }
 }

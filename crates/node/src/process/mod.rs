@@ -4,6 +4,7 @@
 
 mod access;
 mod address;
+pub mod backup;
 mod begin;
 mod config;
 pub mod credential_file;
@@ -126,6 +127,7 @@ fn run_until_stopped(
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
+    backup::NodeFiles::of(dir).install()?;
     let beginning = begin::Beginning::prepare(&data, &config)?;
     setup.may_begin = beginning.needs_nothing();
     // Read under the lock, since a process that is still stopping may write it.
@@ -181,6 +183,7 @@ setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, So
             if node.validator().is_some() {
                 host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
             }
+            host.spawn("forecast_disks", metrics::forecast_disks(node.clone(), dir.clone()));
             host.collect(metrics::NetworkMetrics(node.clone(), refusals));
             let keeps_statements = config.history.statements || options.statements;
             let statements = keeps_statements.then(|| data.join("statements"));
@@ -260,6 +263,10 @@ fn with_statements(
     statements: Option<PathBuf>,
     history: &History,
 ) -> Router {
+    // Their database panics without a working directory. No relative path can work then in any case.
+    if std::env::current_dir().is_err() {
+        drop(std::env::set_current_dir("/"));
+    }
     let listed = history.statement_accounts.clone();
     match statements {
         Some(folder) => router.layer(Extension(Statements::start(gateway, folder, listed))),

@@ -36,6 +36,10 @@ pub struct Status {
     /// from a poll of the last few seconds, and null without one. Wipe a validator only if it is 1 or more.
     #[serde(default)]
     pub spare: Option<i32>,
+    /// The days until the disk of `data` or `shares` is full, at the rate of the last day. Null if neither is
+    /// filling, for ten minutes after a start, and on a private network without the scope `metrics`.
+    #[serde(default)]
+    pub disk_days: Option<u32>,
     /// Whether its votes count now. If not, `activity` says why.
     pub voting: bool,
     /// Whether it can write in its lane. A follower has none, and a validator's is shut for a while after a start.

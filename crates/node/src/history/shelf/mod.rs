@@ -35,11 +35,19 @@ use crate::{
     limits,
 };
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Own,
+    /// Another seat's shares, which an operator copied in. They are only read.
+    Copy,
+}
+
 pub struct Shelf {
     host: Host,
     spec: Arc<ChainSpec>,
     disk: Arc<dyn Disk>,
     pub code: Code,
+    role: Role,
     /// What its files' names say of the code.
     suffix: Option<Code>,
     /// The numbers of this validator's first and second share.
@@ -60,6 +68,7 @@ impl Shelf {
         spec: Arc<ChainSpec>,
         disk: Arc<dyn Disk>,
         (code, seat): (Code, usize),
+        role: Role,
         damaged: Counter,
     ) -> Arc<Self> {
         let shelf = Self {
@@ -70,6 +79,7 @@ impl Shelf {
             opening: tokio::sync::Mutex::default(),
             drafts: Mutex::default(),
             code,
+            role,
             damaged,
             host,
             spec,
@@ -86,7 +96,9 @@ impl Shelf {
             let is_replaced =
                 names.contains(&next) && !names.contains(&next.with(Kind::Unfinished));
             if has(Kind::Unfinished) || is_replaced {
-                shelf.remove_all(name).await;
+                if role == Role::Own {
+                    shelf.remove_all(name).await;
+                }
                 continue;
             }
             let Name { segment, generation, .. } = name;
@@ -309,7 +321,7 @@ impl Shelf {
             let entry = self.catalogue.lock().entries.get(&name.segment).copied();
             entry.is_some_and(|entry| entry.standing != Standing::Damaged)
         };
-        if read.is_none() && self.is_kept(name) && is_new() {
+        if read.is_none() && self.role == Role::Own && self.is_kept(name) && is_new() {
             self.catalogue.lock().set(name.segment, Standing::Damaged);
             self.damaged.inc();
             tracing::warn!(file = %name, "a share is damaged: making it again");

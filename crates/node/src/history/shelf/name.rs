@@ -1,6 +1,6 @@
 //! The names of the files in `shares`. A start reads nothing but these.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use tollway_core::history::Code;
 use tollway_protocol::Height;
@@ -32,6 +32,33 @@ pub enum Kind {
 impl Name {
     pub fn with(self, kind: Kind) -> Self {
         Self { kind, ..self }
+    }
+
+    /// Whether it is a share that none of these files marks as unfinished or damaged.
+    pub fn is_sound(self, files: &BTreeSet<Self>) -> bool {
+        let is_marked = |kind| files.contains(&self.with(kind));
+        matches!(self.kind, Kind::Share(_))
+            && !is_marked(Kind::Unfinished)
+            && !is_marked(Kind::Damaged)
+    }
+
+    /// Whether one of these files is the same share, sound, in any generation.
+    pub fn is_among(self, files: &BTreeSet<Self>) -> bool {
+        let lowest = Self { generation: 0, code: None, kind: Kind::Share(0), ..self };
+        let mut near = files.range(lowest..).take_while(|it| it.segment == self.segment);
+        near.any(|it| (it.code, it.kind) == (self.code, self.kind) && it.is_sound(files))
+    }
+
+    /// Its code and seat, if it is a share.
+    pub fn seat(self, genesis_validators: usize) -> Option<(Code, usize)> {
+        let Kind::Share(number) = self.kind else { return None };
+        let code = self.code.unwrap_or(Code::among(genesis_validators));
+        Some((code, number.checked_rem(code.seats())?))
+    }
+
+    /// The first share of the same seat.
+    pub fn first_share(self, genesis_validators: usize) -> Self {
+        self.seat(genesis_validators).map_or(self, |(_, seat)| self.with(Kind::Share(seat)))
     }
 
     pub fn parse(bytes: &[u8]) -> Option<Self> {

@@ -219,7 +219,7 @@ pub(super) async fn status(
 fn as_shown_to(reader: Result<Reader, Rejection>, status: Status) -> Status {
     match reader.and_then(|reader| reader.require(Scope::Metrics)) {
         Ok(()) => status,
-        Err(_) => Status { peers: Vec::new(), evictions: Vec::new(), ..status },
+        Err(_) => Status { peers: Vec::new(), evictions: Vec::new(), disk_days: None, ..status },
     }
 }
 
