@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tollway_protocol::{Height, Rules, SignedTransfer, api};
+use tollway_core::history::Risk;
+use tollway_protocol::{Edit, Height, PublicKey, Rules, SignedTransfer, ValidatorSecret, api};
 
 use super::{
     calm_network,
@@ -58,10 +59,54 @@ impl Scene {
         self.gateway(node).node.store.lowest(Height(1)).unwrap_or_default()
     }
 
-    /// Waits until no node's log has any block that is committed by now.
+    fn running(&self) -> Vec<usize> {
+        let running = self.0.machines.iter().filter(|machine| machine.process().is_some());
+        running.map(|machine| machine.number).collect()
+    }
+
+    /// Makes the change as soon as a node says that history allows it. The leavers' disks are gone at once.
+    async fn change_validators(&self, leavers: &[usize], joiners: u16) {
+        let Self(world) = self;
+        let through = self.running().into_iter().find(|node| !leavers.contains(node)).unwrap();
+        if world.spec.newest_epoch().number() == 0 {
+            self.change(through, Vec::new()).await;
+        }
+        let (epoch, node) = (world.spec.newest_epoch(), self.gateway(through).node);
+        let next = epoch.next_validator_number();
+        let stays = |it: &u16| world.is_validator(*it) && !leavers.contains(&usize::from(*it));
+        let validators = self.identities((0..next).filter(stays).chain(next..next + joiners));
+        let verdict = || node.history.check_change(&validators);
+        assert!(self.within(PATIENCE, || verdict().is_ok()).await, "{:?}", verdict());
+
+        let leaves =
+            self.identities(leavers.iter().map(|&it| it as u16)).into_iter().map(Edit::Leave);
+        let joins =
+            (next..next + joiners).map(|it| world.seed.joining(&world.spec, it, String::new()));
+        self.change(through, leaves.chain(joins).collect()).await;
+        let first = world.spec.newest_epoch().first_height().0;
+        assert!(self.within(PATIENCE, || self.height(through) > first).await);
+        leavers.iter().for_each(|&leaver| drop(world.machines[leaver].stop(world, true)));
+    }
+
+    fn identities(&self, nodes: impl IntoIterator<Item = u16>) -> Vec<PublicKey> {
+        let secret = |node| ValidatorSecret::from_seed(self.0.seed.node_seed(node));
+        nodes.into_iter().map(|node| secret(node).identity.public()).collect()
+    }
+
+    /// The node's shares of the first segment, as their names end.
+    fn first_shares(&self, node: usize) -> Vec<String> {
+        let image = self.0.machines[node].process().unwrap().disk.lock().image();
+        let names = image.names("shares").map(String::from_utf8_lossy);
+        let first =
+            names.filter(|name| name.starts_with("000000000001-") && name.contains("share"));
+        first.map(|name| name.splitn(4, '-').last().unwrap().into()).collect()
+    }
+
+    /// Waits until no running node's log has any block that is committed by now.
     async fn until_pruned(&self) {
-        let top = Height(self.height(0));
-        let is_pruned = || (0..self.0.machines.len()).all(|node| self.lowest_block(node) > top);
+        let running = self.running();
+        let top = Height(self.height(running[0]));
+        let is_pruned = || running.iter().all(|&node| self.lowest_block(node) > top);
         assert!(self.within(PATIENCE, is_pruned).await, "a log still has block {top}");
     }
 
@@ -146,11 +191,7 @@ fn f_silent_validators_stop_no_pruning_and_followers_read_or_refill_from_shares(
         assert_eq!(scene.status(0).spare, Some(0));
         scene.answers_for_all(4, &fares).await;
 
-        let first_segments = |node: usize| {
-            let image = world.machines[node].process().unwrap().disk.lock().image();
-            let names = image.names("shares").map(String::from_utf8_lossy);
-            names.filter(|name| name.starts_with("000000000001-") && name.contains("share")).count()
-        };
+        let first_segments = |node| scene.first_shares(node).len();
         assert_eq!(first_segments(0), 2, "three holders need their second shares");
         silent.start(world, disk);
         follower.stop(world, false);
@@ -208,5 +249,58 @@ fn whole_logs_are_sealed_in_place_and_pruned_through_power_cuts_and_rot() {
         };
         assert!(scene.within(PATIENCE, is_mended).await);
         scene.until_whole(1).await;
+    });
+}
+
+#[test]
+fn replacing_every_validator_in_turn_beside_a_liar_that_keeps_nothing_loses_no_history() {
+    let plan = Plan { joiners: 4, liars: [3].into(), lies: vec![Lie::FalseHistory], ..plan(4) };
+    Scene::play(plan, async |scene| {
+        let mut fares = Fares::default();
+        scene.pay_some(0, &mut fares).await;
+        scene.until_pruned().await;
+        for leaver in 0..4 {
+            scene.change_validators(&[leaver], 1).await;
+            scene.pay_some(4, &mut fares).await;
+        }
+        scene.until_pruned().await;
+        for node in 4..8 {
+            scene.until_whole(node).await;
+            scene.answers_for_all(node, &fares).await;
+        }
+    });
+}
+
+#[test]
+fn history_is_coded_again_once_the_network_has_outgrown_its_code_and_then_outlasts_two_leavers() {
+    Scene::play(Plan { joiners: 3, ..plan(5) }, async |scene @ Scene(world)| {
+        let mut fares = Fares::default();
+        scene.pay_some(0, &mut fares).await;
+        scene.until_pruned().await;
+        let at_once = scene.gateway(0).node.history.check_change(&scene.identities(0..13));
+        assert!(matches!(at_once, Err(Risk::TooFewHolders { .. })), "{at_once:?}");
+
+        scene.change_validators(&[], 1).await;
+        scene.pay_some(4, &mut fares).await;
+        scene.until_pruned().await;
+        scene.until_whole(4).await;
+        assert_eq!([0, 4].map(|node| scene.first_shares(node)), [vec!["0.share-0"], vec![]]);
+
+        scene.change_validators(&[], 2).await;
+        scene.answers_for_all(4, &fares).await;
+        world.machines[2].start(world, world.machines[2].stop(world, true));
+        let is_recoded = |node| scene.first_shares(node) == [format!("0-among7.share-{node}")];
+        assert!(scene.within(PATIENCE, || (0..7).all(is_recoded)).await);
+
+        scene.change_validators(&[0, 1], 0).await;
+        scene.pay_some(2, &mut fares).await;
+        scene.until_pruned().await;
+        scene.until_whole(2).await;
+        world.machines[2].stop(world, true);
+        world.machines[2].start(world, Image::default());
+        for node in [2, 6] {
+            scene.until_whole(node).await;
+            scene.answers_for_all(node, &fares).await;
+        }
     });
 }
