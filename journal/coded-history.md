@@ -67,6 +67,21 @@ So it adds 3 to 15 ms, where the goal was under 5. Coding is only a fifth of the
 profiled. The suspects are decoding and hashing each block again as it is read, reading both shares back, and a sync of
 5 MB for each block on the disk that votes use. Among 100 those writes are 17 times smaller.
 
+**Sealing between blocks.** Every validator seals the same segment at the same moment, flat out. Sealing now works only
+from a tenth of an interval after each commit until half of one. The same setting as above, for 30 s with a million
+accounts, one program with a switch, in changing order. Every audit was clean.
+
+| Seed | p99 with no sealing, ms | Flat out | Between blocks | Worst wait of the three, ms |
+|---|---|---|---|---|
+| 21 | 581 | 585 | 583 | 604; 624; 644 |
+| 22 | 579 | 594 | 583 | 614; 704; 679 |
+| 23 | 588 | 656, and the load tool fell behind | 580 | 659; 845; 650 |
+| 24 | 579 | 601 | 586 | 715; 704; 685 |
+
+So it adds 2, 4, -8 and 7 ms, where it added 4, 15, 68 and 22. The median is under 5 ms, but the noise is larger than that, on a
+machine whose other cores were overloaded. The cost is that sealing an old log, or coding it again, works for only two
+fifths of the time.
+
 ## Wrong guesses
 
 - Gaps were first cut at every claim, since a false one can only cut them finer. But 33 liars could then make a round

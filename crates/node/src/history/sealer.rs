@@ -1,7 +1,7 @@
 //! Makes the shares that this validator lacks: of new segments, of those that an earlier release left
 //! whole, of those that it has lost or inherited, and in a new code. All are the same work, from different sources.
 
-use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
+use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc, time::SystemTime};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tollway_core::{
@@ -162,7 +162,9 @@ impl Sealer {
         let (segment, began) = (coder.segment(), host.clock());
         let Some(mut draft) = shelf.begin(segment) else { return false };
         let mut finalizations = Finalizations::new();
+        let mut lull_ends = SystemTime::UNIX_EPOCH;
         for group in groups(headers) {
+            self.until_lull(&mut lull_ends).await;
             let Some((blocks, proofs)) = self.obtain(group).await else {
                 draft.abandon().await;
                 return false;
@@ -173,6 +175,7 @@ impl Sealer {
             (pieces, coder) = host.compute(Priority::Background, code).await;
             draft.append(pieces).await;
         }
+        self.until_lull(&mut lull_ends).await;
         let (pieces, manifest, proofs) =
             host.compute(Priority::Background, || coder.finish()).await;
         draft.append(pieces).await;
@@ -180,6 +183,21 @@ impl Sealer {
         let (first, last, took) = (segment.first, segment.last, host.since(began));
         tracing::debug!(%first, %last, ?took, is_sealed, "sealing ended");
         is_sealed
+    }
+
+    /// Sealing works for half an interval after each commit, so that its writes do not meet the next block's
+    /// syncs and votes. If no block comes, it works half of the time.
+    async fn until_lull(&self, lull_ends: &mut SystemTime) {
+        let (host, interval) = (&self.reader.host, self.chain.epoch().rules().block_interval());
+        if host.clock() < *lull_ends {
+            return;
+        }
+        let height = |chain: &Chain| chain.ordered().map(|header| header.height);
+        let last = height(&self.chain.snapshot());
+        host.timeout(interval, self.chain.until(|chain| height(chain) != last)).await;
+        // Its certificates go out first.
+        host.sleep(interval / 10).await;
+        *lull_ends = host.clock() + interval * 4 / 10;
     }
 
     /// From the log, from shares, or from peers' logs.
