@@ -10,3 +10,4 @@ liars they could restart the old chain.
 there from other validators' backups. No fix can do with less data than f + 1 shares.
 
 **Test.** `a_node_whose_peers_have_nothing_reads_copies_of_other_validators_shares`.
+By hand, among seven real validators, `resolve --in-export` exited with 4, and with 0 once two others' backups were restored.

@@ -26,3 +26,10 @@ These figures are computed, not measured.
   and one honest validator's miscalculation could have gathered a quorum.
 - **The pace is the peer's own, 16 MB a second for all askers in turn.** Charging each asker's quota of answers would have
   held a rebuild to the old 200 MB a second in all, and let 33 liars have every validator decode 66 MB a second.
+
+## Measurements
+
+Seven real validators lost their whole disks in turn, the first few under load, in a debug build on an overloaded machine.
+Each was whole again after 14 to 25 s. Peers computed from 3 of its 8 segments to 12 of its 23, and the rest were sealed
+by the validator itself. An export then read every block. Among seven the saving is only a third, and it was not measured
+in a larger network.
