@@ -1,6 +1,6 @@
 //! Which states a node may take without executing their blocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::Hash;
@@ -31,16 +31,26 @@ impl WriteSetId {
     }
 }
 
-/// Each validator's latest endorsements, the newest first.
+/// Each validator's latest endorsements. Only its first of a block counts.
 #[derive(Default)]
-pub struct Endorsements(BTreeMap<PeerId, VecDeque<Endorsement>>);
+pub struct Endorsements {
+    by_block: BTreeMap<(Hash, PeerId), Endorsement>,
+    /// The blocks that each has endorsed, the oldest first.
+    blocks: BTreeMap<PeerId, VecDeque<Hash>>,
+}
 
 impl Endorsements {
     pub fn note(&mut self, from: PeerId, endorsements: &[Endorsement]) {
-        let kept = self.0.entry(from).or_default();
-        for &endorsement in endorsements {
-            kept.truncate(ENDORSEMENTS_KEPT - 1);
-            kept.push_front(endorsement);
+        let blocks = self.blocks.entry(from).or_default();
+        for &endorsement in endorsements.iter().take(ENDORSEMENTS_KEPT) {
+            let Entry::Vacant(entry) = self.by_block.entry((endorsement.block, from)) else {
+                continue;
+            };
+            entry.insert(endorsement);
+            blocks.push_back(endorsement.block);
+            for oldest in blocks.drain(..blocks.len().saturating_sub(ENDORSEMENTS_KEPT)) {
+                self.by_block.remove(&(oldest, from));
+            }
         }
     }
 
@@ -48,10 +58,10 @@ impl Endorsements {
     /// Where no liar is tolerated it still takes two, so that one damaged machine misleads nobody.
     pub fn agreed(&self, roster: &Roster, block: Hash) -> Option<(Endorsement, Vec<PeerId>)> {
         let mut endorsers = BTreeMap::<_, Vec<_>>::new();
-        for validator in roster.validators() {
-            let mut kept = self.0.get(&validator).into_iter().flatten();
-            if let Some(&endorsement) = kept.find(|it| it.block == block) {
-                endorsers.entry(endorsement).or_default().push(validator);
+        let of_block = self.by_block.range((block, PeerId(0))..=(block, PeerId(u16::MAX)));
+        for (&(_, peer), &endorsement) in of_block {
+            if roster.index_of(peer).is_some() {
+                endorsers.entry(endorsement).or_default().push(peer);
             }
         }
         let faults = roster.validators().count().saturating_sub(1) / 3;

@@ -1,7 +1,8 @@
 //! Bounds on adopting states. `journal/adoption.md` says how they were chosen.
 
-/// The endorsements that are kept of each validator. A node that is further behind goes by committed roots.
-pub const ENDORSEMENTS_KEPT: usize = 16;
+/// The endorsements that are kept of each validator. They cover the time that a node takes to return. For
+/// earlier blocks it goes by committed roots, where a false write set costs it more.
+pub const ENDORSEMENTS_KEPT: usize = 64;
 
 /// A node whose execution takes more than this part of the time for it has no slack for its votes.
 pub const BUSY_PART: f64 = 0.8;

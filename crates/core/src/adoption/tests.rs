@@ -49,7 +49,8 @@ fn a_flood_of_endorsements_pushes_out_only_its_senders_own() {
     let roster = Roster::new((0..4).map(PeerId), 4);
     let (mut all, same) = (Endorsements::default(), endorsement(1, 1, 1));
     (0..3).for_each(|from| all.note(PeerId(from), &[same]));
-    all.note(PeerId(0), &[endorsement(2, 2, 2); ENDORSEMENTS_KEPT]);
+    let flood = (2..).take(ENDORSEMENTS_KEPT).map(|block| endorsement(block, 2, 2));
+    all.note(PeerId(0), &Vec::from_iter(flood));
     let others = vec![PeerId(1), PeerId(2)];
     assert_eq!(all.agreed(&roster, same.block), Some((same, others)));
 }

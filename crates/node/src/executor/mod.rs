@@ -201,12 +201,12 @@ impl Executor {
 
     async fn fetch_ahead(&self) {
         loop {
-            let (chain, fetch_time) = (self.chain.snapshot(), self.write_sets.hedge_delay());
-            let wanted = self.adoption.lock().wanted(&chain, fetch_time);
-            for block in wanted.into_iter().filter(|&block| !self.write_sets.is_wanted(block)) {
-                self.write_sets.want(block);
-            }
-            self.chain.changed(&chain).await;
+            let fetch_time = self.write_sets.hedge_delay();
+            let newly_wanted = self.chain.find(|chain| {
+                let wanted = self.adoption.lock().wanted(chain, fetch_time);
+                wanted.into_iter().find(|&block| !self.write_sets.is_wanted(block))
+            });
+            self.write_sets.want(newly_wanted.await);
         }
     }
 
@@ -273,7 +273,8 @@ impl Executor {
         *self.running.lock() = None;
         let is_only_a_bound = matches!(result, Err(Abandoned { done: 0 }));
         let timing = Timing { weight: block.weight(), took, is_only_a_bound, endorsed_after };
-        self.adoption.lock().on_executed(&self.rules_after(before), timing);
+        let rules = self.rules_after(before);
+        self.adoption.lock().on_executed(&rules, timing);
         if let (Ok(Ok(after)), Some((id, bytes))) = (&result, write_set) {
             let (block, root) = (block.hash(), after.summary().root());
             self.write_sets.keep(block, bytes);
