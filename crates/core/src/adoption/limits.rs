@@ -4,7 +4,8 @@
 /// earlier blocks it goes by committed roots, where a false write set costs it more.
 pub const ENDORSEMENTS_KEPT: usize = 64;
 
-/// A node whose execution takes more than this part of the time for it has no slack for its votes.
+/// A node whose execution takes more than this part of the time for it has no slack for its votes. It is
+/// slow if others also take less than this part of what it does.
 pub const BUSY_PART: f64 = 0.8;
 
 /// How many blocks a node adopts before it tries executing again, after each slow execution in a row. One

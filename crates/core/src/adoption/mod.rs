@@ -5,7 +5,7 @@
 //!
 //! - **It is behind.** Once two blocks await execution it fetches their write sets. It uses one that it has when
 //!   the block's turn comes, and gives an execution up for one when a vote is about to need the state.
-//! - **It rests,** because it has been slow again and again while f + 1 others were not. It then leaves its cores
+//! - **It rests,** because it has been slow again and again while f + 1 others were far quicker. It then leaves its cores
 //!   to its votes, and executes only now and then, to see whether it still is slow.
 //!
 //! Nothing here bears on safety. That rests on [`Endorsements::agreed`], on [`Chain::committed_root`], and on
@@ -37,7 +37,7 @@ pub struct Timing {
     pub took: Duration,
     /// It was given up too soon to tell, so it may have taken far longer.
     pub is_only_a_bound: bool,
-    /// How long after its start the node could have begun to adopt instead, if that was before its end.
+    /// How long f + 1 others took to endorse the block, if they did before this execution ended.
     pub endorsed_after: Option<Duration>,
 }
 
@@ -87,10 +87,9 @@ impl Adoption {
             timing.took = timing.took.max(self.expected(timing.weight).unwrap_or_default());
         }
         let Timing { took, endorsed_after, .. } = timing;
-        // Where all are busy, resting would only leave the work to ever fewer.
-        let is_slow = endorsed_after.is_some_and(|others| {
-            took > execution_time(rules) || (others..took).contains(&busy_time(rules))
-        });
+        // Where all are about as busy, resting would only leave more signatures to the others.
+        let is_slow = took > busy_time(rules)
+            && endorsed_after.is_some_and(|others| others < took.mul_f64(BUSY_PART));
         self.last = Some(timing);
         if is_slow {
             self.rest = RESTS[self.slow_in_a_row.min(RESTS.len() - 1)];

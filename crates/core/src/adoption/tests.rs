@@ -61,7 +61,8 @@ fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
         ("it has slack", 390, Some(100), 1000, false),
         ("it has none, and others have", 450, Some(300), 1000, true),
         ("nobody has", 490, Some(420), 1000, false),
-        ("it cannot keep up", 700, Some(600), 1000, true),
+        ("nobody keeps up, and it is far slower", 900, Some(600), 1000, true),
+        ("it is only a little slower", 520, Some(450), 1000, false),
         ("nobody is quicker", 700, None, 1000, false),
         ("the next block is small", 700, Some(300), 500, false),
     ] {

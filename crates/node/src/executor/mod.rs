@@ -5,6 +5,7 @@
 mod write_sets;
 
 use std::{
+    collections::BTreeMap,
     future::pending,
     ops::ControlFlow,
     pin::pin,
@@ -24,7 +25,7 @@ use tollway_core::{
     chain::{Chain, Event, Job, execution_delay},
 };
 use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
-use tollway_protocol::{Rules, SignedTransfer, Timestamp};
+use tollway_protocol::{Hash, Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
@@ -40,6 +41,8 @@ pub struct Executor {
     unsent: Arc<Mutex<Vec<Endorsement>>>,
     pace: Arc<Mutex<Pace>>,
     adoption: Arc<Mutex<Adoption>>,
+    /// When each block that awaits execution began to.
+    arrivals: Arc<Mutex<BTreeMap<Hash, SystemTime>>>,
     /// The weight of the block that is being executed, and when that began.
     running: Arc<Mutex<Option<(u64, SystemTime)>>>,
 }
@@ -59,6 +62,7 @@ impl Executor {
             unsent: Arc::default(),
             pace: Arc::new(Mutex::new(Pace::on(host.parallelism()))),
             adoption: Arc::default(),
+            arrivals: Arc::default(),
             running: Arc::default(),
             host,
             metrics,
@@ -203,11 +207,18 @@ impl Executor {
         loop {
             let fetch_time = self.write_sets.hedge_delay();
             let newly_wanted = self.chain.find(|chain| {
+                self.note_arrivals(chain);
                 let wanted = self.adoption.lock().wanted(chain, fetch_time);
                 wanted.into_iter().find(|&block| !self.write_sets.is_wanted(block))
             });
             self.write_sets.want(newly_wanted.await);
         }
+    }
+
+    fn note_arrivals(&self, chain: &Chain) {
+        let (mut arrivals, now) = (self.arrivals.lock(), self.host.clock());
+        let blocks = chain.unexecuted().map(|entry| entry.valid.block.hash());
+        *arrivals = blocks.map(|block| (block, *arrivals.get(&block).unwrap_or(&now))).collect();
     }
 
     /// A block gets one try at adoption. After that it is executed, which also shows up a damaged parent.
@@ -258,6 +269,7 @@ impl Executor {
         abandon: impl Future<Output = ()>,
     ) -> Result<Result<State, Breach>, Abandoned> {
         let started = self.host.clock();
+        let arrived = *self.arrivals.lock().get(&block.hash()).unwrap_or(&started);
         *self.running.lock() = Some((block.weight(), started));
         let execution =
             self.execute_until(abandon, before.clone(), block.header().time, block.clone(), |it| {
@@ -267,7 +279,7 @@ impl Executor {
         let (endorsed_after, Execution { result, write_set, took }) = select! {
             execution = &mut execution => (None, execution),
             () = self.write_sets.until_endorsed(block.hash()) => {
-                (Some(self.host.since(started)), execution.await)
+                (Some(self.host.since(arrived)), execution.await)
             },
         };
         *self.running.lock() = None;
