@@ -8,6 +8,9 @@ pub const ENDORSEMENTS_KEPT: usize = 64;
 /// slow if others also take less than this part of what it does.
 pub const BUSY_PART: f64 = 0.8;
 
+/// A node that takes so many times as long as f + 1 others spares its cores all that it can.
+pub const FAR_SLOWER: f64 = 1.5;
+
 /// How many blocks a node adopts before it tries executing again, after each slow execution in a row. One
 /// slow execution may be chance.
 pub const RESTS: [u32; 4] = [0, 4, 16, 64];

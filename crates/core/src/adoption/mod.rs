@@ -22,7 +22,7 @@ use std::time::Duration;
 use tollway_ledger::throttle::execution_time;
 use tollway_protocol::{Hash, Height, Rules};
 
-use self::limits::{BUSY_PART, RESTS};
+use self::limits::{BUSY_PART, FAR_SLOWER, RESTS};
 pub use self::{
     endorsements::{Endorsement, Endorsements, WriteSetId},
     suppliers::Suppliers,
@@ -99,9 +99,21 @@ impl Adoption {
         }
     }
 
-    /// Whether the node has been slow more than once in a row. It then leaves signatures to others too.
+    /// Whether the node is among the few that are far slower than the rest, so that a bare quorum waits for its
+    /// votes. It then leaves signatures to others too. If half did that, too few would vouch, and all would verify.
     pub fn is_slow(&self) -> bool {
-        self.slow_in_a_row > 1
+        let is_far_slower = |Timing { took, endorsed_after, .. }| {
+            endorsed_after.is_some_and(|others| took > others.mul_f64(FAR_SLOWER))
+        };
+        self.slow_in_a_row > 1 && self.last.is_some_and(is_far_slower)
+    }
+
+    /// Whether to apply the write set of the block at `height` now. It comes about when the next cut does, so a
+    /// slow node lets that block commit first, if no vote needs the state for another interval after that.
+    pub fn may_apply(&self, chain: &Chain, height: Height) -> bool {
+        let is_child_committed = chain.ordered().is_none_or(|ordered| ordered.height > height);
+        let has_slack = chain.spec().k() >= 3 && !Self::is_overdue(chain, height);
+        is_child_committed || !(self.is_slow() && has_slack)
     }
 
     /// Applying the write set of a block of this weight `took` so long.

@@ -106,6 +106,19 @@ fn write_sets_are_wanted_once_two_blocks_wait_and_are_overdue_when_the_next_vote
 }
 
 #[test]
+fn only_a_far_slower_node_leaves_its_duty_and_puts_a_write_set_off_until_the_next_commit() {
+    assert_eq!([600, 700].map(|took_ms| timed(took_ms, Some(450)).is_slow()), [false, true]);
+    for (k, took_ms, applies_at_once) in [(3, 700, false), (3, 600, true), (2, 700, true)] {
+        let (mut node, adoption) = (Node::new(k), timed(took_ms, Some(450)));
+        let steps = [(); 2].map(|()| {
+            node.commit_next(&[]);
+            adoption.may_apply(&node.chain, Height(1))
+        });
+        assert_eq!(steps, [applies_at_once, true], "k = {k}, {took_ms} ms");
+    }
+}
+
+#[test]
 fn only_a_committed_block_vouches_for_the_root_that_it_carries() {
     let mut node = Node::new(1);
     let first = node.commit_next(&[]).block.hash();
