@@ -22,6 +22,7 @@ use tollway_protocol::{
     Appointment, ChangeError, Hash, Joiner, SecretKey, SignedChange, Timestamp, ValidatorSecret,
 };
 
+pub use self::network::save_epochs;
 use self::{
     describe::{Appointed, Described, History},
     draft::Wanted,

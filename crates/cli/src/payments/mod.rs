@@ -13,7 +13,7 @@ mod signing;
 mod tap;
 mod unfinished;
 
-use std::{
+use std::{sync::{Arc, Mutex}, 
     collections::HashMap,
     env, fmt, fs,
     path::{Path, PathBuf},
@@ -220,6 +220,21 @@ pub struct Connection {
     /// How long to keep trying.
     #[arg(long, default_value = "1m")]
     pub timeout: humantime::Duration,
+    /// What its last client knows, and the committee that had begun by the saved epochs.
+    #[arg(skip)]
+    known: Mutex<Option<(Arc<ChainSpec>, u64)>>,
+}
+
+impl Drop for Connection {
+    /// Saves any handover that the command heard of. Its certificates then verify offline, and no later command
+    /// takes the word of the retired validators.
+    fn drop(&mut self) {
+        if let Ok(Some((spec, saved))) = self.known.get_mut().map(Option::take)
+            && spec.begun_epoch().committee() > saved
+        {
+            crate::change::save_epochs(&spec, self);
+        }
+    }
 }
 
 impl Connection {
@@ -230,7 +245,9 @@ impl Connection {
     /// `key` is the file of an owner's key, which is used in place of any credential.
     pub fn client_as(&self, key: Option<&Path>) -> Result<Client> {
         let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
-        let spec = self.trust.spec()?.into();
+        let spec = Arc::new(self.trust.spec()?);
+        let known = (spec.clone(), spec.begun_epoch().committee());
+        *self.known.lock().expect("nothing panics under it") = Some(known);
         let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
             (false, _) => self.nodes.clone(),
             (true, Some(folder)) => {

@@ -189,6 +189,9 @@ async fn a_follower_replaces_a_validator_under_load_and_a_wiped_node_and_a_new_c
     for (outcome, certified) in outcomes.iter().zip(positions) {
         assert!(matches!(outcome, Outcome::Certified { position, .. } if *position == certified));
     }
+    fs::remove_file(root.join("network/epochs.json")).unwrap();
+    succeed(root, "pay --dir network --from 1 --to 2 --amount 5 --save paid.json");
+    succeed(root, "verify paid.json --dir network");
     succeed(root, "balance --dir network 1");
 
     network.kill(3);
@@ -206,4 +209,9 @@ async fn a_follower_replaces_a_validator_under_load_and_a_wiped_node_and_a_new_c
     eventually("the moved validator hears every other", hears_all).await;
     network.kill(0);
     traffic::send(&files, &traffic::client(&files, [3]), 9).await;
+
+    succeed(root, &format!("export --node {} --out o", files.api(4)));
+    network.terminate(4).await.unwrap();
+    succeed(root, "export-state --dir network/node-4 --out last");
+    succeed(root, "verify last/proof.json --dir network");
 }
