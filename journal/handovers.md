@@ -58,6 +58,8 @@ A checkpoint was to be a line in `node.toml`. `epochs.json` already had the boun
 
 The first run on real processes found a fault that the simulation had missed. A validator that came back to a checkpoint asked whether its *old* committee had retired, and so sat in the new one as a follower.
 
+Three seeds with k = 0 and holds found another, which stopped the chain. The empty block's root was worked out with a time one interval on, and not with the block's own. One function now gives both.
+
 ## What the tool refuses
 
 A valid change can still stop the chain, stop a node that lacks the version, or lose [history](../docs/history.md). None of that can be a rule of validity, since nodes see it differently.

@@ -13,10 +13,11 @@ mod signing;
 mod tap;
 mod unfinished;
 
-use std::{sync::{Arc, Mutex}, 
+use std::{
     collections::HashMap,
     env, fmt, fs,
     path::{Path, PathBuf},
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{Context, Result, bail, ensure};

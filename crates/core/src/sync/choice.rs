@@ -6,7 +6,9 @@
 
 use std::{num::NonZeroU8, time::Duration};
 
-use tollway_protocol::{Block, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, StateSummary};
+use tollway_protocol::{
+    Block, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, Rules, StateSummary, Timestamp,
+};
 
 use crate::term::Term;
 
@@ -63,6 +65,14 @@ impl Choice {
         header.height >= self.height && !self.trusts(header.view, header.hash())
     }
 
+    /// That of [`Self::next_block`]. At a handover it does not use up an interval, since fares are waiting.
+    pub fn next_time(&self, rules: &Rules, chosen: &Header) -> Timestamp {
+        chosen.time.plus(match self.handover_view {
+            Some(_) => Duration::from_millis(1),
+            None => rules.block_interval(),
+        })
+    }
+
     /// The empty block with which the chain goes on. It has no leader: every validator makes the same
     /// one, so signing it again after a restart is safe.
     ///
@@ -76,18 +86,14 @@ impl Choice {
         let hash = Hash::tagged("tollway/choice", &(self.view(), self.hash));
         let mut lanes = vec![LaneTip { number: 0, hash }; epoch.validators().len()];
         lanes.extend(spec.recorded_by(self.height).mark().map(EpochMark::to_tip));
-        // A handover's block holds no transfers, so it does not use up an interval.
-        let time = chosen.time.plus(match self.handover_view {
-            Some(_) => Duration::from_millis(1),
-            None => epoch.rules().block_interval(),
-        });
+        let time = self.next_time(epoch.rules(), chosen);
         Block::seal(chosen, self.view(), time, carried, Vec::new(), lanes)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{ForkProof, Timestamp};
+    use tollway_protocol::ForkProof;
 
     use super::*;
     use crate::chain::tests::Node;

@@ -123,7 +123,7 @@ impl Resumer {
         }
         let rules = *epoch.rules();
         // With k = 0 a block carries its own root.
-        let time = chosen.time.plus(rules.block_interval());
+        let time = choice.next_time(&rules, &chosen);
         let carried = move || if rules.k == 0 { base.execute(&rules, time, &[]) } else { Ok(base) };
         let carried = host.compute(Priority::Background, carried).await;
         let carried = carried.expect("an empty block touches no account");

@@ -63,7 +63,9 @@ impl Scene {
 fn validators_come_and_go_with_every_promise_kept_and_no_gap_of_a_second() {
     for k in [0, 3] {
         let (notice_max, storm) = (Some(2), Duration::from_secs(30));
-        let calm = calm_network(k, Rules { k, ..Rules::default() });
+        let mut calm = calm_network(k, Rules { k, ..Rules::default() });
+        // Holds make a state depend on its block's time, even if the block is empty.
+        calm.workload.fares = 2;
         let outcome = run(Plan { notice_max, joiners: 3, storm, ..calm });
         assert_eq!(outcome.failures, [""; 0]);
         assert!(outcome.events["handed_over"] >= 3 * 7, "{:?}", outcome.events);
