@@ -65,6 +65,14 @@ Three seeds with k = 0 and holds found another, which stopped the chain. The emp
 A valid change can still stop the chain, stop a node that lacks the version, or lose [history](../docs/history.md). None of that can be a rule of validity, since nodes see it differently.
 On a private network the status hides who is down, so the tool sends the approved change as a dry run, and gives up if over f of the first 2f + 1 answers name a risk.
 
+## Rolling upgrades
+
+The transport closes a connection that uses a channel which it does not know, so every node registers 32 and reads those that it has. The last carries each node's newest protocol version.
+A request of an unknown kind is answered with nothing, and not left to time out.
+
+The second build was this one with a higher newest version and traffic on a spare channel. Among 16 processes at 2,000 transfers a second, 15 were upgraded in turn, and the change was refused for the last. Once it was forced,
+that node stopped with its message, and voted again after its upgrade. The fee was then changed too. The longest gap was 0.65 s, and all 139,022 transfers were certified (one run).
+
 ## What remains
 
 - A quorum of retired keys can forge a certificate for one of its own heights, even to a client with a checkpoint. Only tying each old block to a new one by hashes would stop that.
