@@ -74,6 +74,6 @@ pub const ROUND_TRIP_BYTES_MAX: usize = 1 << 10;
 /// The pause after a peer says that it lacks the data, which may still be on its way there.
 pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
 
-/// Raised with every change to what nodes say to one another, or to how they vote. Genesis has the
-/// version of what clients sign and check.
+/// Nodes that differ in this do not connect, so raising it makes an upgrade a joint restart. To keep it rolling, add
+/// channels and requests instead, and turn new behaviour on by [`Version`](tollway_protocol::Version).
 pub const PEER_PROTOCOL_VERSION: u16 = 5;
