@@ -42,6 +42,12 @@ impl Extension {
         Self { budget, best: first }
     }
 
+    /// Whether the `longest` cut would take more than the `first` from so many lanes that one is honest. The
+    /// search delays the block, and f liars could otherwise have every block wait for it.
+    pub fn is_worthwhile(first: &[Reach], longest: &[Reach], faults: usize) -> bool {
+        first.iter().zip(longest).filter(|(first, longest)| first != longest).count() > faults
+    }
+
     pub fn time_limit(rules: &Rules) -> Duration {
         rules.block_interval() / EXTENSION_DIVISOR
     }

@@ -96,11 +96,12 @@ impl Proposer {
         reserve: &Reserve,
         parent: &Arc<Block>,
     ) -> Vec<Reach> {
-        let Voter { host, lanes, deriver, metrics, .. } = &self.voter;
+        let Voter { host, spec, lanes, deriver, metrics, .. } = &self.voter;
         let (salt, time, started) = (cut.salt, cut.time, host.clock());
         let choose =
             |budget| lanes.update(|lanes, now| lanes.choose(parent.compact(), budget, salt, now));
-        if choose(budget.beside_junk(u64::MAX)) == cut.reaches {
+        let longest = choose(budget.beside_junk(u64::MAX));
+        if !Extension::is_worthwhile(&cut.reaches, &longest, spec.sitting().faults()) {
             return cut.reaches;
         }
         let mut extension = Extension::new(budget, cut.reaches.clone());
