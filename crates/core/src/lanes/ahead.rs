@@ -13,7 +13,7 @@ use tollway_protocol::{SignedTransfer, ValidatorIndex};
 
 use super::{
     Action, Lane, LaneBatch, Lanes, Repair,
-    limits::{AHEAD_PAUSE_INTERVALS, ANSWER_TRANSFERS_MAX, REPAIR_TICK},
+    limits::{AHEAD_PAUSE_INTERVALS, ANSWER_TRANSFERS_MAX, REPAIR_TICK, SILENT_A_SPARED_HOLDER},
     log::{Slot, Stage},
     repair::HEADER_TRANSFERS,
 };
@@ -72,20 +72,29 @@ impl Ahead {
 
 impl Lanes {
     /// Marks how far past what is ready a cut may go now. All lanes' parts together fit in one answer.
+    ///
+    /// While validators are silent, readiness waits for the slowest of the rest. So a cut may then take a burst
+    /// of what nearly a quorum holds. The silent are among the f, so over f of those holders are still honest.
     pub(super) fn look_ahead(&mut self, now: SystemTime) {
         let is_allowed = self.is_leading && now >= self.ahead.allowed_at;
         // A newer sender would make voters wait until they had executed more than the block's base.
         let is_in_base =
             |signed: &SignedTransfer| signed.transfer.signer().0 < self.ahead.accounts[0];
+        let silent = self.lanes.len().saturating_sub(1 + self.lately_heard(now).count());
+        let spared =
+            if is_allowed { silent.min(self.epoch.faults()) / SILENT_A_SPARED_HOLDER } else { 0 };
         for Lane { log, claims, .. } in &mut self.lanes {
+            let widely_held =
+                if spared > 0 { claims.held_by(self.epoch.quorum() - 1 - spared) } else { 0 };
             let mut length = 0;
             let fits = |slot: &&Slot| {
                 length += slot.batch.weight() + HEADER_TRANSFERS;
                 // An older batch would be ready by now, if the others had it.
                 let is_new = now < slot.arrived_at + self.limits.vouch_patience();
+                let can_supply = is_new && length <= ANSWER_TRANSFERS_MAX / self.limits.lanes;
+                let others_can = slot.tip.number <= widely_held && length <= self.limits.burst();
                 is_allowed
-                    && is_new
-                    && length <= ANSWER_TRANSFERS_MAX / self.limits.lanes
+                    && (can_supply || others_can)
                     && slot.checked().is_some_and(|batch| batch.transfers().iter().all(is_in_base))
             };
             let ahead = log.between(claims.ready(), log.checked().number).take_while(fits);

@@ -147,7 +147,7 @@ impl Claims {
             // That validator's next claim will show a mismatch again.
             let _ = holding.compare(log);
         }
-        let target = self.reached_by(others, |holding| holding.held).min(last);
+        let target = self.held_by(others).min(last);
         let waiting = log.between(self.ready, target);
         self.ready += waiting.take_while(|slot| self.pace.take(slot.batch.weight())).count() as u64;
     }
@@ -196,6 +196,11 @@ impl Claims {
     /// The last batch that this node calls ready, or so many `others` that one of them is honest.
     pub fn called_ready(&self, others: usize) -> u64 {
         self.reached_by(others, |holding| holding.ready).max(self.ready)
+    }
+
+    /// The last batch that so many `others` hold.
+    pub fn held_by(&self, others: usize) -> u64 {
+        self.reached_by(others, |holding| holding.held)
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.

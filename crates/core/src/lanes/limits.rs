@@ -37,6 +37,10 @@ pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 /// A leader that had to supply more than that of one cut, cuts only what is ready for so many intervals.
 pub const AHEAD_PAUSE_INTERVALS: u32 = 128;
 
+/// For so many silent validators, a cut waits for one holder fewer than a quorum. With a third silent that
+/// leaves out the slowest sixth of the rest.
+pub const SILENT_A_SPARED_HOLDER: usize = 3;
+
 /// Signatures checked in one go. More gain little, and keep the first waiting.
 pub const CHECK_TOGETHER_TRANSFERS: u64 = 1024;
 

@@ -34,6 +34,9 @@ pub struct Log {
     /// only save asking again, so nothing counts them as received.
     early: BTreeMap<u64, Slot>,
     early_transfers: u64,
+    /// By validator: its first and its latest vouch for batches that have yet to come. Vouches are not repeated,
+    /// and a node that is always a little behind would never reach the latest.
+    early_vouches: BTreeMap<ValidatorIndex, [LaneTip; 2]>,
     /// By number: the version that a cut names, where this node has met another.
     pinned: BTreeMap<u64, Hash>,
 }
@@ -112,6 +115,7 @@ impl Log {
             checked: 0,
             early: BTreeMap::new(),
             early_transfers: 0,
+            early_vouches: BTreeMap::new(),
             pinned: BTreeMap::new(),
         }
     }
@@ -301,8 +305,13 @@ impl Log {
         self.extend_checked();
     }
 
-    /// Notes a validator's vouch for `tip`, and so for every batch before it, if `tip` is here.
+    /// Notes a validator's vouch for `tip`, and so for every batch before it, once `tip` is here.
     pub fn note_vouch(&mut self, voucher: ValidatorIndex, tip: LaneTip) {
+        let end = self.end().number;
+        if tip.number > end {
+            let kept = self.early_vouches.entry(voucher).or_insert([tip; 2]);
+            *kept = [kept.iter().copied().find(|kept| kept.number > end).unwrap_or(tip), tip];
+        }
         let Some(index) = self.index_of(tip.number).filter(|_| self.passes_through(tip)) else {
             return;
         };
@@ -339,7 +348,13 @@ impl Log {
 
     fn push(&mut self, slot: Slot) {
         self.transfers += slot.batch.weight();
+        let tip = slot.tip;
         self.slots.push_back(slot);
+        let early = self.early_vouches.iter().filter(|(_, tips)| tips.contains(&tip));
+        for voucher in Vec::from_iter(early.map(|(&voucher, _)| voucher)) {
+            self.note_vouch(voucher, tip);
+        }
+        self.early_vouches.retain(|_, [_, latest]| latest.number > tip.number);
         self.extend_checked();
     }
 

@@ -161,3 +161,18 @@ fn just_before_a_cut_only_the_leader_hears_claims_that_would_need_a_frame_of_the
     network.run(200);
     assert_eq!(heard(&network), [6, 6]);
 }
+
+#[test]
+fn only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder() {
+    // Of ten validators, seven are a quorum.
+    for (heard, holders, batches_cut) in [(7, 6, 1), (7, 5, 0), (8, 6, 0)] {
+        let mut network = Network::led_by_the_first(10, 1);
+        let batches = network.batches(1, 1, 1);
+        network.send(1, 0, &batches);
+        (1..heard).for_each(|from| network.claim(from, 2, LaneTip::default(), 0));
+        (1..holders).for_each(|from| network.claim(from, 1, tip(&batches[0]), 0));
+        network.run(200);
+        let cut = network.choose(0, 1000);
+        assert_eq!(cut.reaches[1].batches, batches_cut, "{holders} holders of {heard}");
+    }
+}

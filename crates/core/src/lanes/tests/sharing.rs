@@ -1,6 +1,7 @@
 //! The size of a block, and each lane's part of it.
 
 use super::*;
+use crate::proposer::Extension;
 
 impl Network {
     /// The first node's budget, once each validator has reported its own.
@@ -82,4 +83,14 @@ fn the_lanes_go_on_filling_once_a_block_is_notarized_and_for_as_long_as_the_last
     assert_eq!(intervals_max(time, interval * 9, long), 2.0);
     assert_eq!(intervals_max(time.plus(interval * 9), interval / 2, 0), 1.5);
     assert_eq!(intervals_max(time.plus(interval), interval / 2, long), 2.5);
+}
+
+#[test]
+fn f_lanes_that_are_left_short_do_not_make_a_leader_search_for_a_longer_cut() {
+    let mut network = Network::new(4, 1);
+    for (lane, is_worthwhile) in [(1, false), (2, true)] {
+        network.spread(lane, 12);
+        let [first, longest] = [100, 150].map(|budget| network.choose(0, budget).reaches.clone());
+        assert_eq!(Extension::is_worthwhile(&first, &longest, 1), is_worthwhile);
+    }
 }

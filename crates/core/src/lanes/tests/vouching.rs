@@ -71,6 +71,23 @@ fn a_batch_is_checked_unverified_once_f_validators_beside_its_gateway_have_vouch
 }
 
 #[test]
+fn vouches_that_come_before_their_batch_count_for_that_version_alone() {
+    for is_same_version in [true, false] {
+        let mut network = Network::off_duty();
+        let [batches, rivals] = [(); 2].map(|()| network.batches(1, 3, 2));
+        for batch in if is_same_version { &batches } else { &rivals } {
+            (2..5).for_each(|from| network.vouch(from, 1, tip(batch)));
+        }
+        for (sent, last) in [(&batches[..1], 1), (&batches[1..], 3)] {
+            network.send(1, 0, sent);
+            network.run(40);
+            assert_eq!(network.checked(0, 1), if is_same_version { last } else { 0 });
+        }
+        assert_eq!(network.peers[0].signatures, 0);
+    }
+}
+
+#[test]
 fn a_forgery_that_f_liars_vouch_for_is_never_cut_owed_or_derived() {
     let mut network = Network::off_duty();
     let forgery = network.forgery();
