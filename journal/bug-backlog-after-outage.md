@@ -21,9 +21,31 @@ The rule could also hold up an honest lane that was using idle room, and liars m
 
 **Since then** blocks count only what they admit, so junk takes no room in them, and `a_lane_of_junk_starves_no_client_whose_rate_the_network_carries` passes. Validators also [verify fewer signatures](vouching.md#junk).
 
-**Open.** Junk still takes cores. With both changes, on 6 quiet cores with IFMA, the command broke P6 in 4 runs of 4, by 17,323, 9,941, 686 and 3 fares. Before them one run starved 21,254, and on 8 such cores none.
+**Junk still took cores.** With both changes, on 6 quiet cores with IFMA, the command broke P6 in 4 runs of 4, by 17,323, 9,941, 686 and 3 fares. Before them one run starved 21,254, and on 8 such cores none.
 Whether 6 cores carry this load without junk was not tried. Four do not.
-`known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified` shows one way in which junk wastes cores. It does not show the starving, since the simulation charges a check the same whatever its size.
 
-**Tests.** `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
+**The main cause,** found by sampling each node's threads and metrics every 2 s. The budget is what a node executes in a block's time by the wall clock, and checks go before execution. Each liar's lane was verified at five equal parts
+a block, and the longer cut then named it all. So just after an outage a node verified 20,000 to 35,000 signatures a second to order about 6,000 fares, and its budget fell accordingly. The earlier try had bounded
+a lane by two cuts, which is hardly less than that pace. Now [a lane that wastes is verified only as far as its equal part](../docs/lanes.md#junk). In one pair of runs on 6 cores each, that alone took most such
+samples to under 9,000 a second, and the junk in an idle chain's cuts from 14,500 a second to 3,900.
+
+| Fares starved, on 8 quiet cores without IFMA, two runs at a time, alternately | |
+|---|---|
+| Before, `0cf0dda5` | 23,346; 26,206; 9,974; 14,692; 12,649; 31,439 |
+| After, `abe26861`, which also ends suspension | 2; 425; 88; 145; 0; 0 |
+
+With IFMA, later builds kept P6 in one run on 8 cores, and starved 5,587 and 4,139 on 6, where a run with harmless liars starved none. The outside check's `starved` kept it in one run.
+
+Not chosen: bounding every lane by the level to which a full block fills them, which allows junk half a budget more; and going below a lane's equal part, since copies can make any honest lane look wasteful.
+
+**Open.** Fares now wait 18 s of their 20 in these runs, nearly in order, so any further stall expires some. Three causes remain, seen in those samples and in a log of one transfer in 16. None was isolated.
+
+- A node still receives a whole window from each liar in each interval, however small the budget. The network's threads took about 1.4 cores, against 1.0 with harmless liars on an older build. It would have to stop reading a wasteful peer.
+- A validator whose lane waits after a start accepts a full queue, but full lanes take almost nothing from it. Old fares waited there for 2 to 6 s.
+- Below the floor the budget is the largest report, and after a start that is a guess of two to four times the truth. Liars' equal parts grow with it.
+
+No test shows the starving, since the simulation charges a check the same whatever its size.
+
+**Tests.** `junk_that_no_cut_can_reach_before_it_expires_is_not_verified`, `a_lane_whose_junk_is_refused_or_expires_is_verified_only_as_far_as_its_equal_part`,
+`under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.

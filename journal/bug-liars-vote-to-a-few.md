@@ -96,5 +96,34 @@ The last needs no state and no new constant. Its cost is that under an honest ov
 
 **A lone lying leader.** The surplus may again reach the floor whatever is reported, so voters again demand a block of the floor's size before they excuse a lane that was left waiting.
 
+## Measured
+
+Three alternating pairs on quiet cores without IFMA, each with a new seed and an audit, before nodes could [adopt states](adoption.md). The later build also [bounds junk](bug-backlog-after-outage.md).
+
+| p99, ms | With suspension, `0cf0dda5` | Without, `abe26861` |
+|---|---|---|
+| The thirteen processes above | 13,463; 13,591; 17,359 | 2,001; 2,513; 1,918, and all of the load commits |
+| [The small model](small-model.md), `paid-flood,no-capacity`, one validator with a steal of 60% | 14,495; 11,287; 9,407 | 9,455; 5,455; 12,287 |
+| The same, `junk-flood,no-capacity`, none slow | 774; 748; 750 | **923;** 759; 753 |
+
+In the second row the slow validator fell 13 to 20 blocks behind in both builds, so it says little of sharing.
+
+With adoption, in the small model with IFMA and one needed validator at a steal of 66%, all of the load commits. These are single audited runs of 26 s, judged from second 10:
+
+| Lie | p99, ms | |
+|---|---|---|
+| `paid-flood,boast-holdings,no-votes` | 821 | Among 100 its seconds had 1.0 to 2.0 s, with blocks of 78,000 and commits of 435 ms. So the model flatters |
+| `paid-flood,deny-holdings,no-votes` | 1,022; 1,025 | Readiness waits for the slowest holder |
+| The same, if a cut takes 1¼ equal parts of a lane before the surplus counts | 1,022; 1,104 | **No gain, so undone.** We had guessed that what gateways write beyond their parts was missing its block |
+| `half-paid-flood,boast-holdings,no-votes` | 1,002 | The leader spent 59 ms on every cut, making room for the liars alone |
+| The same, if a cut is lengthened only when over f lanes are short | 976 | One cut of 32 was. This run had the undone change too |
+| `overfill-slightly,boast-holdings`, with three liars leading in a row | 1,171 | The first kept its term for 17 s |
+
+**Left open.** A voter cannot refuse a block that an honest leader might have made on other reports, so a lying leader can run the chain at the pace of the fastest honest validator until it is late.
+
+**Two changes follow from the run among 100, and the model cannot show either.** Slow validators verified all of the scattered lanes, so a vouch that comes before its batch is now kept. And about 85 ms of each wait
+with a third down went on missed cuts, so a leader now waits for fewer holders while some validators are silent. We did not lower the number of holders in general: with 30 honest ones, too few to start a repair or to
+vouch, liars could have the other 37 fetch and verify a third of each block while it waits for their votes.
+
 **Tests.** `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median`, `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, and
 `a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest`.

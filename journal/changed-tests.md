@@ -394,7 +394,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_a_node_that_catches_up_during_the_round_accepts_no_overdraft` | Expected to fail | Must pass, without its prefix | The bug is fixed | Accepted. Only the name and the mark changed |
 | The lie `oversized` | Named one transfer more than a cut may | Has one more admitted than a block may hold | Found in review. The two limits now differ | Accepted. The limit on what is named is left to `refused_transfers_count_towards_a_blocks_size` |
 | Three tables in `core/leaders/backoff.rs` | With f = 33, 43 late terms gave a bound of 6.8 s | 67 do | Found in review. [Up to f late terms may be liars'](one-backoff.md) | Accepted, as a changed rule. Among 100, slow disks cost 24 more failed terms before the bound grows |
-| The lies `scatter`, `ambush,no-votes`, `bare-quorum,no-votes` and `overfill` | In one seed each, the first three had 22, 34 and 21 batches repaired | 5, 7 and 2. `overfill` commits 27% less | Validators that do not vote now lose their lanes. Why `overfill` loses one was not traced | **Open.** Measured by someone who did not write that rule. They test less than they did |
+| The lies `scatter`, `ambush,no-votes`, `bare-quorum,no-votes` and `overfill` | In one seed each, the first three had 22, 34 and 21 batches repaired | 5, 7 and 2. `overfill` commits 27% less | Validators that do not vote now lose their lanes. Why `overfill` loses one was not traced | Pending. Lanes are no longer suspended. In the same seed the first three now have 22, 36 and 23 repaired, where 0.1.0 has 22, 30 and 25. `overfill` commits 167 for each lying cut, as 0.1.0 does 164. `overfill-slightly` and `half-paid-flood` are new, and aim at the present rules |
 | `known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` | Expected to fail | Must pass, without its prefix | The bug is fixed | Pending |
 | `an_id_is_free_again_a_millisecond_after_its_expiry`, `an_id_may_be_used_again_only_once_it_has_expired`, the ledger's model and `known_bug_a_copy_that_outlives…` | An id was free once its transfer had expired | Renamed. It is free only for an expiry over one longest lifetime later | [The rule changed](paying-twice.md#a-copy-that-outlives-the-holder) | Pending |
 | The tests in `core/attendance`; `a_majority_takes_away_the_lanes_of_at_most_f_validators_and_the_worst_first`, `a_lane_becomes_ready_for_one_more_block_and_then_not_until_its_validator_votes_again`, `a_validator_that_most_find_unreliable_stops_writing_its_lane`, `a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it`, `the_budget_of_a_validator_that_does_not_vote_relieves_no_slower_one`, `false_arrears_suspend_a_lane_only_if_they_complete_a_majority`; the lie `false-arrears`; the test of the alert `LaneSuspended` | Tested suspension | Deleted. `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median` is new | [No lane is suspended any more](bug-liars-vote-to-a-few.md), and frames have no arrears to lie about | Pending |
