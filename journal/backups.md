@@ -14,6 +14,7 @@ shares makes the validators read all history, so a small network needs a cheap b
 | Layout | One index, and parts of 16 MB named by their hashes. Damage shows, a growing file sends only its end, and a run that was cut short resumes | A mirror of the files: multipart uploads, no checksums, and no moment at which it is whole |
 | Deleting | Only what the node has given up. A node with fewer headers than its backup is refused | Mirroring deletions, with which a scheduled run after a lost disk destroys the backup |
 | Restoring while it runs | Fetch into folders of their own, and rename under the node's lock at its next start | Adding files to a running log, which reads names only at a start |
+| Credentials | Three variables, checked before any client exists | The library's own search, which ends at a cloud's metadata address |
 
 ## Limits
 

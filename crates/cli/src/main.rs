@@ -85,7 +85,7 @@ enum Command {
     ExportState(export_state::Options),
     /// Bring a stopped node from before 0.1.0 up to date.
     Migrate(migrate::Options),
-    /// Copy a node's blocks, snapshots and shares to a folder, while it runs.
+    /// Copy a node's blocks, snapshots and shares to a folder or to S3, while it runs.
     #[command(after_help = backup::HELP)]
     Backup(backup::Options),
     /// Fetch from a backup whatever a node lacks. A node that is running takes it at its next start.

@@ -23,6 +23,9 @@ use self::store::Store;
 pub use self::{restore::restore, save::save};
 
 pub const HELP: &str = "\
+For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_SESSION_TOKEN if the keys are
+temporary. No other source of credentials is tried.
+
 A backup has no key, no votes and no settings. It has the ledger, and is not encrypted.";
 
 const FORMAT: u32 = 1;
@@ -31,11 +34,17 @@ const FILES_AT_ONCE: usize = 8;
 
 #[derive(Args)]
 pub struct Options {
-    /// The backup's folder. Give each node its own.
+    /// The backup: a folder, or s3://BUCKET/PREFIX. Give each node its own.
     location: String,
     /// The node's folder, with its node.toml.
     #[arg(long)]
     dir: PathBuf,
+    /// The S3 server, if it is not Amazon's.
+    #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
+    endpoint: Option<String>,
+    /// The bucket's region.
+    #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
+    region: String,
 }
 
 #[derive(Serialize, Deserialize)]

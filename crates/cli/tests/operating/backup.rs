@@ -1,19 +1,69 @@
-//! Backups in a folder.
+//! Backups in a folder, and in SeaweedFS, a real S3 server.
 
-use std::fs;
+use std::{
+    fs,
+    net::TcpStream,
+    path::Path,
+    process::{Command, Output},
+};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::tempdir;
 use tollway_node::UnusedKey;
 use tollway_protocol::{Hash, Height};
-use tollway_rig::local::{LocalNetwork, TIMEOUT};
+use tollway_rig::local::{LocalNetwork, Ports, Process, TIMEOUT};
 
 use crate::{
-    program::{eventually, fail, network, running_network, succeed},
+    program::{eventually, fail, network, running_network, succeed, tollway},
     traffic::{self, Ledger},
 };
 
 const FOLLOWER: usize = 4;
+
+struct S3 {
+    port: usize,
+    _process: Process,
+    _ports: Ports,
+}
+
+impl S3 {
+    /// It makes a bucket when that is first written to.
+    fn start(root: &Path) -> Self {
+        let (ports, folder) = (Ports::claim(2).unwrap(), root.join("s3"));
+        fs::create_dir(&folder).unwrap();
+        let keys = json!([{ "accessKey": "tester", "secretKey": "right" }]);
+        let users = json!({ "identities": [{ "name": "tester", "credentials": keys, "actions": ["Admin"] }] });
+        fs::write(folder.join("users.json"), users.to_string()).unwrap();
+        let mut weed = Command::new("weed");
+        weed.current_dir(&folder).args([
+            "server",
+            "-dir=.",
+            "-ip=127.0.0.1",
+            "-master.telemetry=false",
+        ]);
+        weed.args([
+            "-master.peers=none",
+            "-master.volumeSizeLimitMB=256",
+            "-volume.minFreeSpace=0",
+        ]);
+        weed.args(["-volume.max=32", "-s3", "-s3.config=users.json", "-s3.port.iceberg=0"]);
+        weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
+        for (part, port) in ["s3", "master", "volume", "filer"].into_iter().zip(ports.first()..) {
+            weed.args([format!("-{part}.port={port}"), format!("-{part}.port.grpc={}", port + 4)]);
+        }
+        let process =
+            Process::spawn(weed, &root.join("s3.log")).expect("`.ci/run` installs SeaweedFS");
+        Self { port: ports.first(), _process: process, _ports: ports }
+    }
+
+    async fn run(&self, root: &Path, secret: &str, arguments: &str) -> Output {
+        let address = format!("127.0.0.1:{}", self.port);
+        eventually("the S3 server listens", async || TcpStream::connect(&address).ok()).await;
+        let mut command = tollway(root, &format!("{arguments} --json --endpoint http://{address}"));
+        command.env("AWS_ACCESS_KEY_ID", "tester").env("AWS_SECRET_ACCESS_KEY", secret);
+        command.env_remove("AWS_SESSION_TOKEN").env("NO_PROXY", "127.0.0.1").output().unwrap()
+    }
+}
 
 /// Asks a node that has no peer for every certificate.
 async fn proves_alone(network: &LocalNetwork, node: usize, paid: &Ledger) {
@@ -32,6 +82,33 @@ async fn until_past(network: &LocalNetwork, node: usize, paid: &Ledger) -> Heigh
         Some(client.nodes()[0].status().await.ok()?.settled_height).filter(|it| *it > last)
     };
     eventually("the payments are settled", height).await
+}
+
+#[tokio::test]
+async fn a_follower_that_is_backed_up_to_s3_as_it_runs_is_restored_with_no_peer() {
+    let root = tempdir().unwrap();
+    let (root, s3) = (root.path(), S3::start(root.path()));
+    let mut network = running_network(root, "--followers 1").await;
+    let dir = network.folder().node_path(FOLLOWER);
+    let command = |verb| format!("{verb} s3://ledger/nodes/follower --dir {}", dir.display());
+    let (client, mut paid) = (traffic::client(network.folder(), 0..4), Ledger::new());
+    let run = async |verb| {
+        let output = s3.run(root, "right", &command(verb)).await;
+        assert!(output.status.success(), "{verb}: {}", String::from_utf8_lossy(&output.stderr));
+    };
+    for _ in 0..2 {
+        paid.extend(traffic::send(network.folder(), &client, 100).await);
+        until_past(&network, FOLLOWER, &paid).await;
+        run("backup").await;
+    }
+    let refusal = s3.run(root, "wrong", &command("backup")).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("403"), "{refusal:?}");
+
+    (0..5).for_each(|node| network.kill(node));
+    network.erase(FOLLOWER).unwrap();
+    run("restore").await;
+    network.start(FOLLOWER).unwrap();
+    proves_alone(&network, FOLLOWER, &paid).await;
 }
 
 #[tokio::test]
