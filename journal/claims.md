@@ -17,6 +17,14 @@ A node used to keep one claim for a batch that it lacked, and relied on later on
 
 The figure for the sockets' threads includes the launch. At this size a frame's cost is nearly all in sending and receiving it, so the gain is small, and one pair of runs does not prove it. It was not run among 100.
 
+## Fewer frames
+
+A profile of 60 validators on one machine had 84% of its time in the sockets' threads, and no function over 7%. The cost is the number of messages. Two changes lower it, and neither was timed alone.
+
+- **Above 55 validators, news waits as long as claims do,** which is 72 ms among 100, and so does the first frame after a block is due. Only frames just before a cut shorten a wait. By count, a block has about 14 where it had 20.
+- **A claim that is early only because a block nears goes to the leader alone,** unless a frame goes to all anyway. That saves about four more on a quiet network, and none at rush hour.
+  Always doing so would leave voters not knowing who holds a scattered batch when the cut comes.
+
 ## What 1,000 need
 
 **The work still grows as n².** Only the factor has fallen. These are estimates for one node at 90,000/s, from 20 reports of claims and 8 to 14 of vouches a second, and 38% of lanes in each of the latter.
@@ -34,3 +42,6 @@ So the lock now fills near 650, and [vouches](vouching.md) take back the bytes t
    in turns, and the rest forwarded to them, only those lanes would change. The present frames would then carry 100 n claims: 1.8 million a second, and about 38 MB/s with vouches. This is the change that removes a power of n.
 2. **A list of lanes in place of a byte for each,** when few have changed. Those bytes are 18 of the 38 MB/s.
 3. **Claims just before a block sent only to the leader,** which is the only node that needs them then. That halves what the others read.
+
+Votes need less. Among 1,000, a node gets 3,000 votes and words and 670 certificates a block. At about 40 µs for sending and receiving each, that is 0.3 cores, or 5 ms a round on eight.
+Decompressing a quorum's signatures takes 11 ms a round on the engine's one task, and would have to be spread. [Sealing](sealed-votes.md) is off at that size, so a commit has four message delays.

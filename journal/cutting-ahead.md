@@ -36,3 +36,11 @@ The run with 154 ms was not explained. The disk was shared with builds. Voters s
 
 **A fault found in review.** What a leader supplied was at first kept as an early batch if it did not follow. Nothing checks those until their turn. So one lying leader could fill that room in every lane with
 unsigned batches, numbered and dated far ahead, and each true early batch then needed repair until a restart. What does not follow is now dropped.
+
+## A trial: cutting what a majority holds
+
+With 33 of 100 killed, a transfer had to reach its gateway 85 ms before the cut, against 22 in calm, since readiness waited for the slowest holder. In [this patch](majority-trial.patch) the leader goes ahead from what a majority holds.
+Among ten with three killed and one slow, at 90,000/s, that time fell from 52 and 63 ms to 26 and 12. The p99 was 809 and 816 ms, and then 876 and 723. The second build also had other changes, and the sharing below.
+It was not kept: f liars and 18 honest holders make a majority, and the other 49 would then have to fetch and verify the batch after the cut.
+
+**Sharing the 7,168 transfers among only the busy lanes** was dropped too. Liars could then show the leader three times as much that nobody else has.

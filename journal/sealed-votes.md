@@ -21,3 +21,17 @@ The unsafe row was our first design. The model keeps it as the weakening `KeysKe
 It was left out, since liars can already add more than a message delay by withholding votes. Every liar in the rig sends false shares.
 
 **Cost.** A sealed vote has 16 bytes for each of n shares and f extra points, so 2.3 kB among 100. Each validator sends 230 kB a block, which is 1.8 ms of a 1 Gbit/s link. That grows as n², so it is off above 150 validators.
+
+## Measured
+
+One program with a switch, in turn, on 12 cores with no burn, 2,000/s and round trips of 20 ms. Each run had a new seed, 7 or 8 judged seconds and a clean audit. The disk was shared with builds.
+
+| Validators | Held only: mean time to commit, ms; p99 | Sealed |
+|---|---|---|
+| 7 | 57, 57, 56; 576, 572, 570 | **45, 47, 45; 561, 562, 559** |
+| 31, which queue for the cores | 105; 629 | 106; 640 |
+| 70 at 1,000/s with no delay, on full cores | 242; 1,133 | 319; 1,245 |
+
+So it saves a whole message delay where the network is the limit, and **nothing, or less, where the cores are**: it is one more round of n² messages. The last two rows are single runs.
+Among 100 machines, 10 ms still pass between the quorum's words and the finalization at 90,000/s, where seven validators take 1.5. Those machines were not run without it.
+Two things might shorten that, and neither was tried: letting the sealed vote serve as the word, and decompressing the 67 opened signatures on several cores.

@@ -62,7 +62,39 @@ The first row again, with one change switched off:
 Writing ahead gains about 10 ms. Saving early takes 4 ms off its own step, which the total is too noisy to show. The certificates' syncs show no gain on this quick disk, and matter on slow ones.
 Adding the live ids beside the commit's sync was not timed alone. Deriving, at 13 to 17 ms, is the largest part that is left.
 
+## Every step
+
+Among 100 machines a commit took 98 ms, of which 70 had no stage. Ten steps now add up to it. These are the median validator's means in ms, from one run of 81270efa in five sites.
+
+| Step | Idle | 90,000/s | With 33 killed | There, on the slowest machine | Floor |
+|---|---|---|---|---|---|
+| The cut arrives | 15 | 13 | 13 | 23 | 12 |
+| Its batches are checked | 0 | 3 | 2 | 39 | 0 |
+| Deriving | 0 | 8 | 9 | 43 | About 1, if done ahead |
+| The proposal, and the vote's sync | 3 | 2 | 3 | At least 14 | 1 |
+| Notarization | 11 | 14 | 134 | 27 | 12 |
+| The second vote's sync | 2 | 4 | 3 | 28 | 1 |
+| The quorum's words | 14 | 16 | 68 | | 12 |
+| Finalization | 6 | 10 | 13 | | 1.5 |
+| The commit's sync, and live ids | 3 | 7 | 7 | 52 | 1 |
+| **The whole** | **59** | **80** | **254** | | **42** |
+
+The calm p99 was 627 ms, from 659, with changes to the client and the lanes too. Making certificates took 10 ms more.
+With 33 killed it was 986 ms. Other tenants took 4.9 of the slowest machine's 8 cores, and its votes also took 40 to 60 ms to leave it and arrive.
+The onset's longest gap was 2.05 s. Three dead leaders were passed over within 0.2 s of the first, and then an honest leader's term failed after 0.9 s.
+
+| Change | Its own gain, on 12 cores, with clean audits |
+|---|---|
+| [Sealed votes](sealed-votes.md) | 11 ms |
+| A voter verifies a batch on arrival if its vouches would miss the cut | About 1 ms: that step took 2.6 and 3.3 ms, and then 1.6 and 2.8. Seven validators, 45,000/s |
+| Execution waits until a fifth of an interval after the block's date | 5 ms of the p99 there: 581 and 582, then 576 and 577. The trial always waited. What was built waits only with time to spare, and is not in the table above |
+| Certificates go to the next f + 1 in a ring, and [fewer frames](claims.md#fewer-frames) | Not timed apart. With the second row, one pair of runs of 70 validators on full cores gave commits of 267 and then 242 ms, but a p99 of 967 and then 1,133. That shows nothing. By count they save about 7 of a block's 32 rounds of messages among 100 |
+
+The ring's cost is that a certificate which only one validator has takes about three hops to reach all. A validator that has voted to end its view still sends to everyone.
+
 ## Not done
 
-- **Certificates to fewer peers.** Sending them to four gained nothing among 16. They leave after the sender has what it needs, and the full broadcast is what keeps liars from splitting the honest validators.
-- **The vote guard's delay.** A *notarize* vote cannot stand in for the word. It shows only that its sender has entered that same view, and validators that all restart must be free to nullify it.
+- **Deriving ahead of the cut.** It is the largest step on the slowest machine. A transfer's look-ups depend only on the parent, so they could be made as its batch is checked.
+- **Taking f + 1 *notarize* votes as vouches** for the last batches' signatures. That might save the slowest machine 30 ms, but it changes invariant 14.
+- **Voting to notarize on f + 1 others' votes,** and deriving meanwhile. The block is still needed for the second vote, so that would save only about 40 ms, and a notarization would prove less.
+- **Keeping honest leaders under attack.** With 33 liars telling `scatter,no-votes`, four terms ended over late batches in 30 s. A quicker rise of the bound would spare them, but a liar that then leads can use all of it.
