@@ -75,6 +75,10 @@ that node stopped with its message, and voted again after its upgrade. The fee w
 
 ## What remains
 
+- **With 5 of 16 telling `scatter-and-vote`, the longest gaps were 2.7 and 3.6 s** in two runs that replaced every validator. No fare was lost. Honest leaders were evicted before the first handover too, with 32 processes
+  on 12 cores, so the handovers' own part is not known. Most took 30 to 260 ms at the one node whose log was read, and the slowest 1.1 s.
+- A request that begins at a follower, and is still open when that becomes a validator, can end with a signed absence although no quorum showed the node to be fresh (`rpc/lookup.rs`). Found by reading the code.
+- Seed 145 of `--handovers --fares 2` fails. A joiner signs an absence 6 ms after the first node has recorded its change, and the simulated clients look for changes only every 10 ms, so they call the signature false.
 - A quorum of retired keys can forge a certificate for one of its own heights, even to a client with a checkpoint. Only tying each old block to a new one by hashes would stop that.
 - If the leader is the one that leaves, the next may be down, and its term then fails as any would.
 - Under overload, a handover made light clients wait up to 4 blocks in one simulated seed, and a backlog drain a little out of order in another. The seeds with handovers have no overload.
