@@ -419,7 +419,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state_and_not_on_the_word_of_nodes`, `test_threads_may_share_a_spec` | Patched Python's nonce or cache | `a_balance_is_found_past_nodes_that_lie_…`, `an_account_is_unknown_only_by_a_state_that_is_proved_fresh`, `test_threads_share_a_client` | The same | Pending |
 | In `test_vectors.py` the tests of signatures, freshness, lanes, streams (two) and attestations, `test_a_damaged_stream_proves_no_other_outcome`, freshness in `test_a_damaged_proof_fails_or_proves_the_same`, and the attestation in `test_one_validator_is_not_believed_…` | Python's own verifiers | Deleted. See `the_published_vectors_are_current`, `every_kind_of_false_certificate_is_caught`, and the fuzz tests `streams_of_events` and `attestations`. `blackbox/wire.py` is the independent reader of the vectors | The same | Pending |
 | `test_a_boundary_needs_its_operators_and_the_epoch_before` | Also edited a boundary's approvals | `test_a_boundary_needs_the_epoch_before`. For approvals see `a_change_needs_a_quorum_of_distinct_approvals_of_its_every_byte` | The same | Pending |
-| `test_no_damaged_boundary_is_accepted`, `test_a_page_that_skips_repeats_or_stands_still_is_rejected`, `test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions`, `test_an_expiry_is_learned_through_a_balancer_of_connections`, `test_replicas_pay_once_…` | Patched or called Python's internals | The same checks through the public calls. A damaged boundary goes to a spec that lacks that epoch. The balancer's nodes refuse an expired submission, as real ones do. Clocks are set by a preloaded library | The same | Pending |
+| `test_no_damaged_boundary_is_accepted`, `test_a_page_that_skips_repeats_or_stands_still_is_rejected`, `test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions`, `test_an_expiry_is_learned_through_a_balancer_of_connections`, `test_replicas_pay_once_…` | Patched or called Python's internals | The same checks through the public calls. A damaged boundary goes to a spec that lacks that epoch. The balancer's nodes refuse an expired submission, as real ones do. Scripted nodes that give an absence also prove freshness. Clocks are set by a preloaded library | The same | Pending |
 | `replicas_pay_once_though_…` in `operating::orders` | Each hoarded copy was the payment, or expired | Or it is a `Duplicate` whose holder is the payment | [Expired attempts are now signed together](bug-orders-start-over.md), later ones too. The balance is checked as before | Pending |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Pending |
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Pending |

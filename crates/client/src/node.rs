@@ -402,7 +402,8 @@ impl Node {
         };
         Ok(Attempt::new(
             self.verifier.clone(),
-            self.clone(),
+            // A second new connection would make a balancer pass over every other validator.
+            Self { single_use: None, ..self.clone() },
             submission.transfers,
             self.send(request).await?,
         ))

@@ -65,11 +65,31 @@ def duplicate(holder: SignedTransfer) -> bytes:
     return ACCEPTED + sized(b"\3" + u32(0) + holder.encode() + INCLUSION)
 
 
-def expired(validator: int) -> bytes:
+def signed_by(validator: int, purpose: str, message: bytes) -> bytes:
     seed = sha256(b"tollway/test-node", bytes.fromhex(VECTORS["test_seed"]), u16(validator))
-    identity = SecretKey(sha256(b"tollway/identity", seed))
-    signature = identity.sign(SPEC.namespace("absence"), u32(1) + TRANSFERS[0].encode())
+    return SecretKey(sha256(b"tollway/identity", seed)).sign(SPEC.namespace(purpose), message)
+
+
+def freshness(head: bytes) -> bytes | None:
+    """A quorum's proof, if the request is for one. An absence counts only with that."""
+    if not (nonce := re.search(rb"freshness\?nonce=(\w+)", head)):
+        return None
+    voted = bytes(8)
+    message = sha256(b"tollway/nonce", bytes.fromhex(nonce[1].decode())) + voted
+    quorum = range(len(SPEC.identities) - SPEC.faults)
+    heights = b"".join(u16(it) + voted + signed_by(it, "height", message) for it in quorum)
+    # A header of 270 bytes, no descendants, and the finalization with its length.
+    finality = INCLUSION[: 278 + int.from_bytes(INCLUSION[274:278], "little")]
+    proof = finality + u32(1) + u32(0) + u32(0) + u32(len(quorum)) + heights
+    return json.dumps({"height": 1, "proof": proof.hex()}).encode()
+
+
+def expired(validator: int) -> bytes:
+    signature = signed_by(validator, "absence", u32(1) + TRANSFERS[0].encode())
     return ACCEPTED + sized(b"\2" + ONLY_ROW + b"\1" + u16(validator) + signature)
+
+
+ABSENCES = list(map(expired, range(4)))
 
 
 @asynccontextmanager
@@ -90,12 +110,14 @@ async def nodes_that_say(
         body: bytes | None, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         try:
-            await read_head(reader, writer)
+            request = await read_head(reader, writer)
         except (asyncio.IncompleteReadError, ConnectionResetError):
             # A client that gives up just after it has connected sends nothing.
             return writer.close()
         if asked is not None:
             asked.append(time.monotonic())
+        if body in ABSENCES:
+            body = freshness(request) or body
         if body is not None:
             head = f"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {len(body)}\r\n\r\n"
             writer.write(head.encode() + body)
@@ -159,11 +181,11 @@ async def test_an_expiry_is_learned_through_a_balancer_of_connections() -> None:
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         absence = next(bodies)
         with suppress(asyncio.IncompleteReadError, ConnectionResetError):
-            while length := re.search(
-                rb"(?i)length: (\d+)", head := await read_head(reader, writer)
-            ):
-                await reader.readexactly(int(length[1]))
+            while head := await read_head(reader, writer):
+                if length := re.search(rb"(?i)length: (\d+)", head):
+                    await reader.readexactly(int(length[1]))
                 body = refused(Code.EXPIRED) if b"/v1/transfers" in head else absence
+                body = freshness(head) or body
                 # Behind a proxy, a node sees another port than the client's.
                 writer.write(b"HTTP/1.1 200 OK\r\ntollway-client-port: 1\r\n")
                 writer.write(b"content-length: %d\r\n\r\n" % len(body) + body)
