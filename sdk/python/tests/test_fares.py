@@ -114,3 +114,9 @@ async def test_a_signed_transfer_is_cancelled_by_its_sender_or_its_payee(folder:
         assert all(isinstance(outcome, Certified) for outcome in await client.deliver(cancels))
         outcomes = await client.deliver(fares)
     assert [outcome.holder for outcome in outcomes if isinstance(outcome, Duplicate)] == cancels
+
+
+def test_a_kind_is_a_name_and_not_a_number() -> None:
+    assert with_reference(Terms.of("pay", to=1), b"") == 1
+    with pytest.raises(ValueError):
+        with_reference(Terms('{"kind": 0, "to": 1}'), b"")

@@ -21,7 +21,26 @@ pub const WAIT_MAX_MS: u64 = 120_000;
 pub enum Payee {
     Account(AccountId),
     New { new: PublicKey },
-    Terms(Terms),
+    Terms(#[serde(deserialize_with = "terms_with_named_kind")] Terms),
+}
+
+/// By itself serde would take a variant's number for its name.
+fn terms_with_named_kind<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Terms, D::Error> {
+    #[derive(Deserialize)]
+    struct Named {
+        #[serde(rename = "kind")]
+        _kind: String,
+    }
+    #[derive(Deserialize)]
+    struct Both {
+        #[serde(flatten)]
+        terms: Terms,
+        #[serde(flatten)]
+        _named: Named,
+    }
+    Both::deserialize(deserializer).map(|both| both.terms)
 }
 
 /// A signed transfer.

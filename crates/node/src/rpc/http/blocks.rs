@@ -216,6 +216,9 @@ pub(super) async fn statement_line(
 ) -> Result<Json<TransferReport>, Rejection> {
     reader.require_account(&api.gateway, account).await?;
     let (statements, position) = (statements.ok_or_else(elsewhere)?, Position { height, index });
+    if height == Height::GENESIS {
+        return Err(Rejection::because(Code::NotFound, "genesis holds no transfers"));
+    }
     api.gateway.await_commit(height).await?;
     statements.require_line(&api.gateway, account, position).await?;
     api.gateway.transfer_at(position).await.map(Json)
