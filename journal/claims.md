@@ -45,3 +45,8 @@ So the lock now fills near 650, and [vouches](vouching.md) take back the bytes t
 
 Votes need less. Among 1,000, a node gets 3,000 votes and words and 670 certificates a block. At about 40 µs for sending and receiving each, that is 0.3 cores, or 5 ms a round on eight.
 Decompressing a quorum's signatures takes 11 ms a round on the engine's one task, and would have to be spread. [Sealing](sealed-votes.md) is off at that size, so a commit has four message delays.
+
+## A hundred on one machine still do not fit
+
+At 911fdbd1, on 32 cores without IFMA, with 12 million accounts, the burn and 3,000/s, three audited runs had a p99 of 8.7, 4.0 and 4.1 s, where the aim is 1 s. The cores were full, and the load tool was late too.
+Each validator had up to 470 MB of private memory, where the aim is 400. They were committing within 11 s of launch. The build before these changes was not run there.
