@@ -8,7 +8,10 @@ use std::{collections::VecDeque, hint::black_box, sync::Arc};
 
 use criterion::{BatchSize::PerIteration, Criterion, SamplingMode, Throughput};
 use tollway_ledger::{LiveIds, Reserve, State, Summary, burn};
-use tollway_protocol::{AccountId, Amount, Height, Payee, Rules, Timestamp, Transfer, TransferId};
+use tollway_protocol::{
+    AccountId, Action, Amount, Height, HoldId, Payee, Position, Rules, Timestamp, Transfer,
+    TransferId,
+};
 
 /// The allocator of the `tollway` program.
 #[global_allocator]
@@ -30,6 +33,7 @@ fn main() {
     admit(&mut criterion, genesis());
     execute(&mut criterion, genesis());
     write_sets(&mut criterion, genesis());
+    holds(&mut criterion, genesis());
     commit(&mut criterion);
     criterion.final_summary();
 }
@@ -83,6 +87,42 @@ fn write_sets(criterion: &mut Criterion, mut state: State) {
         parent
             .adopt(Rules::default().version, *root, write_set, &|| {})
             .expect("it is the true one");
+    });
+}
+
+/// Half of each block is holds and captures, with about a million holds open.
+fn holds(criterion: &mut Criterion, mut state: State) {
+    let (rules, mut open) = (Rules::default(), VecDeque::new());
+    let mut next = |state: &State, size| {
+        let (mut transfers, height) = (block(0, size), state.height().next());
+        for (index, transfer) in (0..).zip(&mut transfers).filter(|(index, _)| index % 45 >= 23) {
+            let Payee::Account(to) = transfer.to else { unreachable!("the block is plain") };
+            if index % 2 == 0 && open.len() > 1_000_000 {
+                let hold: HoldId = open.pop_front().expect("there are many");
+                (transfer.from, transfer.to) = (hold.payee, hold.capture());
+            } else {
+                transfer.to = Action::Hold { to, lasts_ms: u32::MAX }.into();
+                open.extend(HoldId::of(transfer, Position { height, index }));
+            }
+        }
+        transfers
+    };
+    let execute = |state: &State, block: &[Transfer]| {
+        state.execute(&rules, time(0), &Vec::from_iter(block)).expect("every hold is open")
+    };
+    for _ in 0..12 {
+        state = execute(&state, &next(&state, 200_000));
+    }
+    let mut step = |size| {
+        let (before, block) = (state.clone(), next(&state, size));
+        state = execute(&state, &block);
+        (before, block)
+    };
+    by_size(criterion, "holds/execute", &mut step, |(state, block)| drop(execute(state, block)));
+    by_size(criterion, "holds/admit", step, |(state, block)| {
+        let (rules, height) = (Rules { k: 1, ..rules }, state.height().next());
+        let reserve = Reserve::new(rules, height, state.clone(), Vec::new(), Arc::default());
+        assert_eq!(reserve.admit(time(0), &Vec::from_iter(block)).refused, []);
     });
 }
 

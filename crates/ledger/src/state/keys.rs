@@ -194,8 +194,8 @@ impl State {
 #[cfg(test)]
 mod tests {
     use tollway_protocol::{
-        Amount, Genesis, Payee, Rules, SecretKey, Signature, Timestamp, Transfer, TransferId,
-        ValidatorSecret, limits::PROTOCOL_VERSION,
+        Amount, Genesis, Payee, Reference, Rules, SecretKey, Signature, Tap, Timestamp, Transfer,
+        TransferId, ValidatorSecret, decode, encode, limits::PROTOCOL_VERSION,
     };
 
     use super::*;
@@ -265,6 +265,39 @@ mod tests {
             assert_eq!(state.are_signed(&spec, &genuine), Err(damage));
             assert_eq!(state.key(victim), Err(damage));
             assert_eq!(state.are_signed(&spec, [&sign(bystander, victim)]), Ok(false));
+        }
+    }
+
+    #[test]
+    fn a_payee_can_change_no_byte_of_the_tap_that_it_collects_or_the_fare_that_it_declines() {
+        let ((spec, state), card, gate) = (healthy(), AccountId(1), AccountId(2));
+        let (amount, reference) = (Amount(1), Reference::new("trip").unwrap());
+        let valid_until = Timestamp(9);
+        let tap = Tap { card, to: gate, amount, counter: 1, valid_until, key: None, reference };
+        let collection = unsigned(gate, tap.sign(&spec, &secret(card)).present());
+        let fare = unsigned(card, Payee::Account(gate).with_reference(reference));
+        let decline = fare.sign(&spec, &secret(card)).decline(&spec).unwrap();
+        let passes = |it: Transfer| {
+            it.cosignatory().is_some()
+                && it.worst_case_debit(&Rules::default()).is_ok()
+                && state.knows_signers(&it)
+                && state.are_signed(&spec, [&it.sign(&spec, &secret(it.signer()))]).unwrap()
+        };
+        for genuine in [collection, Transfer { fee_limit: fare.fee_limit, ..decline }] {
+            assert!(passes(genuine));
+            let cosigned = |it: &Transfer| (SignedTap::of(it), it.quoted());
+            for at in 0..encode(&genuine).len() {
+                let mut bytes = encode(&genuine);
+                bytes[at] ^= 1;
+                let Ok(changed) = decode::<Transfer>(&bytes) else { continue };
+                let Transfer { fee_limit, id, expires_at, .. } = genuine;
+                let is_payees = Transfer { fee_limit, id, expires_at, ..changed } == genuine;
+                assert_eq!(
+                    passes(changed),
+                    is_payees && cosigned(&changed) == cosigned(&genuine),
+                    "byte {at}"
+                );
+            }
         }
     }
 

@@ -1,11 +1,12 @@
 //! `tollway-rig journeys`: a rush hour in which half the transfers are holds and captures, and a tenth are splits.
 //!
-//! A capture names its hold's position, so this traffic cannot be written as a trace or signed far ahead.
+//! A capture names its hold's position, so this traffic cannot be written as a trace. Captures are signed
+//! during the run, and all else before it.
 
 use std::{
     collections::VecDeque,
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -13,15 +14,20 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tollway_client::{Client, Delivered, Policy};
-use tollway_protocol::{AccountId, Amount, Height, HoldId, Leg, Legs, Payee, Transfer};
+use tollway_protocol::{
+    AccountId, Amount, Height, HoldId, Leg, Legs, Payee, SignedTransfer, Timestamp, Transfer,
+    test_seed::TestSeed,
+};
 
 use crate::{
     audit::{self, Ledger},
     funding::Funding,
+    limits::LIFETIME,
     local::{LocalNetwork, Setup, Usage},
 };
 
 const BALANCE: u64 = 1_000_000_000;
+const FARE: Amount = Amount(250);
 
 /// Accounts from 1 to this are operators, and account 1 is paid half of all fares.
 const OPERATORS: u32 = 1000;
@@ -47,6 +53,9 @@ pub struct Rush {
     #[arg(long)]
     plain: bool,
 }
+
+/// Signed transfers, and how many captures go with them.
+type Tick = (Vec<SignedTransfer>, usize);
 
 /// Certified holds, each with the time of its certificate.
 type Riding = Mutex<VecDeque<(Instant, HoldId)>>;
@@ -84,22 +93,21 @@ impl Rush {
         let (folder, riding) = (network.folder(), Arc::new(Riding::default()));
         let (client, seed) = (Client::new(folder.spec()?.into(), folder.apis())?, folder.seed()?);
         let (intake, mut outcomes) = client.pipeline(Policy::default());
+        let (zero, script) = self.script(&client, seed)?;
         let (ready, mut signed) = mpsc::channel(TICKS_SIGNED_AHEAD);
-        let (rush, holds) = (self.clone(), riding.clone());
+        let holds = riding.clone();
         std::thread::spawn(move || {
-            let due_by = |tick: u32| (f64::from(rush.rate) * (TICK * tick).as_secs_f64()) as u64;
-            for tick in 0..Duration::from_secs(rush.seconds).div_duration_f64(TICK) as u32 {
-                let unsigned =
-                    (due_by(tick)..due_by(tick + 1)).map(|_| rush.transfer(&client, &holds));
-                let sign = |it: Transfer| it.sign(client.spec(), &seed.account_key(it.signer()));
-                let batch: Vec<_> =
-                    Vec::from_iter(unsigned).into_par_iter().with_min_len(16).map(sign).collect();
+            let keys = Vec::from_iter((0..=OPERATORS).map(|it| seed.account_key(AccountId(it))));
+            for (tick, (mut batch, captures)) in (0..).zip(script) {
+                let ended = |_| holds.lock().pop_front_if(|(at, _)| at.elapsed() >= RIDE);
+                batch.extend((0..captures).map_while(ended).map(|(_, hold)| {
+                    client.new_capture(hold, FARE).sign(client.spec(), &keys[hold.payee.index()])
+                }));
                 if ready.blocking_send((tick, batch)).is_err() {
                     break;
                 }
             }
         });
-        let zero = Instant::now() + TICK * TICKS_SIGNED_AHEAD as u32;
         tokio::spawn(async move {
             while let Some((tick, batch)) = signed.recv().await {
                 tokio::time::sleep_until((zero + TICK * tick).into()).await;
@@ -122,25 +130,46 @@ impl Rush {
         Ok((waits, sent, last))
     }
 
-    fn transfer(&self, client: &Client, riding: &Riding) -> Transfer {
+    /// Time zero, and what to send in each tick.
+    fn script(&self, client: &Client, seed: TestSeed) -> Result<(Instant, Vec<Tick>)> {
+        let due_by = |tick: u32| (f64::from(self.rate) * (TICK * tick).as_secs_f64()) as usize;
+        let sign_tick = |tick: u32, zero: Timestamp| {
+            let (count, expires_at) =
+                (due_by(tick + 1) - due_by(tick), zero.plus(TICK * tick + LIFETIME));
+            let sign = |it: Transfer| {
+                Transfer { expires_at, ..it }.sign(client.spec(), &seed.account_key(it.from))
+            };
+            let batch = Vec::from_iter((0..count).filter_map(|_| self.transfer(client)).map(sign));
+            let captures = count - batch.len();
+            (batch, captures)
+        };
+        let ticks = Duration::from_secs(self.seconds).div_duration_f64(TICK) as u32;
+        // A twentieth shows how long all will take, and twice that is allowed.
+        let began = Instant::now();
+        (0..ticks / 20).into_par_iter().for_each(|tick| drop(sign_tick(tick, Timestamp(0))));
+        let lead = began.elapsed() * 40 + TICK * TICKS_SIGNED_AHEAD as u32;
+        let (zero, wall_zero) = (Instant::now() + lead, Timestamp::from(SystemTime::now() + lead));
+        let script = (0..ticks).into_par_iter().map(|tick| sign_tick(tick, wall_zero)).collect();
+        ensure!(Instant::now() < zero, "signing took too long: is the machine busy?");
+        Ok((zero, script))
+    }
+
+    /// `None` stands for a capture.
+    fn transfer(&self, client: &Client) -> Option<Transfer> {
         let operator =
             || AccountId(if rand::random() { 1 } else { rand::random_range(2..=OPERATORS) });
-        let (rider, fare) =
-            (AccountId(rand::random_range(OPERATORS + 1..self.accounts)), Amount(250));
-        let roll = if self.plain { 99 } else { rand::random_range(0..100) };
-        if roll < 25
-            && let Some((_, hold)) = riding.lock().pop_front_if(|(at, _)| at.elapsed() >= RIDE)
-        {
-            return client.new_capture(hold, fare);
-        }
-        let made = match roll {
-            0..50 => client.new_hold(rider, operator(), Amount(900), Duration::from_hours(2)),
-            50..60 => {
-                let legs = Legs::new([(); 3].map(|()| Leg { to: operator(), amount: fare }));
+        let rider = AccountId(rand::random_range(OPERATORS + 1..self.accounts));
+        let made = match rand::random_range(0..100) {
+            0..25 if !self.plain => return None,
+            25..50 if !self.plain => {
+                client.new_hold(rider, operator(), Amount(900), Duration::from_hours(2))
+            }
+            50..60 if !self.plain => {
+                let legs = Legs::new([(); 3].map(|()| Leg { to: operator(), amount: FARE }));
                 client.new_split(rider, legs.expect("three legs are allowed"))
             }
-            _ => Ok(client.new_transfer(rider, Payee::Account(operator()), fare)),
+            _ => Ok(client.new_transfer(rider, Payee::Account(operator()), FARE)),
         };
-        made.expect("the terms are valid")
+        Some(made.expect("the terms are valid"))
     }
 }
