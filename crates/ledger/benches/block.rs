@@ -19,8 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ACCOUNTS: u32 = 12_000_000;
 const PEAK: u32 = 45_000;
-/// More than a lifetime's worth, so that ids are expiring as fast as they come.
-const HISTORY: u64 = 150;
+/// More than two lifetimes' worth, so that ids are expiring as fast as they come.
+const HISTORY: u64 = 270;
 
 fn main() {
     let mut criterion = Criterion::default().sample_size(10).configure_from_args();
@@ -129,7 +129,9 @@ fn holds(criterion: &mut Criterion, mut state: State) {
 fn commit(criterion: &mut Criterion) {
     let (live, mut heights) = (live_ids(), HISTORY..);
     let next = |size| summary(heights.next().expect("heights do not run out"), size);
-    by_size(criterion, "commit", next, |summary| live.commit(summary, time(summary.height().0)));
+    by_size(criterion, "commit", next, |summary| {
+        live.commit(summary, needed_from(summary.height().0))
+    });
 }
 
 fn by_size<T>(
@@ -150,7 +152,7 @@ fn by_size<T>(
 
 fn live_ids() -> LiveIds {
     let live = LiveIds::default();
-    (0..HISTORY).for_each(|height| live.commit(&summary(height, PEAK), time(height)));
+    (0..HISTORY).for_each(|height| live.commit(&summary(height, PEAK), needed_from(height)));
     live
 }
 
@@ -180,4 +182,8 @@ fn block(height: u64, size: u32) -> Vec<Transfer> {
 
 fn time(height: u64) -> Timestamp {
     Timestamp(500 * height)
+}
+
+fn needed_from(height: u64) -> Timestamp {
+    time(height).minus(Rules::default().lifetime_max())
 }
