@@ -37,3 +37,53 @@ Terms behind a pointer would keep the size, and break every program written for 
 - **The first restorer chose a snapshot's layout by the version that the node knew.** A wiped node on a network that had been raised to version 2 knew only 1,
   and refused every true snapshot. The simulation showed it. The layout now comes from the first chunk, and is checked against the version once that is known.
 - **`export-state` would have given a stolen account back to the thief,** since a genesis has only first keys and no freezes.
+- **The commands read a key's file twice,** once to ask whether the key must be named. That hangs on a pipe, as an existing test showed.
+- **The first generator of mixed traffic signed during the run,** and fell behind: plain payments too waited 7 s. It now signs all but captures beforehand.
+
+## What it costs
+
+**Plain transfers.** Four validators on 32 cores without IFMA, with 12 million accounts. The two commits ran in turn, three times each with new seeds, and every audit was clean.
+
+| | Before (f95b970c) | After (81270efa) |
+|---|---|---|
+| 90,000/s for 14 s, 25 µs burn: a validator's CPU for a transfer | 46.6, 45.0, 43.9 µs | 46.1, 44.3, 44.4 µs |
+| Its p99 | 559, 557, 552 ms | 559, 556, 555 ms |
+| Its memory | 1,040, 1,040, 1,015 MB | 1,089, 1,069, 1,083 MB |
+| 250,000/s for 6 s, no burn: CPU | 19.2, 18.8, 18.6 µs | 18.9, 18.7, 19.6 µs |
+| Its p99 | 615, 632, 620 ms | 674, 614, 618 ms |
+| Its memory | 1,399, 1,444, 1,435 MB | 1,555, 1,496, 1,575 MB |
+
+The medians of CPU differ by −1.3% and +0.5%, which is less than the spread. The highest rate itself was not searched for.
+
+**The ledger alone** shows a cost that those runs hide. This is one core's time for a block of 45,000, twice each, from `cargo bench -p tollway-ledger`:
+
+| | Admit | Execute |
+|---|---|---|
+| Before | 9.2, 9.8 ms | 39, 40 ms |
+| After | 17.7, 18.6 ms | 40, 45 ms |
+| Prefetching only a transfer's first 56 bytes | 17.6, 17.9 ms | 40, 45 ms |
+| That, with absent profiles passed as null pointers, and more inlining | 16.8, 18.2 ms | 42, 46 ms |
+| After, with half holds and captures, and a million holds open | 21, 30 ms, with no ancestors | 63, 74 ms |
+
+**So admitting a plain block takes nearly twice as long, and that is open.** It is 0.2 µs a transfer, but it lies between a cut and the vote. Both guesses at the cause were
+wrong, and are kept as [a patch](lean-admission-trial.patch). The next suspect is the stride: a block's transfers now span three times the memory, and admission passes over them
+several times. Copying the 56 plain bytes once into a dense list would show it.
+
+**A rush hour of holds, captures and splits,** from `tollway-rig journeys --burn-us 0 --seconds 14`, on 12 cores with IFMA at 90,000/s:
+
+| | `--plain` | The mix |
+|---|---|---|
+| p99 | 542 ms | 547 ms |
+| A validator's CPU for a transfer | 11.6 µs | 13.2 µs |
+| Its memory | 907 MB | 1,144 MB |
+
+With the 25 µs burn on 32 cores, CPU was 45 to 48 µs against 51 to 58, and memory 275 to 366 MB more. A split of three legs weighs 2, which accounts for 2.5 µs of that.
+Those runs had the first generator, so their waits mean nothing. No run was long enough to open more than a few hundred thousand holds.
+
+## Left to do
+
+- A gateway's queues share by count and not by weight, and the fee is the same for every weight. So a sender of the longest transfers gets up to three times its share of a lane.
+- A gateway refuses a cancel while it has the payment pending.
+- Followers show references, and cannot search by them.
+- A profile has no proof.
+- The rig's lying validators make up only plain transfers. The races between kinds come from clients.
