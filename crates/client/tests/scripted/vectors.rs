@@ -30,6 +30,14 @@ fn the_published_vectors_are_current() {
     assert!(published == vectors, "docs/vectors.json is not what the code makes");
 }
 
+#[test]
+fn json_gives_a_kind_by_its_name_and_not_its_number() {
+    let is_read = |kind: Value| {
+        serde_json::from_value::<api::Payee>(json!({ "kind": kind, "to": 2 })).is_ok()
+    };
+    assert_eq!([json!("pay"), json!(0)].map(is_read), [true, false]);
+}
+
 fn vectors() -> Value {
     // Ten validators need a second byte of signers.
     let mut chain = Chain::new(10);
