@@ -73,9 +73,11 @@ several times. Copying the 56 plain bytes once into a dense list would show it.
 
 | | `--plain` | The mix |
 |---|---|---|
-| p99 | 542 ms | 547 ms |
-| A validator's CPU for a transfer | 11.6 µs | 13.2 µs |
-| Its memory | 907 MB | 1,144 MB |
+| p99 | 542, 536, 537 ms | 547, 558, 904 ms |
+| A validator's CPU for a transfer | 11.6, 12.2, 11.3 µs | 13.2, 14.0, 13.4 µs |
+| Its memory | 907, 916, 914 MB | 1,144, 1,145, 1,202 MB |
+
+The aim was a p99 within 20 ms of plain payments', and one pair of three met it. The machine's other cores and its disk were busy, and the 904 ms was not traced.
 
 With the 25 µs burn on 32 cores, CPU was 45 to 48 µs against 51 to 58, and memory 275 to 366 MB more. A split of three legs weighs 2, which accounts for 2.5 µs of that.
 Those runs had the first generator, so their waits mean nothing. No run was long enough to open more than a few hundred thousand holds.
