@@ -12,6 +12,7 @@ mod crossing;
 mod delays;
 mod events;
 mod gateways;
+mod hot;
 mod overtaking;
 mod pending;
 mod queue;
@@ -37,9 +38,10 @@ pub use self::events::{Action, Connection, End, Kind, Now, Order, Progress, Requ
 use self::{
     credit::Credit,
     gateways::Gateways,
+    hot::HotSenders,
     overtaking::Overtaking,
     pending::{Denial, Key, Pending},
-    queue::{Lack, Line, Place, Queue},
+    queue::{Lack, Line, Place, Queue, Senders},
     request::{Evidence, Purpose, Request},
     sending::{BACKLOG, NEW},
     window::Arrival,
@@ -64,6 +66,7 @@ pub struct Submitter<T> {
     last_request: RequestId,
     handed_over: u64,
     queue: Queue,
+    hot: HotSenders,
     credit: Credit,
     /// What is left of this tick's credit.
     resends: usize,
@@ -97,6 +100,7 @@ impl<T: Ticket> Submitter<T> {
             last_request: RequestId(0),
             handed_over: 0,
             queue: Queue::default(),
+            hot: HotSenders::new(),
             credit: Credit::default(),
             resends: 0,
             sent_past_doubtful: 0,
@@ -117,7 +121,9 @@ impl<T: Ticket> Submitter<T> {
     ) {
         self.is_gathering = true;
         for (ticket, signed) in transfers {
-            let key = self.pending.insert(Pending::new(ticket, signed, order, self.handed_over));
+            let senders = self.hot.count(signed.transfer.from);
+            let key =
+                self.pending.insert(Pending::new(ticket, signed, senders, order, self.handed_over));
             self.handed_over += 1;
             match signed.transfer.worst_case_debit(self.spec.newest_epoch().rules()) {
                 Ok(_) => {}
@@ -129,7 +135,7 @@ impl<T: Ticket> Submitter<T> {
             }
             let Pending { order, serial, .. } = self.pending[key];
             let line = match order.kind {
-                Kind::Submit => Line::New(self.queue.senders_like(signed.transfer.from)),
+                Kind::Submit => Line::New(senders),
                 Kind::LookUp => Line::LookUps,
             };
             let place = Place::new(line, Purpose::First);
@@ -356,6 +362,10 @@ impl<T: Ticket> Submitter<T> {
         if transfer.next_kind(now.clock) == Kind::LookUp {
             (place.line, place.lacks) = (Line::LookUps, None);
         }
+        // A rider has too few transfers to keep its own oldest from room, and an index of all riders is slow.
+        if (transfer.senders, place.lacks) == (Senders::Riders, Some(Lack::Room)) {
+            place.lacks = None;
+        }
         let entry = (&transfer.signed.transfer, transfer.serial);
         self.queue.insert(key, entry, transfer.order.deadline, place);
     }
@@ -365,6 +375,7 @@ impl<T: Ticket> Submitter<T> {
         self.requests.values_mut().for_each(|it| it.trim(|key| self.pending.contains_key(key)));
         self.gateways.tick(now.elapsed);
         self.link_time = self.gateways.link_patience(now.elapsed);
+        self.hot.tick(now.elapsed, self.timing.interval);
         let evidence = Evidence {
             overtaken_before: self.overtaking.overtaken_before,
             scouted_before: self.overtaking.scouted_before,
@@ -561,7 +572,7 @@ impl<T: Ticket> Submitter<T> {
         if waits_for_room && unsigned.expires_at >= self.expiry_min(now) {
             self.pending[key].suspect = None;
             self.credit.on_refused(now.elapsed + backoff.min(self.timing.interval).max(hint));
-            let line = Line::Backlog(self.queue.senders_like(unsigned.from));
+            let line = Line::Backlog(self.pending[key].senders);
             let place = Place::new(line, Purpose::Backlog);
             self.enqueue(now, key, Place { lacks: Some(Lack::Room), ..place });
         } else {

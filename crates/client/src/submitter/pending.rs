@@ -7,6 +7,7 @@ use tollway_protocol::{Code, Epoch, SignedTransfer, Timestamp};
 
 use super::{
     Action, Kind, Now, Order, RequestId, Ticket,
+    queue::Senders,
     request::{Purpose, Request},
 };
 use crate::{Outcome, limits::REVISIT_ONE_IN};
@@ -15,7 +16,9 @@ slotmap::new_key_type! { pub(super) struct Key; }
 
 pub(super) struct Pending<T> {
     pub ticket: T,
-    pub signed: SignedTransfer,
+    /// In a box, or a growing backlog would be copied whole each time that it doubled.
+    pub signed: Box<SignedTransfer>,
+    pub senders: Senders,
     pub order: Order,
     /// How many were handed over before it.
     pub serial: u64,
@@ -66,10 +69,17 @@ impl Denial {
 }
 
 impl<T: Ticket> Pending<T> {
-    pub fn new(ticket: T, signed: SignedTransfer, order: Order, serial: u64) -> Self {
+    pub fn new(
+        ticket: T,
+        signed: SignedTransfer,
+        senders: Senders,
+        order: Order,
+        serial: u64,
+    ) -> Self {
         Self {
             ticket,
-            signed,
+            signed: Box::new(signed),
+            senders,
             order,
             serial,
             request: None,

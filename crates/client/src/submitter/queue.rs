@@ -4,7 +4,7 @@
 //! A turn belongs to the sender, and not to the transfer that got it: see [`Queue::older_than`].
 
 use std::{
-    collections::{BTreeMap, BTreeSet, hash_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -12,7 +12,7 @@ use slotmap::SecondaryMap;
 use tollway_protocol::{AccountId, Timestamp, Transfer};
 
 use super::{pending::Key, request::Purpose};
-use crate::limits::{HOT_TRANSFERS_MIN, OLDER_TRANSFERS_SEARCHED, STEADY_ROWS_MAX};
+use crate::limits::{OLDER_TRANSFERS_SEARCHED, STEADY_ROWS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Line {
@@ -70,8 +70,6 @@ pub(super) struct Queue {
     deadlines: BTreeSet<(Duration, Key)>,
     /// Those whose place has a [`Lack`].
     lacking: BTreeMap<(AccountId, Age), Key>,
-    /// How many each sender has waiting. It is never iterated, so its order does not matter.
-    counts: foldhash::HashMap<AccountId, u32>,
 }
 
 impl Place {
@@ -109,7 +107,6 @@ impl Queue {
         if deadline < Duration::MAX {
             self.deadlines.insert((deadline, key));
         }
-        *self.counts.entry(sender).or_default() += 1;
     }
 
     pub fn remove(&mut self, key: Key) -> Option<Place> {
@@ -122,20 +119,7 @@ impl Queue {
             self.lacking.remove(&(sender, age));
         }
         self.deadlines.remove(&(deadline, key));
-        match self.counts.entry(sender) {
-            Entry::Occupied(mut count) if *count.get() > 1 => *count.get_mut() -= 1,
-            Entry::Occupied(count) => _ = count.remove(),
-            Entry::Vacant(_) => unreachable!("it was counted when it was inserted"),
-        }
         Some(place)
-    }
-
-    /// The kind of line for the sender's next transfer.
-    pub fn senders_like(&self, sender: AccountId) -> Senders {
-        match self.counts.get(&sender) {
-            Some(count) if count + 1 >= HOT_TRANSFERS_MIN => Senders::Hot,
-            _ => Senders::Riders,
-        }
     }
 
     pub fn len(&self, line: Line) -> usize {

@@ -166,7 +166,7 @@ impl<T: Ticket> Submitter<T> {
         let (node, kind, purpose) = errand;
         self.last_request.0 += 1;
         let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
-        let transfers = pending.clone().map(|pending| pending.signed).collect();
+        let transfers = pending.clone().map(|pending| *pending.signed).collect();
         self.requests.insert(id, Request::new(errand, keys, pending, now, self.timing));
         for &key in keys {
             if purpose != Purpose::Extra {
