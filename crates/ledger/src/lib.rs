@@ -23,7 +23,7 @@ mod verified;
 pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
 pub use profile::{Hold, Profile, Taps};
-pub use reserve::{Admission, Reserve};
+pub use reserve::{Admission, Funds, Reserve};
 pub use state::{
     BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, ProvedProfiles,
     Restore, State,

@@ -24,6 +24,13 @@ pub struct Reserve {
     live: Arc<LiveIds>,
 }
 
+/// A transfer's worst-case debit, and what its signer can spend at least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Funds {
+    pub debit: Amount,
+    pub available: Amount,
+}
+
 /// The verdict on a list of transfers.
 #[derive(Debug)]
 pub struct Admission {
@@ -100,8 +107,7 @@ impl Reserve {
             let shard = block.shard(account);
             party.include(shard.debits(account), shard.note(account));
         }
-        let available = party.balance.checked_sub(party.reserved).filter(|_| !party.is_frozen);
-        Some(available.unwrap_or_default())
+        Some(party.available())
     }
 
     /// The transfer's worst-case debit, if a block of this `time` may hold it after its sender has
@@ -130,6 +136,19 @@ impl Reserve {
         let mut facts = self.facts(transfer);
         facts.signer.reserved = facts.signer.reserved.saturating_add(spent_earlier);
         self.decide(time, transfer, &facts)
+    }
+
+    /// [`Self::preview`] and [`Self::available`] for each transfer alone, at its own `time`, but sooner.
+    pub fn preview_each(
+        &self,
+        transfers: &[&Transfer],
+        time: impl Fn(&Transfer) -> Timestamp,
+    ) -> Vec<Result<Funds, Code>> {
+        let preview = |(facts, transfer): (Facts, &&Transfer)| {
+            let debit = self.decide(time(transfer), transfer, &facts)?;
+            Ok(Funds { debit, available: facts.signer.available() })
+        };
+        self.facts_of_each(transfers).into_iter().zip(transfers).map(preview).collect()
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
@@ -201,10 +220,7 @@ impl Reserve {
     }
 
     /// [`Self::facts`] of each transfer, in half the time: one kind of lookup after another.
-    ///
-    /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
-    /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
-    fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
+    fn facts_of_each(&self, transfers: &[&Transfer]) -> Vec<Facts> {
         let signers = Vec::from_iter(transfers.iter().map(|transfer| transfer.signer()));
         let subjects = Vec::from_iter(transfers.iter().filter_map(|transfer| transfer.subject()));
         let mut subjects = self.base.each_account(&subjects);
@@ -225,6 +241,13 @@ impl Reserve {
                 facts.include(|account| ancestor.shard(account), transfer, is_above_base);
             }
         }
+        all_facts
+    }
+
+    /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
+    /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
+    fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
+        let mut all_facts = self.facts_of_each(transfers);
         for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
             if transfer.new_key().is_some() && self.decide(time, transfer, facts).is_ok() {
                 facts.debit = transfer.worst_case_debit(&self.rules);
@@ -320,6 +343,10 @@ impl Facts {
 }
 
 impl Party {
+    fn available(&self) -> Amount {
+        self.balance.checked_sub(self.reserved).filter(|_| !self.is_frozen).unwrap_or_default()
+    }
+
     /// Takes in a block above the base: the debits of what the account sent in it, and the rest.
     #[inline]
     fn include(&mut self, debits: Option<Amount>, note: Option<&Note>) {

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashMap;
 use tollway_protocol::{AccountId, Amount, Code, Header, SignedTransfer, Timestamp, Transfer};
 
 use super::{
@@ -19,6 +18,7 @@ use super::{
     overtaken::Overtaken,
     pending::{Entry, Handle, Key, Pending, Stage, key_of},
     review::Overdue,
+    table::Table,
     waste::Waste,
 };
 use crate::{
@@ -83,7 +83,7 @@ pub(super) struct Backlog<R> {
     pub parked: Vec<Key>,
     /// The transfers that each sender has lately offered, halved after each block. Refused ones count
     /// too, or a busy sender could never get out from behind a backlog of riders.
-    offers: HashMap<AccountId, u32>,
+    offers: Table<u32>,
     overtaken: Overtaken,
     /// How many transfers the last block ordered for other gateways.
     ordered_elsewhere: u64,
@@ -103,7 +103,7 @@ impl<R> Backlog<R> {
             queues: [(); 2].map(|()| FairQueue::new(QUEUED_TRANSFERS_MAX)),
             repeats: FairQueue::new(2 * REPEATS_MAX),
             parked: Vec::new(),
-            offers: HashMap::default(),
+            offers: Table::with_capacity(0),
             overtaken: Overtaken::default(),
             ordered_elsewhere: 0,
             ordered_here: VecDeque::new(),
@@ -173,16 +173,24 @@ impl<R> Backlog<R> {
             && (depth <= in_time || queue.is_served_within(flow, expires_at, extra, in_time))
     }
 
+    /// As [`Pending::warm`], for transfers that are offered.
+    pub fn warm<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer> + Clone) {
+        self.offers.warm(transfers.clone().map(|signed| signed.transfer.from.0));
+        self.pending.warm(transfers);
+    }
+
     pub fn count_offer(&mut self, sender: AccountId) {
-        if (self.offers.len() as u64) < QUEUED_TRANSFERS_MAX {
-            *self.offers.entry(sender).or_default() += 1;
+        if let Some(offers) = self.offers.get_mut(sender.0) {
+            *offers = offers.saturating_add(1);
+        } else if (self.offers.len() as u64) < QUEUED_TRANSFERS_MAX {
+            self.offers.add(sender.0, 1);
         }
     }
 
     /// What is under way counts too. Blocks that commit together after an outage leave nothing of the offers,
     /// and a hot sender's expired batches would then be queued again in front of the riders.
     pub fn flow(&self, caller: Caller, sender: AccountId) -> Flow {
-        let is_hot = self.offers.get(&sender).is_some_and(|&offers| offers >= HOT_TRANSFERS_MIN)
+        let is_hot = self.offers.get(sender.0).is_some_and(|offers| offers >= HOT_TRANSFERS_MIN)
             || self.pending.under_way(sender).transfers >= u64::from(HOT_TRANSFERS_MIN);
         Flow::new(caller, is_hot.then_some(sender))
     }
@@ -290,10 +298,11 @@ impl<R> Backlog<R> {
 
     /// Call it once for each committed block that is followed.
     pub fn pass_block(&mut self) {
-        self.offers.retain(|_, offers| {
-            *offers /= 2;
-            *offers > 0
-        });
+        let mut halved = Table::with_capacity(self.offers.len());
+        for (sender, offers) in self.offers.iter_mut().filter(|(_, offers)| **offers > 1) {
+            halved.add(sender, *offers / 2);
+        }
+        self.offers = halved;
     }
 
     fn push(&mut self, flow: Flow, item @ (_, caller): (Handle, Caller), expires_at: Timestamp) {
@@ -342,7 +351,7 @@ impl<R> Backlog<R> {
         }
         let available = tip.reserve.available(transfer.signer()).unwrap_or_default();
         self.pending.note_available(transfer.signer(), available);
-        self.pending.under_way(transfer.signer()).sent > available
+        self.pending.sent(transfer.signer()) > available
     }
 
     /// Puts a transfer back in its caller's flow, if it is at `stage`.

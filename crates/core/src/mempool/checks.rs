@@ -3,10 +3,10 @@
 //! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
 //! One forgery fails a whole batch, so each submission from a source in debt is checked alone.
 
-use std::{hint::black_box, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use tollway_ledger::{DamagedKey, State};
+use tollway_ledger::{DamagedKey, Funds, State};
 use tollway_protocol::{Amount, ChainSpec, Code, SignedTransfer, Timestamp, stream::Row};
 
 use super::{
@@ -39,9 +39,10 @@ pub struct Submission<R> {
 pub(super) struct Candidate {
     pub row: Row,
     pub signed: SignedTransfer,
-    /// Both are known once it is checked. The second is what the reserve lets its sender spend.
+    /// Its worst-case debit, once it is checked.
     pub debit: Amount,
-    pub available: Amount,
+    /// What the reserve last said of it alone.
+    pub funds: Result<Funds, Code>,
     /// A refusal that may be given only if the row proves to be signed.
     withheld: Option<Code>,
 }
@@ -85,7 +86,7 @@ impl<R> Submission<R> {
             row,
             signed,
             debit: Amount::ZERO,
-            available: Amount::ZERO,
+            funds: Err(Code::NotReady),
             withheld: None,
         };
         let undecided = (first_row..).zip(rows).map(candidate).collect();
@@ -105,7 +106,19 @@ impl<R> Submission<R> {
         });
     }
 
-    fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> + Clone {
+    /// Judges each undecided row alone, and decides none.
+    pub(super) fn look_up_funds(&mut self, tip: &Tip, now: Timestamp) {
+        let times = BlockTimes::at(tip, now);
+        let transfers = Vec::from_iter(self.transfers().map(|signed| &signed.transfer));
+        let all_funds =
+            tip.reserve.preview_each(&transfers, |it| times.judging_time(it.expires_at));
+        for (candidate, funds) in self.undecided.iter_mut().zip(all_funds) {
+            candidate.funds = funds;
+        }
+        self.verdict.bases.push(tip.reserve.base().clone());
+    }
+
+    pub(super) fn transfers(&self) -> impl Iterator<Item = &SignedTransfer> + Clone {
         self.undecided.iter().map(|candidate| &candidate.signed)
     }
 }
@@ -213,19 +226,15 @@ impl<R> Check<R> {
         // The base is a committed state, so no fork can give a sender another key.
         let (keys, times) = (tip.reserve.base(), BlockTimes::at(tip, now));
         for (_, submission) in &mut self.submissions {
-            // Most senders' balances are in no cache. Asked for together, they are fetched together.
-            submission.transfers().for_each(|it| _ = black_box(keys.balance(it.transfer.signer())));
-            submission.verdict.bases.push(keys.clone());
+            submission.look_up_funds(tip, now);
             let privacy = submission.privacy;
-            submission.sift(|Candidate { signed, debit, available, withheld, .. }| {
+            submission.sift(|Candidate { signed, debit, funds, withheld, .. }| {
                 let transfer = &signed.transfer;
-                let time = times.judging_time(transfer.expires_at);
-                match tip.reserve.preview(transfer, time, Amount::ZERO) {
-                    Ok(worst_case) => *debit = worst_case,
+                match *funds {
+                    Ok(funds) => *debit = funds.debit,
                     Err(code) if privacy.withholds(code) => *withheld = Some(code),
                     Err(code) => return Err(code),
                 }
-                *available = tip.reserve.available(transfer.signer()).unwrap_or_default();
                 times.check_margin(transfer.expires_at)?;
                 // This checks a new account's key, which is slow, so it comes last.
                 transfer.worst_case_debit(tip.reserve.rules()).map(drop)

@@ -29,11 +29,13 @@ mod outlet;
 mod overtaken;
 mod pending;
 mod review;
+mod table;
 mod waste;
 
 use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
+use tollway_ledger::Funds;
 use tollway_protocol::{
     AccountId, Amount, Batch, Block, Code, Epoch, Height, SignedTransfer, Timestamp, Transfer,
     TransferId, ValidatorIndex, stream::Row,
@@ -74,12 +76,6 @@ pub struct Ordered<R> {
     pub index: u16,
     pub submitter: R,
     pub row: Row,
-}
-
-/// A transfer's worst-case debit, and what its sender has at least.
-struct Funds {
-    debit: Amount,
-    available: Amount,
 }
 
 pub struct Mempool<R> {
@@ -146,6 +142,7 @@ impl<R: Clone> Mempool<R> {
         load: &Load,
         now: Timestamp,
     ) -> Option<Submission<R>> {
+        self.backlog.warm(submission.transfers());
         let Submission { caller, privacy, handed_at, undecided, verdict, .. } = &mut submission;
         if let Some(peer) = caller.peer() {
             *handed_at = Some(now);
@@ -202,6 +199,10 @@ impl<R: Clone> Mempool<R> {
         let heights = |tip: &Tip| (tip.reserve.height(), tip.reserve.base().height());
         let is_same_tip = tip.as_deref().map(heights) == checked_by.as_deref().map(heights);
         for submission in &mut submissions {
+            if let Some(tip) = tip.as_ref().filter(|_| !is_same_tip) {
+                submission.look_up_funds(tip, now);
+            }
+            self.backlog.warm(submission.transfers());
             let Submission { caller, privacy, submitter, handed_at, undecided, verdict } =
                 submission;
             // These had their signatures checked for no fee.
@@ -212,21 +213,20 @@ impl<R: Clone> Mempool<R> {
                 undecided.drain(..).for_each(|it| verdict.refuse(it.row, Code::NotReady));
                 continue;
             };
-            verdict.bases.extend((!is_same_tip).then(|| tip.reserve.base().clone()));
             let (times, room) = (BlockTimes::at(tip, now), self.backlog.room(*caller, load, now));
-            for Candidate { row, signed, debit, available, .. } in undecided.drain(..) {
+            for Candidate { row, signed, debit, funds, .. } in undecided.drain(..) {
                 if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
                     verdict.repeat(row, signed, outcome);
                     continue;
                 }
                 let expires_at = signed.transfer.expires_at;
                 let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
-                let known = is_same_tip.then_some(Funds { debit, available });
-                let judged = self.judge_new(tip, &signed, &times, known).and_then(|available| {
-                    times.check_margin(expires_at)?;
-                    let has_room = self.backlog.has_room(&room, flow, expires_at, 0);
-                    if has_room { Ok(available) } else { Err(Code::Overloaded) }
-                });
+                let judged =
+                    self.judge_new(tip, &signed, &times, funds.ok()).and_then(|available| {
+                        times.check_margin(expires_at)?;
+                        let has_room = self.backlog.has_room(&room, flow, expires_at, 0);
+                        if has_room { Ok(available) } else { Err(Code::Overloaded) }
+                    });
                 let available = match judged {
                     Ok(available) => available,
                     Err(code) => {
@@ -414,6 +414,7 @@ impl<R: Clone> Mempool<R> {
         parts.sort_by_key(|(_, (entry, _))| Some(entry.lane) != own);
         let mut here = 0;
         for (number, (_, batch)) in parts {
+            self.backlog.pending.warm(batch.transfers().iter());
             let mut transfers = Vec::new();
             for (index, signed) in (0..).zip(batch.transfers()) {
                 let Some(entry) = self.backlog.pending.remove_ordered(signed) else { continue };

@@ -3,12 +3,12 @@
 //! One task does this for every client, and a look at the reserve costs it several cache misses. So it
 //! keeps what each sender is known to have, and looks again only if that might not be enough.
 
-use std::collections::hash_map;
+use std::hash::BuildHasher;
 
-use foldhash::{HashMap, HashSet};
-use slab::Slab;
+use foldhash::{HashSet, fast::RandomState};
 use tollway_protocol::{AccountId, Amount, SignedTransfer, Timestamp, TransferId, stream::Row};
 
+use super::table::Table;
 use crate::Caller;
 
 pub type Key = (AccountId, TransferId);
@@ -61,57 +61,98 @@ impl Stage {
 pub struct UnderWay {
     pub transfers: u64,
     pub debits: Amount,
-    /// The part of those that has left the queue.
-    pub sent: Amount,
+    /// The part of those that has left the queue, but for [`Senders::unposted`].
+    sent: Amount,
     /// The reserve lets the sender spend at least this much, those debits included.
     pub available: Amount,
 }
 
 pub struct Pending<R> {
-    /// A request's entries lie together, and the tables stay small enough for the cache.
-    entries: Slab<Entry<R>>,
-    slots: HashMap<Key, u32>,
+    /// A ring. Each entry takes the next free slot, so a request's lie together and are read in order.
+    entries: Vec<Option<Entry<R>>>,
+    next_slot: usize,
+    /// By a hash of the [`Key`].
+    slots: Table<u32>,
+    hasher: RandomState,
     senders: Senders,
     /// No entry expires earlier.
     first_expiry: Timestamp,
 }
 
-#[derive(Default)]
 struct Senders {
-    under_way: HashMap<AccountId, UnderWay>,
+    under_way: Table<UnderWay>,
+    /// Debits that have left the queue. They are added to their senders together, when that is needed.
+    unposted: Vec<(AccountId, Amount)>,
     /// Takes in every sender whose debits exceed what it is known to have.
     doubted: HashSet<AccountId>,
 }
 
 impl<R> Pending<R> {
     pub fn new() -> Self {
-        let (entries, slots, senders) = Default::default();
-        Self { entries, slots, senders, first_expiry: Timestamp(u64::MAX) }
+        let (unposted, doubted) = Default::default();
+        Self {
+            entries: Vec::new(),
+            next_slot: 0,
+            slots: Table::with_capacity(0),
+            hasher: RandomState::default(),
+            senders: Senders { under_way: Table::with_capacity(0), unposted, doubted },
+            first_expiry: Timestamp(u64::MAX),
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.slots.len()
+    }
+
+    /// Call it before going through many transfers. It changes nothing but speed.
+    pub fn warm<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer> + Clone) {
+        self.slots.warm(transfers.clone().map(|signed| self.hash(key_of(signed))));
+        self.senders.under_way.warm(transfers.map(|signed| signed.transfer.signer().0));
     }
 
     /// The oldest first.
     pub fn at_stage(&self, stage: Stage) -> Vec<Key> {
-        let entries = self.entries.iter().map(|(_, entry)| entry);
+        let entries = self.entries.iter().flatten();
         let mut found = Vec::from_iter(entries.filter(|entry| entry.stage == stage));
         found.sort_unstable_by_key(|entry| entry.serial);
         found.into_iter().map(|entry| key_of(&entry.signed)).collect()
     }
 
     pub fn handle(&self, key: Key) -> Option<Handle> {
-        let slot = *self.slots.get(&key)?;
-        Some(Handle { slot, serial: self.entries[slot as usize].serial })
+        let slot = self.slots.at(self.find(key)?);
+        Some(Handle { slot, serial: self.entries[slot as usize].as_ref()?.serial })
     }
 
     pub fn get(&self, key: Key) -> Option<&Entry<R>> {
-        self.entries.get(*self.slots.get(&key)? as usize)
+        self.entries[self.slots.at(self.find(key)?) as usize].as_ref()
     }
 
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Entry<R>> {
-        self.entries.get_mut(*self.slots.get(&key)? as usize)
+        let slot = self.slots.at(self.find(key)?);
+        self.entries[slot as usize].as_mut()
+    }
+
+    fn hash(&self, key: Key) -> u32 {
+        self.hasher.hash_one(key) as u32
+    }
+
+    /// The key's place in `slots`.
+    fn find(&self, key: Key) -> Option<usize> {
+        self.slots.find(self.hash(key), |slot| {
+            self.entries[slot as usize].as_ref().is_some_and(|entry| key_of(&entry.signed) == key)
+        })
+    }
+
+    /// The ring goes round only if a quarter of it is free, and otherwise grows.
+    fn free_slot(&mut self) -> usize {
+        loop {
+            match self.entries.get(self.next_slot) {
+                Some(None) => return self.next_slot,
+                Some(Some(_)) => self.next_slot += 1,
+                None if 4 * self.len() < 3 * self.entries.len() => self.next_slot = 0,
+                None => self.entries.push(None),
+            }
+        }
     }
 
     /// Whether these very bytes are pending.
@@ -120,7 +161,13 @@ impl<R> Pending<R> {
     }
 
     pub fn under_way(&self, sender: AccountId) -> UnderWay {
-        self.senders.under_way.get(&sender).copied().unwrap_or_default()
+        self.senders.under_way.get(sender.0).unwrap_or_default()
+    }
+
+    /// The sender's debits that are in the lane or forwarded.
+    pub fn sent(&mut self, sender: AccountId) -> Amount {
+        self.senders.post();
+        self.under_way(sender).sent
     }
 
     /// Whether the reserve may no longer cover all that the sender has under way.
@@ -130,7 +177,7 @@ impl<R> Pending<R> {
 
     /// The latest tip's reserve lets the sender spend at least so much.
     pub fn note_available(&mut self, account: AccountId, available: Amount) {
-        if let Some(sender) = self.senders.under_way.get_mut(&account) {
+        if let Some(sender) = self.senders.under_way.get_mut(account.0) {
             sender.available = available;
             if sender.debits > available {
                 self.senders.doubted.insert(account);
@@ -142,9 +189,9 @@ impl<R> Pending<R> {
 
     /// Call it if blocks were committed that [`Self::remove_ordered`] has not seen.
     pub fn doubt_all(&mut self) {
-        for (&account, sender) in &mut self.senders.under_way {
+        for (account, sender) in self.senders.under_way.iter_mut() {
             sender.available = Amount::ZERO;
-            self.senders.doubted.insert(account);
+            self.senders.doubted.insert(AccountId(account));
         }
     }
 
@@ -154,14 +201,17 @@ impl<R> Pending<R> {
         self.senders.add(&entry);
         self.note_available(entry.signed.transfer.signer(), available);
         self.first_expiry = self.first_expiry.min(entry.signed.transfer.expires_at);
-        let slot = u32::try_from(self.entries.insert(entry)).expect("the queues are far smaller");
-        assert!(self.slots.insert(key, slot).is_none(), "an id is pending at most once");
+        assert!(self.find(key).is_none(), "an id is pending at most once");
+        let slot = u32::try_from(self.free_slot()).expect("the queues are far smaller");
+        self.entries[slot as usize] = Some(entry);
+        self.slots.add(self.hash(key), slot);
         Handle { slot, serial }
     }
 
     /// Removes the entry with this sender and id, whatever its bytes.
     pub fn remove(&mut self, key: Key) -> Option<Entry<R>> {
-        let entry = self.entries.remove(self.slots.remove(&key)? as usize);
+        let slot = self.slots.remove_at(self.find(key)?);
+        let entry = self.entries[slot as usize].take()?;
         self.senders.subtract(&entry);
         Some(entry)
     }
@@ -169,7 +219,7 @@ impl<R> Pending<R> {
     /// Call it for every transfer of a committed block. Removes the entry that has its sender and id.
     pub fn remove_ordered(&mut self, signed: &SignedTransfer) -> Option<Entry<R>> {
         let (entry, transfer) = (self.remove(key_of(signed)), &signed.transfer);
-        if let Some(sender) = self.senders.under_way.get(&transfer.signer()) {
+        if let Some(sender) = self.senders.under_way.get(transfer.signer().0) {
             let left = match &entry {
                 Some(entry) if entry.signed == *signed => sender.available.checked_sub(entry.debit),
                 // It has spent through another gateway.
@@ -187,7 +237,7 @@ impl<R> Pending<R> {
         }
         let mut over = Vec::new();
         self.first_expiry = Timestamp(u64::MAX);
-        for (_, Entry { signed, serial, .. }) in &self.entries {
+        for Entry { signed, serial, .. } in self.entries.iter().flatten() {
             if signed.transfer.expires_at < time {
                 over.push((*serial, key_of(signed)));
             } else {
@@ -203,17 +253,20 @@ impl<R> Pending<R> {
     ///
     /// One that was parked must have been judged to fit, and [`Self::note_available`] must follow.
     pub fn advance(&mut self, handle: Handle, from: Stage, to: Stage) -> Option<&mut Entry<R>> {
-        let entry = self.entries.get_mut(handle.slot as usize)?;
+        let entry = self.entries[handle.slot as usize].as_mut()?;
         if entry.serial != handle.serial || entry.stage != from {
             return None;
         }
-        if from != Stage::Parked && to != Stage::Parked {
-            let sender = self.senders.under_way.get_mut(&entry.signed.transfer.signer());
-            let sent = &mut sender.expect("it is under way").sent;
-            sent.0 = sent.0 - from.sent(entry.debit) + to.sent(entry.debit);
-        }
-        if to == Stage::Parked {
-            self.senders.subtract(entry);
+        let account = entry.signed.transfer.signer();
+        match (from, to) {
+            (_, Stage::Parked) => self.senders.subtract(entry),
+            (Stage::Parked, _) | (Stage::Queued, Stage::Queued) => {}
+            (Stage::Queued, _) => self.senders.unposted.push((account, entry.debit)),
+            (Stage::InLane | Stage::Forwarded, _) => {
+                self.senders.post();
+                let sender = self.senders.under_way.get_mut(account.0).expect("it is under way");
+                sender.sent.0 -= entry.debit.0 - to.sent(entry.debit);
+            }
         }
         entry.stage = to;
         if to == Stage::Queued {
@@ -229,26 +282,43 @@ impl<R> Pending<R> {
 impl Senders {
     /// The debit was judged to fit beside the sender's others, so their sum fits a balance.
     fn add<R>(&mut self, entry: &Entry<R>) {
-        let sender = self.under_way.entry(entry.signed.transfer.signer()).or_default();
-        sender.transfers += 1;
-        sender.debits.0 += entry.debit.0;
-        sender.sent.0 += entry.stage.sent(entry.debit);
+        assert_eq!(entry.stage, Stage::Queued, "a transfer gets under way in the queue");
+        let (account, debits) = (entry.signed.transfer.signer(), entry.debit);
+        match self.under_way.get_mut(account.0) {
+            Some(sender) => {
+                sender.transfers += 1;
+                sender.debits.0 += debits.0;
+            }
+            None => self
+                .under_way
+                .add(account.0, UnderWay { transfers: 1, debits, ..UnderWay::default() }),
+        }
     }
 
     fn subtract<R>(&mut self, entry: &Entry<R>) {
         if entry.stage == Stage::Parked {
             return;
         }
+        self.post();
         let account = entry.signed.transfer.signer();
-        let hash_map::Entry::Occupied(mut sender) = self.under_way.entry(account) else {
-            panic!("a transfer under way was added to its sender");
-        };
-        sender.get_mut().transfers -= 1;
-        sender.get_mut().debits.0 -= entry.debit.0;
-        sender.get_mut().sent.0 -= entry.stage.sent(entry.debit);
-        if sender.get().transfers == 0 {
-            assert_eq!(sender.remove().debits, Amount::ZERO, "each debit is subtracted once");
+        let sender = self.under_way.get_mut(account.0).expect("it was added to its sender");
+        sender.transfers -= 1;
+        sender.debits.0 -= entry.debit.0;
+        sender.sent.0 -= entry.stage.sent(entry.debit);
+        if let Some(place) = self.under_way.find(account.0, |sender| sender.transfers == 0) {
+            let UnderWay { debits, sent, .. } = self.under_way.remove_at(place);
+            assert_eq!([debits, sent], [Amount::ZERO; 2], "each debit is subtracted once");
             self.doubted.remove(&account);
+        }
+    }
+
+    fn post(&mut self) {
+        if self.unposted.is_empty() {
+            return;
+        }
+        self.under_way.warm(self.unposted.iter().map(|(account, _)| account.0));
+        for (account, debit) in self.unposted.drain(..) {
+            self.under_way.get_mut(account.0).expect("it is under way").sent.0 += debit.0;
         }
     }
 }

@@ -82,6 +82,13 @@ impl Forest {
             let verdict = reserve.judge(transfer, time, Amount::ZERO);
             assert_eq!(verdict.err(), expected.map(|(_, code)| code));
         }
+        for (transfer, funds) in offered.iter().zip(reserve.preview_each(&refs(&offered), |_| time))
+        {
+            let available = reserve.available(transfer.signer());
+            let alone =
+                reserve.preview(transfer, time, Amount::ZERO).map(|debit| (debit, available));
+            assert_eq!(funds.map(|funds| (funds.debit, Some(funds.available))), alone);
+        }
         self.codes_seen.extend(admission.refused.iter().map(|&(_, code)| code));
         for account in 0..=available.len() {
             let expected = available.get(account).copied().map(Amount);
