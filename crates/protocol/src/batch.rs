@@ -17,6 +17,7 @@ pub struct Batch {
     bytes: Bytes,
     transfers: Vec<SignedTransfer>,
     tree: Tree,
+    weight: u64,
 }
 
 impl Batch {
@@ -44,7 +45,8 @@ impl Batch {
             leaves.push(&start[..start.len() - rest.len()]);
         }
         let tree = Tree::new(Hash::of_each(&leaves));
-        Ok(Self { bytes, transfers, tree })
+        let weight = transfers.iter().map(|signed| u64::from(signed.transfer.weight())).sum();
+        Ok(Self { bytes, transfers, tree, weight })
     }
 
     /// The batch without the transfers at `slots`, which ascend. `None` if nothing is left.
@@ -69,7 +71,7 @@ impl Batch {
     }
 
     pub fn weight(&self) -> u64 {
-        self.transfers.iter().map(|signed| u64::from(signed.transfer.weight())).sum()
+        self.weight
     }
 
     pub fn tree(&self) -> &Tree {
