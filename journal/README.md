@@ -32,7 +32,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [forwarding.md](forwarding.md) | Handing transfers to another lane, how that went wrong under overload, why liars could starve fares on full cores, and what forwarders are held to |
 | [round-beside-the-batch.md](round-beside-the-batch.md) | Sending a transfer on before a quorum has shown that its gateway is fresh |
 | [shares-by-name.md](shares-by-name.md) | Weights for credentials, and which older rules they could not replace |
-| [lighter-mempool.md](lighter-mempool.md) | Taking the reserve off the mempool's one task |
+| [lighter-mempool.md](lighter-mempool.md) | Taking the reserve and the cache misses off the mempool's one task |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one, which terms replaced |

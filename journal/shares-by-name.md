@@ -29,3 +29,5 @@ a transfer, and parked ones return by expiry. That is not enough for a thin floa
 | The second parser of HTTP/2 | Kept. It bounds trailers and header tables, which no request or credential ever sees |
 
 [This patch](credit-trial.patch) tells a caller how much of its share is unused. No client asks yet, so it is not in the product.
+With full blocks there is little for it to gain. Seven validators with room for 38,000/s, offered 68,000/s for 12 s, committed 36,700/s, and the worst wait was that of first in, first out: 9.9 s, in one run.
+Credits have not been raced, and may yet help [when cores are short](lighter-mempool.md#taking-the-misses-together).
