@@ -58,3 +58,5 @@ The 33 voted again after 7.0 to 10.3 s, five of them wiped. The first two runs w
 
 Adoption holds, and the chain no longer goes at the slowest machine's speed. That machine still sets a commit's length: with 33 down it took 39 ms for the batches, 43 to derive, and 42 for its two votes.
 Under the lies, slow machines verified 60,000 to 150,000 signatures a second, and honest leaders were evicted.
+
+**The next question.** Slow machines now keep adoption out of their votes' way, early vouches are kept, and a cut passes the slowest holders. The model has no vouches or holders to speak of. Do these shorten the wait among 100?

@@ -76,4 +76,4 @@ pub const FETCH_PAUSE: Duration = Duration::from_millis(5);
 
 /// Nodes that differ in this do not connect, so raising it makes an upgrade a joint restart. To keep it rolling, add
 /// channels and requests instead, and turn new behaviour on by [`Version`](tollway_protocol::Version).
-pub const PEER_PROTOCOL_VERSION: u16 = 5;
+pub const PEER_PROTOCOL_VERSION: u16 = 6;

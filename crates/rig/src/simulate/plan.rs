@@ -16,7 +16,7 @@ use tollway_node::{
     limits::least_retention,
     p2p::{Channel, PeerId},
 };
-use tollway_protocol::{Rules, Version, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
     overload::{Bulk, Overload},
@@ -62,6 +62,9 @@ pub struct Plan {
     /// Further followers. If there are any, the changes add them as validators, and remove honest ones.
     #[serde(default)]
     pub joiners: usize,
+    /// Whether it begins at the version of a private network.
+    #[serde(default)]
+    pub is_salted: bool,
     /// How long faults go on for, if the last does not outlast it.
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
@@ -244,7 +247,6 @@ impl Plan {
             block_interval_ms: block_interval_ms
                 .unwrap_or_else(|| draw.one_of([50, 200, 500, 500, 1000, 1000, 2000])),
             lifetime_max_ms: draw.one_of([4000, 4000, 8000, 15_000, 60_000]),
-            version: if seed % 5 == 4 { Version::SALTED } else { Version::default() },
             ..Rules::default()
         };
         let mut plan = Self {
@@ -273,6 +275,7 @@ impl Plan {
             notice_max: (seed % CHANGING_ONE_IN == 2)
                 .then(|| 1 + (seed / CHANGING_ONE_IN % 6) as u32),
             joiners: 0,
+            is_salted: seed % 5 == 4,
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,

@@ -20,7 +20,7 @@ use tollway_node::{
     p2p::{Directory, PeerId},
 };
 use tollway_protocol::{
-    AccountId, Amount, Block, ChainSpec, Genesis, Hash, Timestamp, ValidatorSecret,
+    AccountId, Amount, Block, ChainSpec, Genesis, Hash, Rules, Timestamp, ValidatorSecret, Version,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
 };
 
@@ -78,10 +78,11 @@ pub fn spec_of(plan: &Plan) -> ChainSpec {
     let (seed, balances, keys) =
         (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
     let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
+    let version = if plan.is_salted { Version::SALTED } else { plan.rules.version };
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: "simulation".into(),
-        rules: plan.rules,
+        rules: Rules { version, ..plan.rules },
         validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
         account_keys: Hash::of(&[&keys]),
         supply: Amount(balances.iter().map(|balance| balance.0).sum()),

@@ -55,6 +55,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         overload: None,
         notice_max: None,
         joiners: 0,
+        is_salted: false,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
         wait_max: None,
