@@ -125,5 +125,10 @@ With adoption, in the small model with IFMA and one needed validator at a steal 
 with a third down went on missed cuts, so a leader now waits for fewer holders while some validators are silent. We did not lower the number of holders in general: with 30 honest ones, too few to start a repair or to
 vouch, liars could have the other 37 fetch and verify a third of each block while it waits for their votes.
 
+**With those two, on machines a fifth slower, the network of 100 collapsed under lies.** The median budget was at the floor. `scatter` gave a p99 of 13.5 s, and `paid-flood,no-capacity,deny-holdings,no-votes` 22 s at 55,000/s.
+Commits took 1 s, most of it waiting for the slowest voter, and honest leaders were evicted in a row. With a third down the p99 was 976 ms against 986, so no gain from fewer holders is shown.
+One waste was plain. Copies made up 2 to 7% of a cut, so about half of the cuts were lengthened, and that took 65 ms on average, which is its time limit. The same copies enlarged the equal parts, which invites more forwarding.
+Both now need junk in an eighth of the lanes. That has not been timed, and cannot be the whole cure.
+
 **Tests.** `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median`, `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, and
 `a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest`.

@@ -24,7 +24,7 @@ const HALVINGS_MAX: u128 = 5;
 const UNFINALIZED_MAX: usize = 1;
 
 /// A leader spends at most the block interval over this on making room beside junk.
-const EXTENSION_DIVISOR: u32 = 8;
+pub(crate) const EXTENSION_DIVISOR: u32 = 8;
 
 /// A leader's search for the longest cut whose block keeps to the budget, so that junk takes no room from fares.
 ///

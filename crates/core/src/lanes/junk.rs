@@ -10,6 +10,7 @@
 use tollway_protocol::{Block, Timestamp};
 
 use super::{Lane, Lanes, Load, limits::REACHED_BUDGETS};
+use crate::proposer::EXTENSION_DIVISOR;
 
 /// What blocks have shown of one lane.
 #[derive(Default)]
@@ -59,9 +60,12 @@ impl Lanes {
         }
     }
 
-    /// How many lanes' worth of junk the last block refused.
+    /// How many lanes' worth of junk the last block refused, or 0 if a leader would not make up for it. That has
+    /// to gain as large a part of the block as it may take of the interval.
     pub(super) fn junk_lanes(&self) -> u64 {
-        self.lanes.iter().map(|lane| lane.junk.refused_part).sum::<f64>().round() as u64
+        let lanes =
+            self.lanes.iter().map(|lane| lane.junk.refused_part).sum::<f64>().round() as u64;
+        if lanes >= self.limits.lanes / u64::from(EXTENSION_DIVISOR) { lanes } else { 0 }
     }
 
     /// Whether blocks have lately refused enough to make [a longer cut](crate::proposer::Extension) worth its time.

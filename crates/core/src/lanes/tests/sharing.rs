@@ -94,3 +94,15 @@ fn f_lanes_that_are_left_short_do_not_make_a_leader_search_for_a_longer_cut() {
         assert_eq!(Extension::is_worthwhile(&first, &longest, 1), is_worthwhile);
     }
 }
+
+#[test]
+fn junk_in_under_an_eighth_of_the_lanes_lengthens_no_cut_and_enlarges_no_part() {
+    let mut network = Network::new(24, 1);
+    for (refused_lanes, counted) in [(2, 0), (3, 3)] {
+        let (empty_block, mut named) = (network.top(), [0; 24]);
+        named[..refused_lanes].fill(10);
+        let machine = &mut network.peers[0].machine;
+        machine.note_junk(&empty_block, &named, 100);
+        assert_eq!((machine.junk_lanes(), machine.has_junk()), (counted, counted > 0));
+    }
+}
