@@ -1,4 +1,4 @@
-"""Changes the fees by docs/changes.md, verifies epochs by docs/wire.md, and judges E1 to E4."""
+"""Changes a network by docs/changes.md, verifies epochs by docs/wire.md, and judges E1 to E5."""
 
 import json
 import struct
@@ -10,7 +10,7 @@ import wire
 
 FEE_MAX = 3
 UNAPPROVED_FEE = 9
-OPERATOR, FEE, OPENING_FEE = range(3)
+OPERATOR, FEE, OPENING_FEE, VERSION, JOIN, LEAVE, ADDRESS, LIMITS = range(8)
 
 Op = dict[str, Any]
 
@@ -20,15 +20,51 @@ class Epoch(NamedTuple):
     fee: int
     opening_fee: int
     change: str
+    version: int
+    block_transfers_max: int
+    committee: int
 
 
 def verify(net: Any, boundaries: list[str]) -> list[Epoch]:
-    """Raises `wire.Bad` unless each epoch follows from the one before."""
-    epochs = [Epoch(0, net.fee, net.opening_fee, "")]
+    """Raises `wire.Bad` unless each epoch follows from the one before.
+
+    `net` learns their committees.
+    """
+    size = net.rules["block_transfers_max"]
+    epochs = [Epoch(0, net.fee, net.opening_fee, "", net.version, size, 0)]
     operators: dict[bytes, bytes] = {}
     for boundary in boundaries:
         epochs.append(verify_next(net, wire.Reader(bytes.fromhex(boundary)), epochs, operators))
     return epochs
+
+
+def read_edits(net: Any, reader: Any, last: Epoch) -> tuple[Op, dict[bytes, bytes], list[int]]:
+    """The fields of the epoch that change, the operators appointed, and the validators after."""
+    fields: Op = {}
+    appointed, members = {}, list(net.committees[last.committee].members)
+    for _ in range(reader.u32()):
+        wire.need((tag := reader.u8()) <= LIMITS, "an edit's tag")
+        if tag == JOIN:
+            members.append(net.number(reader.take(32), reader.take(96)))
+            _possession, _address = reader.take(48), reader.take(reader.u32())
+        if tag in (OPERATOR, JOIN):
+            identity, key = reader.take(32), reader.take(32)
+            appointed[identity] = key
+            reader.take(64 * (3 if tag == JOIN else 2))  # signatures that only validators check
+        elif tag in (FEE, OPENING_FEE):
+            fields["fee" if tag == FEE else "opening_fee"] = reader.u64()
+        elif tag == VERSION:
+            fields["version"] = reader.u16()
+        elif tag == LEAVE:
+            members.remove(net.identities.index(reader.take(32)))
+        elif tag == ADDRESS:
+            _identity, _address = reader.take(32), reader.take(reader.u32())
+            fields.setdefault("committee", last.committee)
+        else:
+            fields["block_transfers_max"], _other_limits = reader.u32(), reader.take(12)
+        if tag in (JOIN, LEAVE, LIMITS):
+            fields["committee"] = last.committee + 1
+    return fields, appointed, members
 
 
 def verify_next(net: Any, reader: Any, epochs: list[Epoch], operators: dict[bytes, bytes]) -> Epoch:
@@ -37,20 +73,14 @@ def verify_next(net: Any, reader: Any, epochs: list[Epoch], operators: dict[byte
     replaced = (reader.u64(), reader.hash().hex()) if reader.u8() else (0, "")
     wire.need(replaced == (last.first_height, last.change), "the mark that it replaces")
     reader.take(4 + 8)  # its notice and expiry
-    fees, appointed = {}, {}
-    for _ in range(reader.u32()):
-        if (tag := reader.u8()) == OPERATOR:
-            identity, key, _signatures = reader.take(32), reader.take(32), reader.take(128)
-            appointed[identity] = key
-        else:
-            wire.need(tag in (FEE, OPENING_FEE), "an edit's tag")
-            fees[tag] = reader.u64()
+    fields, appointed, members = read_edits(net, reader, last)
+    sitting = net.committees[last.committee].members
     signed = wire.frame(b"change" + net.id, wire.H(b"tollway/change", reader.b[: reader.i]))
     approvals = dict(reader.vec(lambda: (reader.u16(), reader.take(64))))
-    wire.need(len(approvals) >= net.n - net.f, "too few approvals")
+    wire.need(len(approvals) >= len(sitting) - (len(sitting) - 1) // 3, "too few approvals")
     for validator, signature in approvals.items():
-        identity = net.identities[validator]
-        key = operators.get(identity, None if fees else identity)
+        identity = net.identities[sitting[validator]]
+        key = operators.get(identity, None if fields else identity)
         wire.need(key and wire.ed_ok(key, signed, signature), "an approval")
     change = wire.H(b"tollway/signed-change", reader.b[: reader.i])
     first_height, header, siblings = reader.u64(), net.finality(reader), reader.vec(reader.hash)
@@ -59,8 +89,10 @@ def verify_next(net: Any, reader: Any, epochs: list[Epoch], operators: dict[byte
     root = wire.merkle_root(header.lanes, [(header.lanes - 1, leaf)], siblings)
     wire.need(root == header.lanes_root, "the mark is not in its block")
     operators.update(appointed)
-    fee, opening_fee = fees.get(FEE, last.fee), fees.get(OPENING_FEE, last.opening_fee)
-    return Epoch(first_height, fee, opening_fee, change.hex())
+    epoch = last._replace(first_height=first_height, change=change.hex(), **fields)
+    if (number := epoch.committee) > last.committee:
+        net.committees[number : number + 1] = [wire.Committee(first_height, members)]
+    return epoch
 
 
 def saved_epochs(net: Any, run: str) -> list[Epoch]:
@@ -81,10 +113,11 @@ class Operators:
     def __init__(self, clients: Any) -> None:
         self.clients, self.net, self.out = clients, clients.net, clients.a.out
         self.network, self.proposals, self.known = f"--dir {self.out}/net", 0, 0
+        self.members = list(range(self.net.n))
 
     async def run(self, words: str) -> Any:
         code, said = await self.clients.shell("change", *words.split())
-        self.clients.log(op="ceremony", words=words, code=code, t=time.time())
+        self.clients.log(op="ceremony", words=words, code=code, said=said, t=time.time())
         return said
 
     async def ask(self, node: int) -> None:
@@ -107,7 +140,7 @@ class Operators:
         file = f"{self.out}/change-{self.proposals}.json"
         change = (await self.run(f"propose {self.network} {file} {edits}"))["id"]
         for turn in range(self.net.n - self.net.f):
-            own = key.format((self.proposals + turn) % self.net.n)
+            own = key.format(self.members[(self.proposals + turn) % self.net.n])
             await self.run(f"approve {self.network} {file} --id {change} --key {self.out}/{own}")
         return file
 
@@ -124,9 +157,26 @@ class Operators:
         edits = f"--fee {fee} --opening-fee {opening_fee} --notice {notice_s}s"
         return await self.approved(edits, "operator-{}.key")
 
-    async def submit(self, file: str) -> None:
+    async def prepare_handover(self, edits: str, members: list[int]) -> str:
+        """Clients expect the new committee at once. The checker takes it only from its proof."""
+        file = await self.approved(edits, "operator-{}.key")
+        self.net.committees.append(wire.Committee(None, members))
+        self.members = members
+        return file
+
+    async def prepare_swap(self, leaver: int, joiner: int) -> str:
+        name, folder = f"{self.out}/operator-{joiner}", f"{self.out}/net/node-{joiner}"
+        card = f"--card {name}.json --address 127.0.0.1:{self.clients.a.port + 2 * joiner}"
+        await self.run(f"keygen --dir {folder} --key {name}.key {card}")
+        members = [member for member in self.members if member != leaver] + [joiner]
+        edits = f"--add {name}.json --remove {leaver} --notice 3s"
+        return await self.prepare_handover(edits, members)
+
+    async def submit(self, file: str) -> int:
+        """Returns the first height of the change, or 0 if it failed."""
         floor, said = self.clients.held, await self.run(f"submit {self.network} {file}")
-        self.clients.log(op="change", floor=floor, said=said)
+        self.clients.log(op="change", floor=floor, said="first_height" in said and said)
+        return int(said.get("first_height", 0))
 
     async def offer_unapproved(self, nodes: list[int]) -> None:
         """The approved change that these are made from is never sent."""
@@ -156,6 +206,10 @@ def judge(ledger: Any, ops: list[Op], verdict: Any) -> None:
         elif op["op"] == "epochs" and op.get("http") == 200 and "body" in op:
             epochs = [Epoch(*epoch) for epoch in op["body"]["epochs"]]
             verdict("E2 every node has the same epochs", epochs == ledger.epochs[: len(epochs)], op)
+        elif op.get("what") == "handed over":
+            seated = [it.members for it in ledger.net.committees if it.first_height == op["height"]]
+            has_begun = seated == [op["members"]] and ledger.top > op["height"]
+            verdict("E5 the approved committee takes over, at its height", has_begun, op)
         elif op["op"] == "change" and (said := op["said"]):
             heights = [epoch.first_height for epoch in ledger.epochs[said["epoch"] :]]
             is_recorded = heights[:1] == [said["first_height"]]

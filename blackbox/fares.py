@@ -26,6 +26,7 @@ import wire
 from check import Verdicts
 from cluster import Cluster
 from privacy import eventually
+from terms import ACTIONS, Terms, tap_message
 
 NODES, LIAR = 7, 6
 LIES = "equivocate,unpayable,repeated,false-certificates"
@@ -36,14 +37,6 @@ SECONDS, LIFE_MS = 60, 12_000
 BINARY = "application/octet-stream"
 
 Tx = Any
-
-
-def u32(*numbers: int) -> bytes:
-    return struct.pack(f"<{len(numbers)}I", *numbers)
-
-
-def legs(*parts: tuple[int, int]) -> bytes:
-    return bytes([len(parts)]) + b"".join(struct.pack("<IQ", *part) for part in parts)
 
 
 class Trial:
@@ -123,19 +116,19 @@ class Trial:
 
     def split(self, card: int) -> None:
         third = BALANCE // 3
-        terms = wire.terms("split", legs((GATE, third), (BUS, third)))
+        terms = Terms("split", legs=((GATE, third), (BUS, third)))
         gains = {card: -2 * third, GATE: third, BUS: third}
         rivals = [self.sign(card, terms, 2 * third, gains) for _ in range(3)]
         self.race_for_one_place("F1 a split that cannot pay every leg pays none", rivals)
 
     def hold(self, card: int) -> None:
         held, lasts_ms = BALANCE - 10, 2000
-        hold = self.sign(card, wire.terms("hold", u32(GATE, lasts_ms)), held, {})
+        hold = self.sign(card, Terms("hold", to=GATE, lasts_ms=lasts_ms), held, {})
         if not self.deliver(hold):
             return
         height, index = self.certified[hold.raw]
         end = self.block_times[height] + lasts_ms
-        terms = wire.terms("capture", struct.pack("<IQI", card, height, index) + legs())
+        terms = Terms("capture", payer=card, hold=(height, index))
         captures = [self.sign(GATE, terms, 50, {card: -50, GATE: 50}) for _ in range(3)]
         unfit = [self.sign(GATE, terms, held + 1, {}), self.sign(BUS, terms, 1, {})]
         spend = self.sign(card, BUS, held, {card: -held, BUS: held})
@@ -154,7 +147,7 @@ class Trial:
 
     def lose(self, card: int) -> None:
         if not self.deliver(
-            self.sign(card, wire.terms("set_controller", u32(card, ISSUER)), 0, {})
+            self.sign(card, Terms("set_controller", account=card, controller=ISSUER), 0, {})
         ):
             return
         time.sleep(1)
@@ -162,13 +155,13 @@ class Trial:
 
         def replace_key(signer: int, key_of: int) -> Tx:
             owner = wire.test_keypair(self.seed, key_of)[0]
-            return self.sign(signer, wire.terms("replace_key", u32(card) + owner), 0, {})
+            return self.sign(signer, Terms("replace_key", account=card, owner=owner), 0, {})
 
         def pay(key_of: int) -> Tx:
-            to = wire.terms("pay", u32(BUS)) if key_of else BUS
+            to = Terms("pay", to=BUS) if key_of else BUS
             return self.sign(card, to, 7, {card: -7, BUS: 7}, key_of)
 
-        freeze = self.sign(ISSUER, wire.terms("freeze", u32(card)), 0, {})
+        freeze = self.sign(ISSUER, Terms("freeze", account=card), 0, {})
         thefts = [pay(0), pay(0), pay(thief), self.collection(card), replace_key(card, thief)]
         self.race([freeze, *thefts], 0.6)
         is_restored = self.deliver(freeze) and self.deliver(replace_key(ISSUER, rider))
@@ -183,20 +176,21 @@ class Trial:
 
     def cancel(self, card: int) -> None:
         fare = self.sign(card, GATE, 9, {card: -9, GATE: 9})
-        quote = struct.pack("<IQQIB", GATE, fare.amount, fare.fee_limit, 0, 0) + fare.raw[-64:]
-        decline = self.sign(GATE, wire.terms("decline", quote), 0, {}, like=fare)
-        cancel = self.sign(card, wire.terms("cancel", b""), 0, {}, like=fare)
+        quote = {"quoted_amount": fare.amount, "quoted_fee_limit": fare.fee_limit}
+        terms = Terms("decline", by=GATE, lasts_ms=0, sender_signature=fare.raw[-64:], **quote)
+        decline = self.sign(GATE, terms, 0, {}, like=fare)
+        cancel = self.sign(card, Terms("cancel"), 0, {}, like=fare)
         rivals = random.sample([fare, decline, cancel], 2)
         self.race_for_one_place("F4 a cancel excludes its payment", rivals)
 
     def collection(self, card: int) -> Tx:
         """Always of tap number 1."""
         until = int(time.time() * 1000) + 86_400_000
-        tap = struct.pack("<IIQQQBB", card, BUS, 15, 1, until, 0, 0)
+        terms = Terms("tap", card=card, counter=1, valid_until=until)
+        tap = tap_message(BUS, 15, terms)
         secret = wire.test_keypair(self.seed, card)[1]
         signature = crypto_sign(wire.frame(b"tap" + self.net.id, tap), secret)[:64]
-        terms = wire.terms("tap", struct.pack("<IQQB", card, 1, until, 0) + signature)
-        return self.sign(BUS, terms, 15, {card: -15, BUS: 15})
+        return self.sign(BUS, terms._replace(card_signature=signature), 15, {card: -15, BUS: 15})
 
     def tap(self, card: int) -> None:
         self.race_for_one_place(
@@ -249,7 +243,7 @@ class Trial:
             )
         for claim, holds, transfers in self.claims:
             self.verdicts(claim, holds(), [self.ledger.get(it.raw) for it in transfers])
-        untried = set(wire.ACTIONS) - {"open", "unfreeze"} - set(kinds)
+        untried = set(ACTIONS) - {"open", "unfreeze"} - set(kinds)
         self.verdicts("rig: every kind that was sent was ordered", not untried, sorted(untried))
         return kinds
 

@@ -19,7 +19,7 @@ from typing import Any
 from nacl.bindings import crypto_sign
 
 import wire
-from check import Verdicts
+from check import Verdicts, tree
 from cluster import Cluster
 
 NODES, FOLLOWER = 5, 4
@@ -160,6 +160,32 @@ class Trial:
         is_recent = max(at for at, _ in balances) >= height
         self.verdicts("A3 an attestation is true", is_signed and is_true and is_recent, balances)
 
+    def check_root(self, fare: Any, height: int) -> None:
+        """A stranger who guesses every balance right must not find the public root."""
+        balances = [BALANCE] * 100
+        for account, change in ((0, 1), (PAYER, -FARE - 1), (PAYEE, FARE)):
+            balances[account] += change
+        guess = tree(struct.pack("<100Q", *balances))
+        token = self.tollway(f"token --node {self.cluster.url(0)} --credential net/credential.json")
+        auditor = {"Authorization": f"Bearer {token.strip()}"}
+        path = f"/v1/accounts/{PAYEE}?proof=true&min_height={height}"
+        self.answers(0, path, auditor)
+        proof = bytes.fromhex(json.loads(self.ask(0, path, auditor)[1])["proof"])
+        header, balance = self.net.balance(proof, PAYEE)
+        root = header.carried.balances_root
+        self.verdicts("A3 a salted proof gives the balance", balance == balances[PAYEE])
+        self.verdicts("S7 the balances alone do not give the root", root != guess)
+        is_salted = root == wire.salted(guess, wire.next_salt(None, [fare]))
+        self.verdicts("S7 with the fare's signature they do", is_salted)
+        for at in (-1, -65, -97):  # in the salt's padding, the salt, and a sibling
+            doctored = bytearray(proof)
+            doctored[at] ^= 1
+            try:
+                believed = self.net.balance(bytes(doctored), PAYEE)[1]
+            except wire.Bad:
+                believed = None
+            self.verdicts("rig: a doctored proof is caught", believed is None, at)
+
     def check_tokens(self, node: int) -> None:
         path, brief = f"/v1/accounts/{PAYER}", self.token(PAYER, node, life_s=3)
         self.ask(node, path, brief)  # a node checks each token only once
@@ -206,6 +232,7 @@ def main() -> bool:
             trial.check_readers(node, fare, height)
         for node in range(trial.net.n):
             trial.check_attestation(node, height)
+        trial.check_root(fare, height)
         trial.check_tokens(1)
         trial.check_revocation(FOLLOWER)
     for name, count in sorted(trial.verdicts.count.items()):

@@ -3,12 +3,13 @@
 The project's own tests passed while 33 of its 51 promises were broken. They shared code with the system, and its authors' idea of what could go wrong.
 So someone who had written none of it wrote a client, faults and a checker from the documents alone. They are in [blackbox/](../blackbox/README.md).
 
-Three of their switches are off by default. None has a measured gain or cost.
+Four of their switches are off by default. None has a measured gain or cost.
 
 | Switch | What it gives | Why it is off |
 |---|---|---|
 | `run.py --rigged` | Honest nodes log their votes, and their clocks can be set | They are then the rig's program, and not the one that operators run |
 | `run.py --direct` | No relay between the nodes, so no cores go to it | Links can be neither cut nor slowed |
+| `run.py --journeys` | Clients for every kind of transfer | The older runs keep their workloads |
 | `check.py --spoil` | Corrupts the record in one way after another, to show that each verdict can fail | The record is judged again for each |
 
 `suite.py` turns each on for the runs that need it.
@@ -104,3 +105,18 @@ for [proof of its refusals](bug-load-calls-an-ordered-row-refused.md), without s
 That is a reading of the record, and was not confirmed. If it is right, `load` should go on sending while it waits.
 
 Simulation seeds 7500000 to 7504999 all passed.
+
+## New kinds and committees
+
+Someone who wrote none of the product taught the replay the terms, the salt and the committees, from the documents. So every older verdict now also judges those runs. The documents sufficed, but for the JSON of
+`profile` and of bulk balances, which was read off answers. The rule for ids is now checked in the ledger, and a second payment is no longer excused because a liar held its copy.
+
+The first runs, on a crowded machine, found two faults. Neither moves money wrongly.
+
+| Promise | What happened |
+|---|---|
+| C3 | A gate collected a tap of a card that had been reissued once. A thief had replaced that key, and the issuer had replaced it again. Every node then answered `unknown_account`, so the gate never learned that the tap was unpaid. Three replacements and one unsent fare show it with no fault |
+| D2 | A wiped node that keeps every block said `pruned`, and not `not_ready`, while it fetched blocks 1 to 42. The three transfers were attempts of orders, and had expired before block 1. Eight wipes on a chain of empty blocks did not show it again |
+
+**Our own mistakes.** The first version refused the joiners' absences. It also demanded an outcome for a thief's payment by a key that the account never had. That is a forgery, so it is now sent to every node and must
+not be ordered, like other forgeries. Doctoring all of one long record took four minutes, so the new runs doctor only what is new.
