@@ -43,7 +43,7 @@ At a8575f6, before capacity went only to validators that vote, one run each.
 **Problem.** Late fixes had given the long bounds three rules of their own: a second rate of growth, a count of late terms, and restoring a bound that had fallen too far. And among 100, liars that vote only to end terms
 could pause payments for minutes beside one very slow disk, since it took 34 terms to pass 2 s and 34 more to quadruple that.
 
-**Choice.** Every strike multiplies the bound by one factor, which shrinks as f grows. No rule can be quick for a slow disk and cheap for a row of liars, since they look alike. These times are worked out for 100 validators,
+**First choice.** Every strike multiplies the bound by one factor, which shrinks as f grows. No rule can be quick for a slow disk and cheap for a row of liars, since they look alike. These times are worked out for 100 validators,
 with each term lasting its bound. They were not run.
 
 | | Two rates | One factor, 1.17 |
@@ -54,6 +54,10 @@ with each term lasting its bound. They were not run.
 | All 33 in a row | 67 s | 147 s |
 
 Liars that are drawn at random almost never make a row of ten. Up to 39 validators, the first nine strikes are as they were.
+
+**That was wrong among 100, and the quick first steps are back.** Under `scatter,no-votes` on slow machines, a commit needed about a second. Nine terms failed in a row while the bound crept up, nothing committed for 5 s,
+and the backlog kept the p99 at 13.5 s. Other changes were in that run too. We had weighed rows of liars against slow disks, and overlooked the common case of a quorum that is three times slower than usual.
+Now only strikes beyond the ninth have the small factor. By the same arithmetic, 2 s takes 5 s, 8 s takes 136 s, and rows of 10 and 33 get 8 and 107 s. So the pause beside a very slow disk is still a known issue.
 
 **What failed.** Without skipping steps, three scenes of slow disks failed. Skipping on one slow term, by at most 4, 8 or 16 times, always left one of them failing. So two slow terms in a row still skip.
 

@@ -26,9 +26,9 @@ pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
 /// So many evictions leave the bound as it is: a short row of liars says nothing about the network.
 pub const STRIKES_FREE: u32 = 3;
 
-/// Each further one multiplies the bound: by the most among up to 39 validators, and by the least among over 114.
-pub const STRIKE_FACTOR_MAX: f64 = 1.5;
-pub const STRIKE_FACTOR_MIN: f64 = 1.15;
+/// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all.
+pub const STRIKES_QUICK: u32 = 9;
+pub const STRIKE_FACTOR: f64 = 1.5;
 
 /// Any failure raises the bound until it has grown so many times, to about two seconds.
 pub const GROWTH_SHORT: f64 = 11.39;

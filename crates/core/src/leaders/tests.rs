@@ -370,7 +370,7 @@ fn liars_in_a_row_that_each_use_up_a_grace_and_an_interval_skip_no_steps() {
 fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
     let quick_ms = (BOUND_MS as f64 * GROWTH_SHORT).ceil() as u64;
     for (terms, has_late_votes, bound_ms, stretch) in
-        [(3, true, BOUND_MS, 1), (11, true, 5382, 6), (20, true, 37_800, 39), (20, false, 2392, 3)]
+        [(3, true, BOUND_MS, 1), (11, true, 4784, 6), (20, true, 37_800, 39), (20, false, 2392, 3)]
     {
         let mut validator = Validator::new(3);
         for _ in 0..terms {
