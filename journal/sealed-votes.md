@@ -35,3 +35,5 @@ One program with a switch, in turn, on 12 cores with no burn, 2,000/s and round 
 So it saves a whole message delay where the network is the limit, and **nothing, or less, where the cores are**: it is one more round of n² messages. The last two rows are single runs.
 Among 100 machines, 10 ms still pass between the quorum's words and the finalization at 90,000/s, where seven validators take 1.5. Those machines were not run without it.
 Two things might shorten that, and neither was tried: letting the sealed vote serve as the word, and decompressing the 67 opened signatures on several cores.
+
+Under lies among 100, the slowest machine was swamped with messages, and sealed votes that could not open were a third of those in the last round. So sealing now pauses while nothing opens. That was not timed.

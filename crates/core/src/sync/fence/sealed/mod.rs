@@ -23,6 +23,7 @@ use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use tollway_protocol::{Hash, ValidatorIndex};
 
 use self::polynomial::{Interpolation, Value};
+use crate::sync::limits::{SEALING_RETRY_VIEWS, UNOPENED_VOTES_MAX};
 
 /// Validator i's share is the polynomial's value at i + 1, and the extra points follow.
 const SECRET_AT: u64 = 0;
@@ -50,6 +51,8 @@ pub struct Sealer {
     interpolations: Vec<Interpolation>,
     sealed_view: u64,
     opened_view: u64,
+    /// How many votes it has sealed since a whole quorum's last opened here.
+    unopened: u64,
 }
 
 struct Peer {
@@ -72,6 +75,7 @@ impl Sealer {
             interpolations: targets.map(|at| Interpolation::new(&shares_at, at)).collect(),
             sealed_view: 0,
             opened_view: 0,
+            unopened: 0,
         }
     }
 
@@ -88,7 +92,11 @@ impl Sealer {
         if view <= self.sealed_view {
             return None;
         }
-        self.sealed_view = view;
+        // While liars keep them shut, they only load the slowest voter. All try again in the same views.
+        if self.unopened >= UNOPENED_VOTES_MAX && view % SEALING_RETRY_VIEWS >= UNOPENED_VOTES_MAX {
+            return None;
+        }
+        (self.sealed_view, self.unopened) = (view, self.unopened + 1);
         let key_for = |index: u16| {
             Hash::tagged("key", &(self.seed, index, answers_given(ValidatorIndex(index))))
         };
@@ -131,6 +139,9 @@ impl Sealer {
         }
         self.opened_view = view;
         let mut opened = open(&votes, extra_points_at(validators, self.quorum));
+        if opened.len() >= self.quorum {
+            self.unopened = 0;
+        }
         opened.retain(|&(voter, _)| voter != self.me);
         opened
     }

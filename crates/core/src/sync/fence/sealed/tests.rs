@@ -105,3 +105,14 @@ fn no_view_is_sealed_twice() {
         assert_eq!(network.sealers[0].seal(view, &vote_of(0), |_| 0), None);
     }
 }
+
+#[test]
+fn sealing_stops_while_no_quorum_opens_and_resumes_once_one_does() {
+    let mut network = Network::new(4);
+    let sealer = &mut network.sealers[0];
+    let sealed = (2..SEALING_RETRY_VIEWS).filter(|&view| sealer.seal(view, &[], |_| 0).is_some());
+    assert!(sealed.eq(2..=UNOPENED_VOTES_MAX));
+    let sent = network.vote(SEALING_RETRY_VIEWS);
+    assert_eq!(network.deliver(&sent, 0..3, 0), [1, 2]);
+    assert!(network.sealers[0].seal(SEALING_RETRY_VIEWS + 20, &[], |_| 0).is_some());
+}
