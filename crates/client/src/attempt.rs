@@ -146,7 +146,9 @@ impl AnswerChecker {
             Event::Duplicate { row, holder, inclusion } => {
                 let (ours, signed) = (self.take([row].into_iter())?[0], *holder);
                 let Transfer { from, id, expires_at, .. } = signed.transfer;
+                // Once ours has expired its id can be used again, even if it was paid.
                 let holds_id = signed != ours
+                    && inclusion.finality.header.time <= ours.transfer.expires_at
                     && (from, id) == (ours.transfer.from, ours.transfer.id)
                     && ours.transfer.overlaps(expires_at, self.spec.longest_lifetime());
                 if !holds_id {

@@ -10,8 +10,6 @@ pub enum Outcome {
     Certified { position: Position, certificate: Arc<Certificate> },
     /// Another transfer with its sender and id is in the ledger, so it is offered no more. Do not
     /// sign it again: compare the holder's terms with those of the payment that was meant.
-    ///
-    /// A node that has these bytes can still have them ordered, if they outlive the holder.
     Duplicate(Arc<Holder>),
     /// No block of any network can hold it, as is plain from its fields.
     Refused(Code),

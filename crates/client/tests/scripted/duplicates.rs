@@ -37,3 +37,26 @@ fn only_a_proved_transfer_that_could_have_held_the_id_makes_a_duplicate() {
         assert!(check(ours, holder).unwrap_err().is_lie(), "{ours:?} against {holder:?}");
     }
 }
+
+/// If the later use were a cancel, the caller would take a paid transfer for an unpaid one.
+#[test]
+fn a_use_of_the_id_after_a_transfer_has_expired_makes_no_duplicate_of_it() {
+    let mut chain = Chain::new(4);
+    let paid = chain.payment(AccountId(1), Timestamp(1000));
+    chain.commit(Timestamp(0), vec![(vec![paid], vec![])]);
+    let expires_at = Timestamp(1001 + chain.spec.genesis().rules.lifetime_max_ms);
+    let reuse = SignedTransfer { transfer: Transfer { expires_at, ..paid.transfer }, ..paid };
+    chain.commit(Timestamp(1001), vec![(vec![reuse], vec![])]);
+    let inclusion = chain.certificate(chain.position(&reuse).unwrap()).inclusion;
+    let check = |ours| {
+        let (holder, inclusion) = (reuse.into(), inclusion.clone().into());
+        AnswerChecker::new(chain.spec.clone(), vec![ours]).check(Event::Duplicate {
+            row: 0,
+            holder,
+            inclusion,
+        })
+    };
+    let still_live = Transfer { expires_at: Timestamp(1001), ..paid.transfer };
+    assert!(check(SignedTransfer { transfer: still_live, ..paid }).is_ok());
+    assert!(check(paid).is_err_and(|error| error.is_lie()));
+}
