@@ -43,6 +43,8 @@ pub struct Events {
     located: VecDeque<Located>,
     /// Rows that expired unordered. One absence is signed for them all, once `located` is empty.
     absent: Vec<Asked>,
+    /// When the request began.
+    was_validator: bool,
     /// About the rows that the gateway holds for this request, while there are any.
     notices: Option<mpsc::UnboundedReceiver<Notice>>,
     /// The other rows. The request looks them up itself after each block, so that they cost the
@@ -67,6 +69,7 @@ impl Events {
     ) -> Self {
         Self {
             deadline: lookup.node.host.clock() + wait,
+            was_validator: lookup.node.validator().is_some(),
             queue_wait: None,
             new_transfers: 0,
             lookup,
@@ -142,7 +145,8 @@ impl Events {
                 continue;
             }
             if !self.absent.is_empty() {
-                return Some(self.lookup.declare_absent(std::mem::take(&mut self.absent)));
+                let absent = std::mem::take(&mut self.absent);
+                return Some(self.lookup.declare_absent(absent, self.was_validator));
             }
             let Node { host, tip, .. } = &*self.lookup.node;
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());

@@ -88,18 +88,36 @@ impl Lookup {
     /// The refusals of those `rows` that are forged, and whose senders are numbered `first` or higher.
     /// Also returns how many accounts exist: the rows of later senders could not be checked.
     pub async fn forgeries(&self, rows: &[Asked], first: u32) -> Option<(Vec<Refusal>, u32)> {
-        let keys = self.node.tip.get()?.executed.clone();
+        let found = self.forgeries_by(self.node.tip.get()?.executed.clone(), rows, first).await?;
+        if found.0.iter().all(|refusal| refusal.code != Code::UnknownAccount) {
+            return Some(found);
+        }
+        // A node that is behind does not know the keys and accounts that have come since.
+        let fresh = tips::executed(&self.node).await.ok()?.executed.clone();
+        self.forgeries_by(fresh, rows, first).await
+    }
+
+    async fn forgeries_by(
+        &self,
+        keys: State,
+        rows: &[Asked],
+        first: u32,
+    ) -> Option<(Vec<Refusal>, u32)> {
         let senders = first..keys.accounts();
         let mut rows = rows.to_vec();
         rows.retain(|(_, signed)| senders.contains(&signed.transfer.from.0));
         let mut findings = Findings::default();
-        // A stranger can sign with a key of its own, and name that.
-        let strangers = rows.extract_if(.., |asked| !has_sender(&keys, asked));
-        strangers.for_each(|asked| findings.refuse(asked, Code::UnknownAccount));
         if !rows.is_empty() {
-            let verdicts = self.check_signatures(keys, &rows).await?;
-            let forged = rows.into_iter().zip(verdicts).filter(|&(_, is_signed)| !is_signed);
-            forged.for_each(|(asked, _)| findings.refuse(asked, Code::BadSignature));
+            let verdicts = self.check_signatures(keys.clone(), &rows).await?;
+            for (asked, is_signed) in rows.into_iter().zip(verdicts) {
+                // The signature comes first, or a forgery would tell whose key it names.
+                if !is_signed {
+                    findings.refuse(asked, Code::BadSignature);
+                } else if !has_sender(&keys, &asked) {
+                    // A stranger can sign with a key of its own, and name that.
+                    findings.refuse(asked, Code::UnknownAccount);
+                }
+            }
         }
         Some((findings.refused, senders.end))
     }
@@ -303,13 +321,15 @@ impl Lookup {
         Ok(tip.executed.clone())
     }
 
-    pub fn declare_absent(&self, mut absent: Vec<Asked>) -> Event {
+    /// It signs only if it was a validator when the request began. A follower makes no check that it is
+    /// fresh, so a joiner must not sign what it may have found as one.
+    pub fn declare_absent(&self, mut absent: Vec<Asked>, was_validator: bool) -> Event {
         absent.sort_by_key(|&(row, _)| row);
         self.expired.inc_by(absent.len() as u64);
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();
         let node = &self.node;
         let sign = |validator| Absence::sign(&node.spec, validator, &node.identity, &transfers);
-        Event::Expired { rows, absence: node.validator().map(sign) }
+        Event::Expired { rows, absence: node.validator().filter(|_| was_validator).map(sign) }
     }
 }
 

@@ -100,7 +100,7 @@ impl Gateway {
     }
 
     /// A private node is as a public one to whoever may read everything.
-    async fn look_up_with(
+    pub async fn look_up_with(
         &self,
         privacy: Privacy,
         transfers: Vec<SignedTransfer>,
@@ -129,14 +129,8 @@ impl Gateway {
         &self,
         signed: SignedTransfer,
     ) -> Result<api::TransferReport, Rejection> {
-        let keys = self.hinted(accounts::knowing_signers(&self.node, &signed.transfer).await)?;
-        let spec = self.node.spec.clone();
         // First, or the time that the search takes would tell whether a guessed id is in use.
-        let is_signed = self.limiter.compute(move || keys.are_signed(&spec, [&signed])).await;
-        let is_signed = is_signed.map_err(|damage| self.node.report_damaged_key(damage));
-        if !self.hinted(is_signed.map_err(|()| Code::NotReady))? {
-            return Err(Code::BadSignature.into());
-        }
+        self.hinted(accounts::require_signed(&self.node, &self.limiter, signed).await)?;
         let Transfer { from, id, expires_at, .. } = signed.transfer;
         let report = self.transfer(from, id, Some(expires_at)).await?;
         if report.transfer == Some(signed.into()) {

@@ -303,6 +303,26 @@ fn a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account() {
     });
 }
 
+/// Any reader that a card has touched knows its public key.
+#[test]
+fn a_forgery_that_names_a_key_does_not_tell_whose_key_that_is() {
+    serve_private(async |node| {
+        let (served, card) = (&node.served, SEED.account_key(AccountId(1)).public());
+        let guesses = [unsigned(1, 2, 1), unsigned(3, 2, 1)].map(|guess| {
+            Transfer { to: guess.to.with_key(card), ..guess }
+                .sign(&served.spec, &SecretKey::generate())
+        });
+        for path in ["/v1/transfers?wait_ms=0", "/v1/certificates?wait_ms=0"] {
+            let answer = served.ask(path, &guesses).await;
+            let codes = Vec::from_iter(answer.results.iter().map(refusal));
+            assert_eq!(codes, [Some(Code::BadSignature); 2], "{path}");
+        }
+        for guess in guesses {
+            assert_eq!(problem(node.showing(&guess)).await.code, Code::BadSignature);
+        }
+    });
+}
+
 #[test]
 fn a_forgery_that_is_looked_up_before_its_sender_exists_is_refused_once_it_does() {
     serve_private(async |node| {

@@ -4,7 +4,7 @@ use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use futures::future::join;
 use tollway_node::{Choice, p2p::Channel};
-use tollway_protocol::{ChainSpec, Rules};
+use tollway_protocol::{ChainSpec, Rules, Transfer, stream::Event};
 
 use super::{
     calm_network,
@@ -131,6 +131,28 @@ fn a_wiped_joiner_signs_nothing_until_the_others_have_gone_on_without_it() {
         world.machines[4].start(world, image);
         world.machines[2].start(world, disk);
         assert!(scene.votes_within(LIMIT, 4).await);
+    });
+}
+
+/// A follower asks no quorum before it finds a transfer absent, and the client may be slow to read that.
+#[test]
+fn a_joiner_signs_no_absence_that_it_found_as_a_follower() {
+    Scene::play(with_joiners(1), async |scene @ Scene(world)| {
+        let fare = scene.fare().transfer;
+        let expires_at = fare.expires_at.minus(Duration::from_secs(600));
+        let (expired, joiner) = (world.sign(Transfer { expires_at, ..fare }), scene.gateway(4));
+        let before = joiner.look_up(vec![expired], Duration::ZERO).await.unwrap();
+        scene.replace(0, 1).await;
+        assert!(scene.votes_within(LIMIT, 4).await);
+        assert!(scene.pays_within(LIMIT, 4).await);
+        let after = joiner.look_up(vec![expired], Duration::ZERO).await.unwrap();
+        for (mut events, signer) in [(before, None), (after, Some(4))] {
+            assert!(matches!(events.next().await, Some(Event::Refused(none)) if none.is_empty()));
+            let Some(Event::Expired { absence, .. }) = events.next().await else {
+                panic!("it has expired");
+            };
+            assert_eq!(absence.map(|absence| absence.validator), signer);
+        }
     });
 }
 

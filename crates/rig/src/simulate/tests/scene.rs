@@ -134,7 +134,7 @@ pub enum Said {
 }
 
 impl Said {
-    async fn last_of(events: Result<Events, Rejection>) -> Self {
+    pub async fn last_of(events: Result<Events, Rejection>) -> Self {
         let mut events = match events {
             Ok(events) => events,
             Err(rejection) => return Self::Refused(rejection.code),

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tollway_protocol::{AccountId, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer};
+use tollway_node::rpc::Privacy;
+use tollway_protocol::{
+    AccountId, Action, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer,
+};
 
 use super::{
     calm_network,
@@ -38,6 +41,66 @@ fn a_node_that_is_behind_calls_no_miscopy_of_a_new_accounts_payment_expired() {
             assert_eq!(scene.look_up(stale, miscopy).await, Said::Refused(Code::NotReady));
         });
     }
+}
+
+impl Scene {
+    /// Account 5 signs with `old`, or else its first key. Returns once the new key counts.
+    async fn replace_key(&self, node: usize, old: Option<&SecretKey>, new: &SecretKey) {
+        let action = Action::ReplaceKey { account: AccountId(5), owner: new.public() };
+        self.pay_with(node, old, action.into(), 0).await;
+        let replaced_by = self.height(node);
+        assert!(self.within(PATIENCE, || self.height(node) > replaced_by + 4).await);
+    }
+
+    async fn pay_with(
+        &self,
+        node: usize,
+        key: Option<&SecretKey>,
+        to: Payee,
+        amount: u64,
+    ) -> SignedTransfer {
+        let (world, to) = (&self.0, to.with_key(key.map(SecretKey::public)));
+        let transfer = world.new_transfer(AccountId(5), to, amount, 1);
+        let signed = key.map_or(world.sign(transfer), |key| transfer.sign(&world.spec, key));
+        assert_eq!(self.submit(node, signed).await, Said::Certified);
+        signed
+    }
+
+    async fn look_up_privately(&self, node: usize, signed: SignedTransfer) -> Said {
+        let gateway = self.gateway(node);
+        Said::last_of(gateway.look_up_with(Privacy::Private, vec![signed], Duration::ZERO).await)
+            .await
+    }
+}
+
+#[test]
+fn a_private_node_that_is_behind_does_not_call_the_sender_with_a_new_key_unknown() {
+    Scene::play(calm_network(0, Rules::default()), async |scene| {
+        let ([healthy, .., stale], key) = (scene.by_turn(), SecretKey::from_seed([7; 32]));
+        scene.deafen(stale);
+        assert!(scene.pays_within(PATIENCE, healthy).await);
+        scene.replace_key(healthy, None, &key).await;
+        let paid = scene.pay_with(healthy, Some(&key), Payee::Account(AccountId(3)), 1).await;
+        assert_eq!(scene.look_up_privately(healthy, paid).await, Said::Certified);
+        assert_eq!(scene.look_up_privately(stale, paid).await, Said::Refused(Code::NotReady));
+    });
+}
+
+/// `journal/bug-look-ups-after-key-changes.md`.
+#[test]
+#[should_panic(expected = "whoever has a paid transfer gets its certificate")]
+fn known_bug_a_private_node_finds_a_payment_whose_key_was_replaced_twice_since() {
+    Scene::play(calm_network(0, Rules::default()), async |scene| {
+        let [second, third, fourth] = [2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        assert!(scene.pays_within(PATIENCE, 0).await);
+        scene.replace_key(0, None, &second).await;
+        let paid = scene.pay_with(0, Some(&second), Payee::Account(AccountId(3)), 1).await;
+        scene.replace_key(0, Some(&second), &third).await;
+        assert_eq!(scene.look_up_privately(0, paid).await, Said::Certified);
+        scene.replace_key(0, Some(&third), &fourth).await;
+        let said = scene.look_up_privately(0, paid).await;
+        assert_eq!(said, Said::Certified, "whoever has a paid transfer gets its certificate");
+    });
 }
 
 #[test]
