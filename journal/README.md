@@ -144,6 +144,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
+| [bug-several-followers-under-overload.md](bug-several-followers-under-overload.md) | With several followers, overload holds up light clients. Open |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-orders-start-over.md](bug-orders-start-over.md) | Calls with a short timeout never reach an old order's outcome |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
@@ -232,6 +233,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
 | [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
+| [bug-later-use-of-an-id-as-holder.md](bug-later-use-of-an-id-as-holder.md) | A liar could call a paid transfer a duplicate of a later one |
 | [bug-liar-delays-proofs-of-freshness.md](bug-liar-delays-proofs-of-freshness.md) | A liar that signed the next height delayed every proof of freshness by a block |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
 | [bug-liar-sets-the-bound.md](bug-liar-sets-the-bound.md) | A liar could set the leaders' bound, by leaving a slow validator behind |
@@ -240,6 +242,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-lone-validator-dates-ahead.md](bug-lone-validator-dates-ahead.md) | A network of one validator committed blocks that were dated ahead of its clock |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
 | [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that failed could hold the chain for minutes |
+| [bug-look-ups-after-key-changes.md](bug-look-ups-after-key-changes.md) | Private look-ups told whose key a forgery named, and called known senders unknown. Partly open |
 | [bug-low-choice-with-unreadable-blocks.md](bug-low-choice-with-unreadable-blocks.md) | Validators signed too low a `choice` while their newest blocks could not be read |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
 | [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator could vote for no block, and said `voting` |

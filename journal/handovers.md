@@ -60,6 +60,9 @@ The first run on real processes found a fault that the simulation had missed. A 
 
 Three seeds with k = 0 and holds found another, which stopped the chain. The empty block's root was worked out with a time one interval on, and not with the block's own. One function now gives both.
 
+Seed 145 of `--handovers --fares 2` found a third. A follower finds a transfer absent without asking a quorum, since it signs nothing. But a request could still be open when that node joined, and it then signed.
+In the seed, the request was 5.5 s old and the joiner had learnt of its change 6 ms before, so the client did not know its key yet. Now a node signs only if it was a validator when the request began.
+
 ## What the tool refuses
 
 A valid change can still stop the chain, stop a node that lacks the version, or lose [history](../docs/history.md). None of that can be a rule of validity, since nodes see it differently.
@@ -77,11 +80,9 @@ that node stopped with its message, and voted again after its upgrade. The fee w
 
 - **With 5 of 16 telling `scatter-and-vote`, the longest gaps were 2.7 and 3.6 s** in two runs that replaced every validator. No fare was lost. Honest leaders were evicted before the first handover too, with 32 processes
   on 12 cores, so the handovers' own part is not known. Most took 30 to 260 ms at the one node whose log was read, and the slowest 1.1 s.
-- A request that begins at a follower, and is still open when that becomes a validator, can end with a signed absence although no quorum showed the node to be fresh (`rpc/lookup.rs`). Found by reading the code.
-- Seed 145 of `--handovers --fares 2` fails. A joiner signs an absence 6 ms after the first node has recorded its change, and the simulated clients look for changes only every 10 ms, so they call the signature false.
 - A quorum of retired keys can forge a certificate for one of its own heights, even to a client with a checkpoint. Only tying each old block to a new one by hashes would stop that.
 - If the leader is the one that leaves, the next may be down, and its term then fails as any would.
-- Under overload, a handover made light clients wait up to 4 blocks in one simulated seed, and a backlog drain a little out of order in another. The seeds with handovers have no overload.
+- The seeds with handovers have no overload, since their joiners [break its verdicts as followers](bug-several-followers-under-overload.md).
 - The outside check in `blackbox/` changes only fees.
 - The block interval cannot change, since proofs of forks depend on a batch's lifetime.
 - A choice's view must be above the handovers', which it is for the first 2,000. After that a node asks for a higher `number`.
