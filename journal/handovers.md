@@ -48,6 +48,7 @@ All were found by argument.
 | A wiped validator of genesis took reports from later committees. None of their evidence verified, so it saw a new network | Questions about votes and progress are answered only within one committee |
 | A wiped joiner takes itself for a follower, and so marked its key as unused | A mark needs the proof above, or an intact journal. `join` marks a new key |
 | f + 1 retired keys could sign an absence for a client that had not heard of the handover | The client has a quorum show that its committee is sitting |
+| A read that spanned a handover added a leaver's attestation of a balance to a joiner's, so f liars of each committee were enough | Only those of the committee that has begun count |
 | After a choice of chains, a node could take a handover from the abandoned one | A boundary must be one that the chosen block commits to, or be recorded after the choice |
 | The proposer could give a joiner another vote key or address | The joiner's identity signs both |
 

@@ -41,27 +41,30 @@ impl Attestation {
 }
 
 /// Counts the attestations of one account, until an honest validator must be among those that agree.
-pub struct Tally {
+pub struct Tally<'a> {
+    spec: &'a ChainSpec,
     min_height: Height,
-    needed: usize,
     signers: BTreeMap<(Height, Amount), BTreeSet<u16>>,
 }
 
-impl Tally {
+impl<'a> Tally<'a> {
     /// The most balances that are counted of one attestation, its last. A liar's may be of any length.
     const COUNTED_MAX: usize = 64;
 
-    pub fn new(spec: &ChainSpec, min_height: Height) -> Self {
-        Self { min_height, needed: spec.faults() + 1, signers: BTreeMap::new() }
+    pub fn new(spec: &'a ChainSpec, min_height: Height) -> Self {
+        Self { spec, min_height, signers: BTreeMap::new() }
     }
 
     /// Counts a verified attestation. Returns the latest of its balances that f + 1 validators have signed.
     pub fn add(&mut self, attestation: &Attestation) -> Option<(Height, Amount)> {
-        let mut agreed = None;
+        // A handover may come between two attestations, and each committee may have f liars.
+        let (epoch, mut agreed) = (self.spec.begun_epoch(), None);
+        let faults = epoch.faults().max(self.spec.faults());
         for &(height, balance) in attestation.balances.iter().rev().take(Self::COUNTED_MAX) {
             let signers = self.signers.entry((height, balance)).or_default();
             signers.insert(attestation.validator);
-            if height >= self.min_height && signers.len() >= self.needed {
+            signers.retain(|&signer| epoch.numbered(signer).is_some());
+            if height >= self.min_height && signers.len() > faults {
                 agreed = agreed.max(Some((height, balance)));
             }
         }

@@ -4,7 +4,8 @@ use crate::committee::Committee;
 
 #[test]
 fn a_balance_is_agreed_only_by_f_plus_one_different_validators_at_one_height_that_is_high_enough() {
-    let mut tally = Tally::new(&Committee::new(0, 4).spec, Height(5));
+    let network = Committee::new(0, 4);
+    let mut tally = Tally::new(&network.spec, Height(5));
     let mut add = |validator, balances: &[(u64, u64)]| {
         let balances = balances.iter().map(|&(at, held)| (Height(at), Amount(held))).collect();
         tally.add(&Attestation { validator, balances, signature: Signature([0; 64]) })

@@ -1,8 +1,9 @@
 use tollway_protocol::{
-    AccountId, Amount, Appointment, Approval, Block, Boundary, BoundaryError, ChainSpec, Change,
-    ChangeError, Code, Edit, Finality, Genesis, Header, Height, Joiner, LaneTip, Limits, Nonce,
-    Order, Payee, ProofError, SecretKey, SignedChange, SignedHeight, StateSummary, Survey,
-    Timestamp, Transfer, TransferId, ValidatorSecret, Version, api, decode, encode,
+    AccountId, Amount, Appointment, Approval, Attestation, Block, Boundary, BoundaryError,
+    ChainSpec, Change, ChangeError, Code, Edit, Finality, Genesis, Header, Height, Joiner, LaneTip,
+    Limits, Nonce, Order, Payee, ProofError, SecretKey, Signature, SignedChange, SignedHeight,
+    StateSummary, Survey, Tally, Timestamp, Transfer, TransferId, ValidatorSecret, Version, api,
+    decode, encode,
     limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
 };
 
@@ -309,6 +310,26 @@ fn a_retired_committee_proves_nothing_fresh_to_a_client_that_has_seen_a_later_bl
     network.secrets[3] = ValidatorSecret::from_seed([4; 32]);
     network.prove_height(30);
     assert_eq!(own.verify(&network.spec, nonce), Err(ProofError::Stale));
+}
+
+#[test]
+fn a_leaver_and_a_joiner_do_not_agree_on_a_balance_between_them() {
+    let (network, balance) = (with_a_replacement(), (Height(29), Amount(99)));
+    let mut tally = Tally::new(&network.spec, Height(5));
+    let mut add = |validator| {
+        tally.add(&Attestation {
+            validator,
+            balances: vec![balance],
+            signature: Signature([0; 64]),
+        })
+    };
+    assert_eq!(add(3), None);
+    let mut successors = with_a_replacement();
+    successors.secrets[3] = ValidatorSecret::from_seed([4; 32]);
+    let header = Header { height: Height(30), ..network.spec.genesis_header() };
+    successors.finality(header).verify(&network.spec).unwrap();
+    assert_eq!(add(4), None);
+    assert_eq!(add(0), Some(balance));
 }
 
 #[test]
