@@ -145,6 +145,12 @@ impl<'a, const N: usize> CsvFile<'a, N> {
              put quotes around text that has a {:?}",
             char::from(separator)
         );
+        for &(place, column) in self.header.places.iter().flatten() {
+            let cell = self.record.get(place).unwrap_or_default();
+            // After a space, quotes would be read as part of the value.
+            let is_late_quote = !cell.starts_with(b"\"") && cell.trim_ascii().starts_with(b"\"");
+            ensure!(!is_late_quote, "remove the space before the quote in `{column}`");
+        }
         if has_unread && separator == b',' {
             self.check_last_number()?;
         }
@@ -266,6 +272,10 @@ impl<const N: usize> Header<N> {
 }
 
 impl Cell<'_> {
+    pub fn is_empty(self) -> bool {
+        self.bytes.is_empty()
+    }
+
     /// `expected` completes "it must be".
     pub fn parse<T: FromStr>(self, expected: &str) -> Result<T> {
         let value = str::from_utf8(self.bytes).ok().and_then(|text| text.parse().ok());
@@ -353,6 +363,7 @@ mod tests {
             (b"name,amount\r\n\r\na,1\r\nb,1.000\r\n", "line 4: `amount` is \"1.000\""),
             (b"name,amount\n\n\na,1E+3", "line 4: `amount` is \"1E+3\""),
             (b"name,amount\ra,1\rb\r", "line 3: `amount` is empty"),
+            (b"amount, name\n1, \"a\"\n", "line 2: remove the space before the quote"),
             (b"name,amount\na,4294967296\n", "must be smaller"),
             (b"name,amount\na,1,000\n", "line 2: it has more values"),
             (b"name,amount,\na,1,000\n", "line 2: it has more values"),

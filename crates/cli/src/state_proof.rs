@@ -148,7 +148,12 @@ impl Proof {
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
         self.epochs.iter().try_for_each(|Hex(boundary)| spec.extend(boundary.clone()))?;
         self.included(spec)?;
-        let in_force = Rules { genesis_fees: None, ..*spec.epoch_at(self.state.height).rules() };
+        // The file has neither of these two.
+        let in_force = Rules {
+            genesis_fees: None,
+            version: Version::default(),
+            ..*spec.epoch_at(self.state.height).rules()
+        };
         ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
         let at_first = accounts.with_keys(&self.first_keys).context("it names unknown accounts")?;
         let profiles =

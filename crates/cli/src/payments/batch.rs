@@ -25,12 +25,13 @@ use crate::{
     output::{Output, progress},
 };
 
-const COLUMNS: [Column; 5] = [
+const COLUMNS: [Column; 6] = [
     Column { names: &["order", "order_id"], is_required: true },
     Column { names: &["placed_at"], is_required: true },
     Column { names: &["from"], is_required: true },
     Column { names: &["to"], is_required: true },
     Column { names: &["amount"], is_required: true },
+    Column { names: &["reference"], is_required: false },
 ];
 
 #[derive(Serialize)]
@@ -136,7 +137,8 @@ type Names = Vec<(String, TransferId)>;
 /// The whole file is checked before anything is paid.
 fn read(file: impl std::io::Read) -> Result<(Names, Vec<Order>)> {
     let (mut names, mut orders, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
-    CsvFile::new(file, &COLUMNS)?.for_each(|[name, placed_at, from, to, amount]| {
+    CsvFile::new(file, &COLUMNS)?.for_each(|[name, placed_at, from, to, amount, reference]| {
+        ensure!(reference.is_empty(), "an order has no reference: rename or remove that column");
         let name: String = name.parse("text in UTF-8")?;
         let To(to) = to.parse("an account's number, or a public key to open one for")?;
         let (placed_at, from) = (Timestamp(placed_at.number()?), AccountId(from.number()?));

@@ -93,7 +93,8 @@ impl Retention {
                 self.store.lowest_since(transfer.expires_at.minus(self.lifetime)) >= self.floor()
             };
             let may_be_fetched = found == Search::Pruned
-                && self.covers_time(transfer.expires_at)
+                && (self.covers_time(transfer.expires_at)
+                    || (has_gaps && self.floor() == Height(1)))
                 && (has_gaps || is_above_floor());
             (transfer.expires_at < reach && !may_be_fetched).then_some(found)
         };

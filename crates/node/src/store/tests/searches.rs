@@ -122,6 +122,18 @@ fn a_block_that_is_lost_and_repaired_during_a_search_is_not_called_pruned() {
     }
 }
 
+#[test]
+fn a_node_that_is_filling_its_history_calls_no_transfer_from_before_the_chain_pruned() {
+    Machine::new().run(async |store| {
+        let blocks = chain(12, 1, 2);
+        store.keep(&blocks[4..]).await;
+        store.keep(&blocks[..2]).await;
+        let mut early = transfer(1, 99);
+        early.expires_at.0 = 0;
+        assert_ne!(retention(&store, 1).search(&store, &[early]).await, [Some(Search::Pruned)]);
+    });
+}
+
 /// The floor of such a node never rises, so "not ready" would be its answer for ever.
 #[test]
 fn a_transfer_that_could_be_on_either_side_of_the_first_height_is_called_pruned() {
