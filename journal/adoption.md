@@ -35,3 +35,39 @@ Three of ten are down from second 2, and seconds 6 to 28 are judged. "As little 
 - **Dropping the duty gained most,** which we had not expected. The machine that just keeps up then executes most blocks itself again.
 - Differences of under about 70 ms in a p99 are noise here.
 - What remains is the stalls themselves. A process that is stopped for two thirds of the time is late in each step of a vote: a commit took 244 ms there, against 130 with nobody down.
+
+**Before and after,** in turn, with the machine that loses 66%, three down from second 2, and seconds 6 to 17 judged. The later build has other changes too. The last run was stopped before its audit.
+
+| | p99, ms | Committed a second, of 11,760 |
+|---|---|---|
+| `5506e895` | 7,611; 6,083; 7,647, and rising | 8,194; 9,401; 8,775 |
+| With adoption | 855; 904; 877 | All |
+
+**What it costs in calm.** Among four validators of two cores, at 60,000/s with no burn, making write sets took a block's execution from 27 and 27 ms to 31 and 35. The p99 was 535 to 538 ms
+and the CPU for a transfer 10.1 to 10.4 µs, with and without.
+
+**Returning.** After 30 s down, with 115 s of history, the three voted again in 6.5, 6.9 and 8.7 s. The last was on a slow machine.
+
+## What the full network corrected
+
+The first run among 100 committed all of the load with 33 down or scattering, though the slowest machine lost five cores. The last of the 33 voted again after 10.3 s. Three things were wrong.
+
+- **Too many rested.** A node was slow if it took over an interval, or if others had finished within 80% of one *from its own start*. So one that merely started late was slow, and under a paid flood 40% rested and left their
+  signature duty. Too few then vouched, and every node verified everything, the slowest too. Now the others' time counts from the block's arrival, a node rests only if they take under 80% of its time, and it leaves
+  its duty only at 1½ times theirs. In the second run about a tenth rested. In the model under overload, the first rule committed 21,000 to 22,100 a second in three runs, and the second 22,200 to 23,200 in four.
+- **A write set comes just as the next cut does,** and the slowest machine took 85 ms to apply it. Such a node now waits for that block's commit. The model cannot show a gain in the p99: 862 and 927 ms
+  before, 888 and 949 after. The median fell from 505 and 529 to 488 and 489, and that node's own clients waited about 25 ms longer to be taken in.
+- **A resting node waited only an interval for a write set.** In the second run the other machines were slower, and needed over that to execute a block. The slowest one's reported capacity fell to 9,000, which suggests that it
+  began every block and gave it up. It now waits as long as its own execution would take, and gives a trial up after an interval. This has not been timed among 100.
+
+The second run was far worse under lies, with a p99 of 13 to 22 s, but votes hardly waited for states: 0.8 s in ten on the worst machine. Its time went on deriving large blocks, and on evictions.
+
+[adoption-trial.patch](adoption-trial.patch) has the switches for these races. It applies to the commit "Rest only where others are far quicker".
+
+## The budget
+
+At 185,000/s, blocks had fallen to the floor and stayed there. A node that was a moment late with one block counted all of it as backlog, and halved its report. Now only the work that remains counts, and none that f + 1 have
+endorsed. We kept the term for a backlog that all share, since a fill of 98% would take most of a minute to drain one. Its own gain was not measured.
+
+**200,000/s was not reached, and no control law would reach it on those machines.** At 150,000/s the median one had 1.4 idle cores, not the 2.8 that we had supposed, and two thirds could execute about
+178,000/s. Under overload the same block took a fifth longer. The second run ordered 133,000/s on slower machines, where most nodes verified four fifths of the signatures.

@@ -55,11 +55,19 @@ impl Adoption {
         rules.k > 0
     }
 
-    /// How long to wait for a block's write set before starting to execute it. Liars that stop endorsing cost a
-    /// resting node that much once, since an execution that nobody outruns ends the rest.
+    /// How long to wait for a block's write set before starting to execute it: as long as that would take, within
+    /// the slack that k gives. Liars that stop endorsing cost a resting node that much once, since an execution
+    /// that nobody outruns ends the rest.
     pub fn patience(&self, rules: &Rules, weight: u64) -> Option<Duration> {
-        let is_large = self.expected(weight).is_some_and(|time| time > busy_time(rules));
-        (self.rest > 0 && is_large).then(|| execution_time(rules))
+        let least = execution_time(rules);
+        let slack = rules.block_interval() * rules.k.saturating_sub(1) as u32;
+        let expected = self.expected(weight)?.min(slack).max(least);
+        (self.rest > 0 && self.expects_to_be_slow(rules, weight)).then_some(expected)
+    }
+
+    /// If so, an execution that outlasts its time is given up as soon as there is a write set.
+    pub fn expects_to_be_slow(&self, rules: &Rules, weight: u64) -> bool {
+        self.slow_in_a_row > 0 && self.expected(weight).is_some_and(|time| time > busy_time(rules))
     }
 
     /// The blocks whose write sets should be fetched, if that takes about `fetch_time`.
@@ -70,7 +78,7 @@ impl Adoption {
             // A node that replays always has a backlog, however quickly it executes.
             let is_trivial =
                 !chain.is_current() && self.expected(weight).is_none_or(|time| time < fetch_time);
-            self.patience(rules, weight).is_some() || (blocks.len() > 1 && !is_trivial)
+            self.expects_to_be_slow(rules, weight) || (blocks.len() > 1 && !is_trivial)
         };
         let wanted = blocks.iter().filter(|it| Self::is_possible(rules) && is_wanted(it.weight()));
         wanted.map(|block| block.hash()).collect()

@@ -67,8 +67,14 @@ fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
         ("the next block is small", 700, Some(300), 500, false),
     ] {
         let patience = timed(took_ms, endorsed_after_ms).patience(&Rules::default(), weight);
-        assert_eq!(patience, rests.then_some(ms(500)), "{case}");
+        assert_eq!(patience, rests.then_some(ms(took_ms.max(500))), "{case}");
     }
+}
+
+#[test]
+fn a_resting_node_waits_no_longer_than_the_slack_that_k_gives() {
+    let patience = |k| timed(5000, Some(600)).patience(&Rules { k, ..Rules::default() }, 1000);
+    assert_eq!([1, 2, 3].map(patience), [380, 500, 1000].map(ms).map(Some));
 }
 
 #[test]

@@ -24,12 +24,15 @@ use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
     chain::{Chain, Event, Job, execution_delay},
 };
-use tollway_ledger::{Abandoned, Breach, State, throttle::Pace};
+use tollway_ledger::{
+    Abandoned, Breach, State,
+    throttle::{Pace, execution_time},
+};
 use tollway_protocol::{Hash, Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
-use crate::{Host, Priority, chain::ChainHandle, metrics::Metrics, p2p::Peers};
+use crate::{Host, Priority, chain::ChainHandle, metrics::Metrics, p2p::Peers, watch::or_never};
 
 #[derive(Clone)]
 pub struct Executor {
@@ -254,7 +257,11 @@ impl Executor {
         let mut late = None;
         let outrun = async {
             if patience.is_none() {
-                self.chain.until(|chain| Adoption::is_overdue(chain, job.block.height())).await;
+                let is_trial = self.adoption.lock().expects_to_be_slow(&rules, job.block.weight());
+                select! {
+                    () = self.chain.until(|it| Adoption::is_overdue(it, job.block.height())) => {},
+                    () = or_never(is_trial.then(|| self.host.sleep(execution_time(&rules)))) => {},
+                }
             }
             late = Some(fetched().await);
         };
