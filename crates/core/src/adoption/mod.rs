@@ -55,19 +55,23 @@ impl Adoption {
         rules.k > 0
     }
 
-    /// How long to wait for a block's write set before starting to execute it: as long as that would take, within
-    /// the slack that k gives. Liars that stop endorsing cost a resting node that much once, since an execution
+    /// How long to wait for a block's write set before starting to execute it. Only a far slower node waits as
+    /// long as that would take, within k's slack: if many did, fewer than f + 1 might be executing.
+    ///
+    /// Liars that stop endorsing cost a resting node that much once, since an execution
     /// that nobody outruns ends the rest.
     pub fn patience(&self, rules: &Rules, weight: u64) -> Option<Duration> {
         let least = execution_time(rules);
         let slack = rules.block_interval() * rules.k.saturating_sub(1) as u32;
-        let expected = self.expected(weight)?.min(slack).max(least);
+        let expected =
+            if self.is_slow() { self.expected(weight)?.min(slack).max(least) } else { least };
         (self.rest > 0 && self.expects_to_be_slow(rules, weight)).then_some(expected)
     }
 
     /// If so, an execution that outlasts its time is given up as soon as there is a write set.
     pub fn expects_to_be_slow(&self, rules: &Rules, weight: u64) -> bool {
-        self.slow_in_a_row > 0 && self.expected(weight).is_some_and(|time| time > busy_time(rules))
+        (self.rest > 0 || self.is_slow())
+            && self.expected(weight).is_some_and(|time| time > busy_time(rules))
     }
 
     /// The blocks whose write sets should be fetched, if that takes about `fetch_time`.

@@ -61,7 +61,7 @@ fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
         ("it has slack", 390, Some(100), 1000, false),
         ("it has none, and others have", 450, Some(300), 1000, true),
         ("nobody has", 490, Some(420), 1000, false),
-        ("nobody keeps up, and it is far slower", 900, Some(600), 1000, true),
+        ("nobody keeps up, and it is far slower", 950, Some(600), 1000, true),
         ("it is only a little slower", 520, Some(450), 1000, false),
         ("nobody is quicker", 700, None, 1000, false),
         ("the next block is small", 700, Some(300), 500, false),
@@ -75,6 +75,7 @@ fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
 fn a_resting_node_waits_no_longer_than_the_slack_that_k_gives() {
     let patience = |k| timed(5000, Some(600)).patience(&Rules { k, ..Rules::default() }, 1000);
     assert_eq!([1, 2, 3].map(patience), [380, 500, 1000].map(ms).map(Some));
+    assert_eq!(timed(800, Some(600)).patience(&Rules::default(), 1000), Some(ms(500)));
 }
 
 #[test]
