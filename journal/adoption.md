@@ -17,7 +17,7 @@ the p99 was 11 s after a crash, and 59 s under `scatter`. No sharing of lanes ca
 
 ## Measurements
 
-All are from `tollway-rig model`, on 12 cores with IFMA while the machine's other cores were busy. Every audit was clean. Each figure is one run unless several are given.
+All are from `tollway-rig model`, on 12 cores with IFMA while the machine's other cores were busy. No audit found a wrong answer. Each figure is one run unless several are given.
 
 Three of ten are down from second 2, and seconds 6 to 28 are judged. "As little as possible" adopts only when it is behind.
 
@@ -58,7 +58,9 @@ The first run among 100 committed all of the load with 33 down or scattering, th
 - **A write set comes just as the next cut does,** and the slowest machine took 85 ms to apply it. Such a node now waits for that block's commit. The model cannot show a gain in the p99: 862 and 927 ms
   before, 888 and 949 after. The median fell from 505 and 529 to 488 and 489, and that node's own clients waited about 25 ms longer to be taken in.
 - **A resting node waited only an interval for a write set.** In the second run the other machines were slower, and needed over that to execute a block. The slowest one's reported capacity fell to 9,000, which suggests that it
-  began every block and gave it up. It now waits as long as its own execution would take, and gives a trial up after an interval. This has not been timed among 100.
+  began every block and gave it up. A far slower node now waits as long as its own execution would take, and gives a trial up after an interval. This has not been timed among 100.
+  In the model, under `paid-flood,boast-holdings,no-votes` with a steal of 70%, the p99 went from 897 and 859 ms to 839 and 810. The run of 839 has no audit: reading one node's balances timed out on its full core.
+  **Letting every resting node wait that long was worse:** 10,807 and 2,499 ms against 1,605, on a busier machine. When all are saturated several rest at once, and fewer than f + 1 may then be executing.
 
 The second run was far worse under lies, with a p99 of 13 to 22 s, but votes hardly waited for states: 0.8 s in ten on the worst machine. Its time went on deriving large blocks, and on evictions.
 

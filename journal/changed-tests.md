@@ -453,5 +453,4 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Pending |
 | `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Pending |
 | `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Pending |
-| `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 900 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Pending |
 | `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Pending |
