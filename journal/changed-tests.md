@@ -404,7 +404,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it` | Its four figures were of the size that lanes share equally | The same figures are of the size that bounds a surplus | A slow validator no longer lowers the equal parts, which have a test of their own | Accepted. The four figures are the same |
 | `known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified` | Expected to fail | Must pass, without its prefix | That cause is fixed | Accepted. Only the name and the mark changed. The issue on full cores is still open, and now has no test |
 | `beyond_two_seconds_it_takes_over_f_late_terms_to_quadruple_the_bound`, `a_long_bound_halves_each_minute`, `a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long` | Pinned the second rate of growth, and how a long bound fell and was restored | Deleted. Five tests in `leaders/backoff.rs` bound the time to fit a slow view, a row of liars, the ceilings, and the time lost to trying a lower bound | Those rules are gone. A row of 33 liars now costs more: [one-backoff.md](one-backoff.md#one-factor) | Pending |
-| `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 5,382 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Pending |
 | The checker's rule that `burn` changes only with a block that has work, and `the_burn_changes_only_with_a_block_that_has_work` | Held for every block | A block with no work may change it too if it can be the first of version 2, or once any transfer has had terms. The checker's stories are of version 1 | From version 2 that field also [covers the accounts' profiles](fares.md). A block with work must still change it | Accepted in part. Once any transfer has had terms it excuses every empty block, though only one in which a hold ends can change the field. Runs with no terms are judged as before |
 | `operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round` | `--remove 3` is refused as impossible | `--remove 4` is refused, as no validator | Validators can now be removed | Accepted. A removal that is impossible is still refused |
 | The checker's rules on a block's time, its lanes, admissions and convergence | Went by the validators of genesis | Go by each height's. A committee's first block must be empty, and only later than its parent. A leaver need not vote again | [Handovers](handovers.md). Nothing changes for a run that has none | Accepted. With no handover each rule is as it was, and an exempt block must be empty |
@@ -424,7 +423,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Accepted, since the plans and bounds are the same. Twelve seeds would miss the first bug about one time in four, so its guard is the unit test. The last 96 and 120 seeds were never run on the fix |
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Accepted. The attack must still have 200 ordered from each liar in four blocks |
 | `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Accepted. `blackbox/privacy.py` makes the same guess, and fails. On versions 1 and 2 the guess still works |
-| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. It needs a `known_bug_` test until it passes |
+| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. [The cause](bug-several-followers-under-overload.md) now has two `known_bug_` tests, but no seed has both a handover and overload |
 | `tollway-rig load` | Stopped offering fares while it awaited proof of a refusal | Goes on offering them | Found in review. [`handover` failed P6](outside-checks.md#the-run-at-043eaac) | Accepted. P6 is owed to a fare that is offered, and the check, its faults and its bounds are the same |
 | Every liar | There were no sealed votes | Always sends false shares with them | Found in review | Accepted as a new attack. No liar reveals true shares to only some, so that rests on `fence_model` alone |
 | `tollway-rig model` | Took 40% or 28% of a slow validator's core | 42% or 30%, and two harder scenes | Found in review | Accepted as stricter |
@@ -433,24 +432,5 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `sealed` and `sealed-liar` in `blackbox/` | Waited 45 s for whole blocks to go | 73 s | Nodes now keep three lifetimes of blocks, so the run said that it had tested no shares | The checker's own change, which nobody else has read. It still demands that the blocks have gone |
 | `journeys` and `committees` in `blackbox/`, which are new | Demanded an outcome for a payment by a key that the account never had | Send it to every node, and it must not be ordered | [It is a forgery](outside-checks.md#new-kinds-and-committees) | The checker's own change, which nobody else has read. A key that was once the account's is still owed an outcome |
 | `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 4,784 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Pending |
-| The checker's rule that `burn` changes only with a block that has work, and `the_burn_changes_only_with_a_block_that_has_work` | Held for every block | A block with no work may change it too if it can be the first of version 2, or once any transfer has had terms. The checker's stories are of version 1 | From version 2 that field also [covers the accounts' profiles](fares.md). A block with work must still change it | Pending |
-| `operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round` | `--remove 3` is refused as impossible | `--remove 4` is refused, as no validator | Validators can now be removed | Pending |
-| The checker's rules on a block's time, its lanes, admissions and convergence | Went by the validators of genesis | Go by each height's. A committee's first block must be empty, and only later than its parent. A leaver need not vote again | [Handovers](handovers.md). Nothing changes for a run that has none | Pending |
-| Python's `test_links.py`, for payments: all of `test_a_backlog_…`, `test_…liar(s)_that_refuse(s)_rows_unread_…`, `test_a_steady_flow_is_paid`, `test_fares_that_cannot_be_paid_…`, `test_false_refusals_…`, `test_a_long_resolve_…`, `test_a_resolve_is_answered_…`, `test_under_lasting_overload_…`, `test_a_bad_node_does_not_cost_…`, `test_a_flood_from_…`, and the four `test_known_bug_` among them | Python's scheduler, with a connection and 300 bytes for each request | `far_links.rs` in the client's tests, by the same names, with the same cases and bounds. The known bugs must pass. A node has one connection, and a request costs 100 bytes | [The scheduler is deleted](one-engine.md), and the Rust client speaks HTTP/2. With the old model of connections it failed at 0.1 to 0.5 Mbit/s, which was not tried again after the fixes | Pending |
-| `test_a_fare_is_paid_after_a_router_has_forgotten_the_idle_connections` | In that model | `an_idle_connection_is_pinged_and_dropped_if_a_router_has_forgotten_it`, on a real socket. It pays no fare | The same | Pending |
-| `test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving`, `test_a_slow_page_arrives_from_a_lone_node`, `test_known_bug_liars_that_trickle_time_out_no_page`, `test_liars_that_trickle_time_out_no_short_read`, `test_liars_that_trickle_seldom_time_out_a_page`, `test_a_page_gets_more_time_for_as_long_as_it_is_arriving` | Python's reader, with random orders of nodes | The two tests in `reader/race.rs`, with every liar first, and `a_page_may_take_longer_to_arrive_than_a_node_has_to_begin_its_answer` | The same | Pending |
-| All three in `test_uplink.py`, `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`, `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | Python's window | Deleted. See `a_backlog_that_the_link_can_carry_is_paid`, and `uplink.rs` | The same | Pending |
-| `test_riders_without_funds_hold_up_no_other_fare`, `test_calls_share_requests_once_all_are_in_use`, `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time`, `test_silent_nodes_side_by_side_are_passed_in_any_list`, `test_the_wait_for_a_node_grows_only_once_more_than_f_were_slow`, `test_what_has_expired_waits_for_what_can_still_be_paid`, `test_what_is_about_to_expire_waits_for_what_a_node_would_accept` | Python's scheduler | Deleted. In order: `a_transfer_short_of_reserve_waits_for_funds_…`, `new_fares_share_a_request_for_a_tick_…`, `a_backlog_drains_oldest_first_…`, `a_client_with_no_history_is_served_…`, `a_stalled_chain_does_not_multiply_the_traffic`, `a_slow_link_carries_new_fares_again_after_an_outage_…`, `under_lasting_overload_the_client_gets_a_fair_share` | The same | Pending |
-| `test_a_retry_waits_as_long_as_it_was_asked_to` | No node was asked before the hint had passed | Deleted. See `a_retry_waits_as_long_as_it_was_asked_to` | In the Rust client a hint speaks for its node alone, and another is asked sooner | Pending |
-| `test_a_read_that_is_arriving_is_not_copied_every_interval` | At most 3 requests in all | `test_a_read_that_is_arriving_has_few_copies_at_once`: at most 3 at once. There are 5 in all | Trickling liars are passed only by asking more nodes | Pending |
-| Five tests of names in `test_connections.py`, and `test_the_systems_authorities_are_trusted_unless_the_environment_names_others` | Python's resolver and roots | The five tests of `tollway-names`, `commands_work_through_slow_look_ups_…`, and `test_a_certificate_is_named_unless_the_environment_trusts_it` | That code is deleted | Pending |
-| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state_and_not_on_the_word_of_nodes`, `test_threads_may_share_a_spec` | Patched Python's nonce or cache | `a_balance_is_found_past_nodes_that_lie_…`, `an_account_is_unknown_only_by_a_state_that_is_proved_fresh`, `test_threads_share_a_client` | The same | Pending |
-| In `test_vectors.py` the tests of signatures, freshness, lanes, streams (two) and attestations, `test_a_damaged_stream_proves_no_other_outcome`, freshness in `test_a_damaged_proof_fails_or_proves_the_same`, and the attestation in `test_one_validator_is_not_believed_…` | Python's own verifiers | Deleted. See `the_published_vectors_are_current`, `every_kind_of_false_certificate_is_caught`, and the fuzz tests `streams_of_events` and `attestations`. `blackbox/wire.py` is the independent reader of the vectors | The same | Pending |
-| `test_a_boundary_needs_its_operators_and_the_epoch_before` | Also edited a boundary's approvals | `test_a_boundary_needs_the_epoch_before`. For approvals see `a_change_needs_a_quorum_of_distinct_approvals_of_its_every_byte` | The same | Pending |
-| `test_no_damaged_boundary_is_accepted`, `test_a_page_that_skips_repeats_or_stands_still_is_rejected`, `test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions`, `test_an_expiry_is_learned_through_a_balancer_of_connections`, `test_replicas_pay_once_…` | Patched or called Python's internals | The same checks through the public calls. A damaged boundary goes to a spec that lacks that epoch. The balancer's nodes refuse an expired submission, as real ones do. Scripted nodes that give an absence also prove freshness. Clocks are set by a preloaded library | The same | Pending |
-| `replicas_pay_once_though_…` in `operating::orders` | Each hoarded copy was the payment, or expired | Or it is a `Duplicate` whose holder is the payment | [Expired attempts are now signed together](bug-orders-start-over.md), later ones too. The balance is checked as before | Pending |
-| `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Pending |
-| The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Pending |
-| `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Pending |
 | `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Pending |
 | `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Pending |
