@@ -60,3 +60,5 @@ Adoption holds, and the chain no longer goes at the slowest machine's speed. Tha
 Under the lies, slow machines verified 60,000 to 150,000 signatures a second, and honest leaders were evicted.
 
 **The next question.** Slow machines now keep adoption out of their votes' way, early vouches are kept, and a cut passes the slowest holders. The model has no vouches or holders to speak of. Do these shorten the wait among 100?
+
+**The last question.** Those runs collapsed under lies, on slower machines. Do the mends since then help, and does the earlier design, with attendance, do better on the same machines?
