@@ -403,7 +403,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `no_liar_can_make_an_honest_leaders_block_look_too_large` | With one high report, the largest honest block is the floor | n / (n - f) floors | An honest leader's equal parts can now rest on one honest report and f boasts | Accepted, as a changed rule. A lying leader may now send a third more among four before it is blamed |
 | `a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it` | Its four figures were of the size that lanes share equally | The same figures are of the size that bounds a surplus | A slow validator no longer lowers the equal parts, which have a test of their own | Accepted. The four figures are the same |
 | `known_bug_junk_that_no_cut_can_reach_before_it_expires_is_not_verified` | Expected to fail | Must pass, without its prefix | That cause is fixed | Accepted. Only the name and the mark changed. The issue on full cores is still open, and now has no test |
-| `beyond_two_seconds_it_takes_over_f_late_terms_to_quadruple_the_bound`, `a_long_bound_halves_each_minute`, `a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long` | Pinned the second rate of growth, and how a long bound fell and was restored | Deleted. Five tests in `leaders/backoff.rs` bound the time to fit a slow view, a row of liars, the ceilings, and the time lost to trying a lower bound | Those rules are gone. A row of 33 liars now costs more: [one-backoff.md](one-backoff.md#one-factor) | Pending |
+| `beyond_two_seconds_it_takes_over_f_late_terms_to_quadruple_the_bound`, `a_long_bound_halves_each_minute`, `a_bound_that_fell_too_low_is_restored_at_once_and_kept_twice_as_long` | Pinned the second rate of growth, and how a long bound fell and was restored | Deleted. Five tests in `leaders/backoff.rs` bound the time to fit a slow view, a row of liars, the ceilings, and the time lost to trying a lower bound | Those rules are gone. A row of 33 liars now costs more: [one-backoff.md](one-backoff.md#one-factor) | Accepted, as a changed rule. The two rates are back, and the new tests bound times where the old pinned counts. The 107 s that 33 liars in a row get are pinned |
 | The checker's rule that `burn` changes only with a block that has work, and `the_burn_changes_only_with_a_block_that_has_work` | Held for every block | A block with no work may change it too if it can be the first of version 2, or once any transfer has had terms. The checker's stories are of version 1 | From version 2 that field also [covers the accounts' profiles](fares.md). A block with work must still change it | Accepted in part. Once any transfer has had terms it excuses every empty block, though only one in which a hold ends can change the field. Runs with no terms are judged as before |
 | `operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round` | `--remove 3` is refused as impossible | `--remove 4` is refused, as no validator | Validators can now be removed | Accepted. A removal that is impossible is still refused |
 | The checker's rules on a block's time, its lanes, admissions and convergence | Went by the validators of genesis | Go by each height's. A committee's first block must be empty, and only later than its parent. A leaver need not vote again | [Handovers](handovers.md). Nothing changes for a run that has none | Accepted. With no handover each rule is as it was, and an exempt block must be empty |
@@ -431,6 +431,6 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `test_signing_gives_the_same_bytes`, and three tests of reads in `test_load.py` | Compared a submission's bytes. Called Python's internals | Does not. Read a statement | Found in review | Accepted. The reads' bounds are the same, and `blackbox/vectors.py` compares the submission |
 | `sealed` and `sealed-liar` in `blackbox/` | Waited 45 s for whole blocks to go | 73 s | Nodes now keep three lifetimes of blocks, so the run said that it had tested no shares | The checker's own change, which nobody else has read. It still demands that the blocks have gone |
 | `journeys` and `committees` in `blackbox/`, which are new | Demanded an outcome for a payment by a key that the account never had | Send it to every node, and it must not be ordered | [It is a forgery](outside-checks.md#new-kinds-and-committees) | The checker's own change, which nobody else has read. A key that was once the account's is still owed an outcome |
-| `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 4,784 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Pending |
-| `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Pending |
-| `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Pending |
+| `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 4,784 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Accepted. The first bound is the old one, and the second is lower |
+| `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Accepted. These tests were never released, and a case that fails is kept as a known bug, with its row |
+| `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Accepted, as a changed rule that was never released. Cases on both sides remain |

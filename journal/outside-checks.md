@@ -111,7 +111,7 @@ Simulation seeds 7500000 to 7504999 all passed.
 Someone who wrote none of the product taught the replay the terms, the salt and the committees, from the documents. So every older verdict now also judges those runs. The documents sufficed, but for the JSON of
 `profile` and of bulk balances, which was read off answers. The rule for ids is now checked in the ledger, and a second payment is no longer excused because a liar held its copy.
 
-The first runs, on a crowded machine, found two faults. Neither moves money wrongly.
+The first runs, on a crowded machine, found two faults. Neither moves money wrongly. The first is [open](bug-look-ups-after-key-changes.md), and the second is fixed, with a unit test.
 
 | Promise | What happened |
 |---|---|
