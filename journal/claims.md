@@ -48,5 +48,5 @@ Decompressing a quorum's signatures takes 11 ms a round on the engine's one task
 
 ## A hundred on one machine still do not fit
 
-At 911fdbd1, on 32 cores without IFMA, with 12 million accounts, the burn and 3,000/s, three audited runs had a p99 of 8.7, 4.0 and 4.1 s, where the aim is 1 s. The cores were full, and the load tool was late too.
+At ffc489be, on 32 cores without IFMA, with 12 million accounts, the burn and 3,000/s, three audited runs had a p99 of 8.7, 4.0 and 4.1 s, where the aim is 1 s. The cores were full, and the load tool was late too.
 Each validator had up to 470 MB of private memory, where the aim is 400. They were committing within 11 s of launch. The build before these changes was not run there.

@@ -62,3 +62,20 @@ Under the lies, slow machines verified 60,000 to 150,000 signatures a second, an
 **The next question.** Slow machines now keep adoption out of their votes' way, early vouches are kept, and a cut passes the slowest holders. The model has no vouches or holders to speak of. Do these shorten the wait among 100?
 
 **The last question.** Those runs collapsed under lies, on slower machines. Do the mends since then help, and does the earlier design, with attendance, do better on the same machines?
+
+| Seconds judged, at 90,000/s | At `3320ac38`, on processors a fifth slower | At `0dde6aff` | At `5506e895`, on the same machines as that |
+|---|---|---|---|
+| Calm, 60 | Spoiled by my script | 607 ms, and a commit of 66 | |
+| 33 killed, 10 to 30 after | 976 ms. The slowest needed had lost 4.4 cores | 767 ms. 3.1 cores | |
+| `scatter,no-votes`, from 10 | **13.5 s.** 4.9 cores | 889 ms. 2.6 cores | 863 ms. 1.7 cores |
+| `paid-flood,no-capacity,deny-holdings,no-votes`, 10 to 30 | **22 s,** at 55,000/s, not audited. 5.1 cores | **3.7 s,** falling to 1.4. 3.0 cores | |
+| `overfill-slightly,boast-holdings`, 10 to 40 | | 622 ms. Its first leaders lost their terms at once | |
+| Five gateways, 10 to 30 | | 675 ms | |
+
+The last two columns have 13,700 rounds of burn, where the median machine's 25 µs are 13,000, and every run in them was audited. Earlier runs had 12,500.
+
+**Neither question got a clear answer,** since the slowest needed machine differed in every run, and matters more than the version. Where it can keep up, attendance without adoption does as well under `scatter` as adoption without attendance.
+The two together have not been tried. The collapse has not been shown to be mended.
+
+In the collapse nothing committed for 5 s. Blocks then stayed full, the slowest voter took 207 ms to derive each, a commit took a second, and honest leaders were evicted.
+Under the paid flood the honest lanes get about 100,000/s, so the backlog of the first seconds drains by only 10,000 a second. What misses T3 is the onset: the longest gap was over 2 s in all three crashes.
