@@ -142,6 +142,13 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
+/// `journal/bug-long-bound-after-slow-links.md`
+#[test]
+#[should_panic(expected = "did not vouch for a new block")]
+fn known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links() {
+    run_known_bug("long-bound-after-slow-links", std::iter::once(7_601_286));
+}
+
 /// Three of these seeds once failed: `journal/bug-light-clients-wait-after-an-outage.md`.
 #[test]
 fn no_light_client_loses_a_block_as_a_backlog_follows_an_outage() {
