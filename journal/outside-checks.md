@@ -120,3 +120,6 @@ The first runs, on a crowded machine, found two faults. Neither moves money wron
 
 **Our own mistakes.** The first version refused the joiners' absences. It also demanded an outcome for a thief's payment by a key that the account never had. That is a forgery, so it is now sent to every node and must
 not be ordered, like other forgeries. Doctoring all of one long record took four minutes, so the new runs doctor only what is new.
+
+**The whole check at 0dde6aff,** with seed 833 on a quiet machine: 38 runs, and 54 of its 55 verdicts kept. C3 broke three times, in `committees` and `journeys`, the runs that replace keys.
+Of the seeds 7600000 to 7604999, [one failed](bug-long-bound-after-slow-links.md).
