@@ -54,7 +54,7 @@ pub(crate) struct Subject {
     pub party: Party,
     /// After block n - k.
     pub profile: Profile,
-    /// Whether a transfer since then has made the same [`Claim`](crate::summary::Claim).
+    /// Whether a transfer since then has made the same [`Claim`](tollway_protocol::Claim).
     pub is_claimed: bool,
 }
 

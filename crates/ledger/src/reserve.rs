@@ -3,13 +3,15 @@
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Amount, Code, Height, Rules, Signatory, Timestamp, Transfer};
+use tollway_protocol::{
+    AccountId, Amount, Claim, Code, Height, Rules, Signatory, Timestamp, Transfer,
+};
 
 use crate::{
     LiveIds, Ordered, Profile, State, Summary,
     admission::{Facts, KeyStatus, Party, Subject, decide},
     limits::TASK_ITEMS_MIN,
-    summary::{Claim, LiveId, Note, Shard, add_spanning, by_sender, second_account, shard_in},
+    summary::{LiveId, Note, Shard, add_spanning, by_sender, second_account, shard_in},
 };
 
 /// Judges transfers for the block at one height of one chain. It is derived and never mutated: a

@@ -4,9 +4,7 @@ use std::{fmt, sync::Arc};
 
 use foldhash::{HashMap, HashMapExt, HashSet};
 use rayon::prelude::*;
-use tollway_protocol::{
-    AccountId, Action, Amount, Height, Position, Timestamp, Transfer, TransferId,
-};
+use tollway_protocol::{AccountId, Action, Amount, Claim, Height, Timestamp, Transfer, TransferId};
 
 use crate::{
     limits::{SENDER_SHARDS_MAX, TASK_ITEMS_MIN},
@@ -49,32 +47,6 @@ pub(crate) struct Note {
     pub holds: u32,
     pub is_frozen: bool,
     pub is_key_replaced: bool,
-}
-
-/// What only one transfer may do among the blocks above a base.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Claim {
-    Capture { payee: AccountId, hold: Position },
-    Tap { card: AccountId, counter: u64 },
-    Control { account: AccountId, signer: AccountId },
-}
-
-impl Claim {
-    pub fn of(transfer: &Transfer) -> Option<Self> {
-        Some(match *transfer.action()? {
-            Action::Capture { hold, .. } => Self::Capture { payee: transfer.from, hold },
-            Action::Tap { card, counter, .. } => Self::Tap { card, counter },
-            ref other => Self::Control { account: other.controlled()?, signer: transfer.from },
-        })
-    }
-
-    /// The account whose shard has it.
-    pub fn home(self) -> AccountId {
-        let (Self::Capture { payee: account, .. }
-        | Self::Tap { card: account, .. }
-        | Self::Control { account, .. }) = self;
-        account
-    }
 }
 
 /// The account beside `from` that a transfer takes something from. Such a transfer spans two shards.
