@@ -58,6 +58,8 @@ impl Default for Policy {
 pub struct Delivered {
     pub tag: Tag,
     pub transfer: Transfer,
+    /// If it waited behind an older transfer of its signer and no node refused it, `last_refusal` is
+    /// what the older one met in its turn.
     pub outcome: Outcome,
     /// When the outcome was known, which may be before it is read.
     pub at: Instant,
@@ -172,6 +174,10 @@ struct Caller {
 impl Ticket for Caller {
     fn is_cancelled(&self) -> bool {
         self.reports.is_closed()
+    }
+
+    fn awaits_decline(&self) -> bool {
+        self.awaits_decline
     }
 
     fn on_refusal(&mut self, code: Code) {

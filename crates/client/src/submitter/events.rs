@@ -21,7 +21,13 @@ pub trait Ticket {
         false
     }
 
-    /// A node has refused the transfer, or an older one of its sender that it waits behind.
+    /// Whether the caller waits to hear if the transfer is declined. Only a node can say that, so it
+    /// is sent even while an older one of its signer lacks funds.
+    fn awaits_decline(&self) -> bool {
+        false
+    }
+
+    /// A node has refused this very transfer.
     fn on_refusal(&mut self, _code: Code) {}
 }
 

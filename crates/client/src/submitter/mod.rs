@@ -3,7 +3,7 @@
 //! A pending transfer is either in a **request** or in the **queue**. It leaves a request when its node
 //! refuses it, or is late. In that case it is *hedged*: sent to another node as well.
 //!
-//! `queue` says which transfers go next, and `gateways` and `delays` where. Each gateway has a `window` for the link,
+//! `queue` and `taps` say which transfers go next, and `gateways` and `delays` where. Each gateway has a `window` for the link,
 //! and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
 //! say when a node is late. `pending` holds the rules for when an outcome is certain.
 
@@ -18,6 +18,7 @@ mod pending;
 mod queue;
 mod request;
 mod sending;
+mod taps;
 mod window;
 
 use std::{
@@ -44,6 +45,7 @@ use self::{
     queue::{Lack, Line, Place, Queue, Senders},
     request::{Evidence, Purpose, Request},
     sending::{BACKLOG, NEW},
+    taps::Taps,
     window::Arrival,
 };
 use crate::{
@@ -66,6 +68,7 @@ pub struct Submitter<T> {
     last_request: RequestId,
     handed_over: u64,
     queue: Queue,
+    taps: Taps,
     hot: HotSenders,
     credit: Credit,
     /// What is left of this tick's credit.
@@ -100,6 +103,7 @@ impl<T: Ticket> Submitter<T> {
             last_request: RequestId(0),
             handed_over: 0,
             queue: Queue::default(),
+            taps: Taps::default(),
             hot: HotSenders::new(),
             credit: Credit::default(),
             resends: 0,
@@ -121,7 +125,7 @@ impl<T: Ticket> Submitter<T> {
     ) {
         self.is_gathering = true;
         for (ticket, signed) in transfers {
-            let senders = self.hot.count(signed.transfer.from);
+            let senders = self.hot.count(signed.transfer.signer());
             let key =
                 self.pending.insert(Pending::new(ticket, signed, senders, order, self.handed_over));
             self.handed_over += 1;
@@ -138,6 +142,9 @@ impl<T: Ticket> Submitter<T> {
                 Kind::Submit => Line::New(senders),
                 Kind::LookUp => Line::LookUps,
             };
+            if order.kind == Kind::Submit {
+                self.taps.insert(&signed.transfer, serial);
+            }
             let place = Place::new(line, Purpose::First);
             self.queue.insert(key, (&signed.transfer, serial), order.deadline, place);
         }
@@ -187,11 +194,13 @@ impl<T: Ticket> Submitter<T> {
                 if !request.is_late || self.gateways.is_network_full() {
                     self.gateways.on_certified_in_time(request.node);
                 }
-                let mut own_height = None;
+                let (mut own_height, mut held_back) = (None, Vec::new());
                 for (row, position) in rows.into_iter().zip(positions) {
                     let Some(key) = request.take(row) else { continue };
                     let Some(transfer) = self.pending.remove(key) else { continue };
                     self.queue.remove(key);
+                    self.taps.remove(&transfer.signed.transfer, transfer.serial);
+                    held_back.extend(transfer.sent_for);
                     if kind == Kind::Submit && transfer.submissions == 1 {
                         own_height = Some(position.height);
                     }
@@ -210,6 +219,7 @@ impl<T: Ticket> Submitter<T> {
                 if let Some(height) = own_height {
                     self.gateways.delays.on_certified(request, height, now.elapsed);
                 }
+                held_back.into_iter().for_each(|key| self.follow_certified(now, key));
             }
             Answer::Duplicate { row, holder } => {
                 if let Some(key) = request.take(row) {
@@ -291,7 +301,8 @@ impl<T: Ticket> Submitter<T> {
     /// copy at another node would use up the client's share twice.
     fn listen_again(&mut self, now: Now, id: RequestId, request: &Request) {
         let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
-        let keys = Vec::from_iter(request.keys().filter(leaves));
+        let mut keys = Vec::from_iter(request.keys().filter(leaves));
+        keys.retain(|&key| !self.end_if_cancelled(key));
         if !keys.is_empty() {
             keys.iter().for_each(|&key| self.pending[key].note_repeat());
             self.open(now, (request.node, Kind::Submit, Purpose::Retry), &keys);
@@ -441,6 +452,18 @@ impl<T: Ticket> Submitter<T> {
 
     /// Cancels a request that is of no more use, ends transfers at their deadline, or hedges.
     fn check(&mut self, now: Now, id: RequestId, evidence: Evidence) {
+        // A request that is still connecting must not leave once all of its calls are cancelled.
+        while !self.requests[&id].is_heard
+            && let Some(key) = self.requests[&id].last_key()
+            && self.end_if_cancelled(key)
+        {
+            let request = self.requests.get_mut(&id).expect("it was just read");
+            request.trim(|key| self.pending.contains_key(key));
+            if request.is_empty() {
+                self.close(now, id, Arrival::Lost);
+                return self.actions.push(Action::Cancel(id));
+            }
+        }
         let request = self.requests.get_mut(&id).expect("only this call removes it");
         let is_young = now.elapsed - request.sent_at < self.timing.hedge_delay;
         if request.is_empty() {
@@ -497,13 +520,15 @@ impl<T: Ticket> Submitter<T> {
         // A hint speaks for its node alone. While others have room and bring certificates, waiting
         // it out would only let a liar delay every transfer that it refuses.
         let follows_hint = is_network_full || !self.gateways.is_any_delivering_besides(node);
-        let mut referred = Vec::new();
+        let (mut referred, mut held_back) = (Vec::new(), Vec::new());
         for &Refusal { row, code, retry_after_ms } in refusals {
             let request = self.requests.get_mut(&id).expect("it was just read");
             let Some(key) = request.take(row) else { continue };
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if kind == Kind::Submit {
                 transfer.note_refusal(code);
+                self.taps.on_refusal(&transfer.signed.transfer, transfer.serial, code, now.clock);
+                held_back.extend(transfer.sent_for.take().map(|newer| (newer, code)));
             }
             transfer.note_failure(id, request);
             // These rest on what one node has seen of the sender, so no other is likely to agree.
@@ -528,6 +553,8 @@ impl<T: Ticket> Submitter<T> {
                 self.retry_later(now, key, hint, is_network_full && means_no_room(code));
             }
         }
+        self.follow_refused(now, node, &held_back);
+        referred.retain(|&key| !self.end_if_cancelled(key));
         if !referred.is_empty() {
             self.open(now, (node, Kind::LookUp, Purpose::Extra), &referred);
         }
@@ -580,6 +607,14 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
+    fn end_if_cancelled(&mut self, key: Key) -> bool {
+        let is_cancelled = self.pending.get(key).is_some_and(|it| it.ticket.is_cancelled());
+        if is_cancelled {
+            self.give_up(key);
+        }
+        is_cancelled
+    }
+
     fn give_up(&mut self, key: Key) {
         if let Some(transfer) = self.pending.get(key) {
             self.conclude(key, transfer.unknown());
@@ -589,6 +624,7 @@ impl<T: Ticket> Submitter<T> {
     fn conclude(&mut self, key: Key, outcome: Outcome) {
         let Some(transfer) = self.pending.remove(key) else { return };
         self.queue.remove(key);
+        self.taps.remove(&transfer.signed.transfer, transfer.serial);
         self.actions.push(transfer.done(outcome));
     }
 }

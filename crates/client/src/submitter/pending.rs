@@ -32,6 +32,8 @@ pub(super) struct Pending<T> {
     /// The last gateway that failed it without being late, and that request. The gateway is to blame
     /// if the transfer is then certified, unless the whole network was full or down.
     pub suspect: Option<(usize, RequestId)>,
+    /// The newer transfer in whose turn it was last sent.
+    pub sent_for: Option<Key>,
     pub submissions: u32,
     /// Whether it has been sent to more gateways to find out if its request is late.
     pub has_scouted: bool,
@@ -87,6 +89,7 @@ impl<T: Ticket> Pending<T> {
             is_turned_away: false,
             failures: 0,
             suspect: None,
+            sent_for: None,
             submissions: 0,
             has_scouted: false,
             look_ups: 0,
@@ -110,10 +113,10 @@ impl<T: Ticket> Pending<T> {
         self.last_refusal
     }
 
-    /// It has given its turn to an older transfer, whose refusal it would have met too.
-    pub fn wait_behind(&mut self, refusal: Option<Code>) {
-        self.last_refusal = self.last_refusal.or(refusal);
-        refusal.into_iter().for_each(|code| self.ticket.on_refusal(code));
+    /// A node has just refused the older transfer that went in its turn, for want of room or funds
+    /// that this one needs too. That is no decline: it only explains an outcome with no other reason.
+    pub fn note_held_back(&mut self, code: Code) {
+        self.last_refusal.get_or_insert(code);
     }
 
     /// The node that it tried last may be the only one with room, so it passes over that no longer.
@@ -184,7 +187,12 @@ impl<T: Ticket> Pending<T> {
 
     /// Whether it is too late to submit it.
     pub fn is_over(&self, now: Now) -> bool {
-        now.clock > self.signed.transfer.expires_at || now.elapsed >= self.order.deadline
+        now.clock > self.signed.transfer.expires_at || self.is_given_up(now)
+    }
+
+    /// Whether its call has ended, by its deadline or by being cancelled.
+    pub fn is_given_up(&self, now: Now) -> bool {
+        now.elapsed >= self.order.deadline || self.ticket.is_cancelled()
     }
 
     pub fn note_submission(&mut self) {

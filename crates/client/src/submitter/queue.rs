@@ -1,7 +1,7 @@
 //! Every transfer that is in no request. Each has one place, in a line or paused, and a line goes in
 //! order of expiry.
 //!
-//! A turn belongs to the sender, and not to the transfer that got it: see [`Queue::older_than`].
+//! A turn belongs to the signer, and not to the transfer that got it: see [`Queue::older_than`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,7 +9,7 @@ use std::{
 };
 
 use slotmap::SecondaryMap;
-use tollway_protocol::{AccountId, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Needs, Timestamp, Transfer};
 
 use super::{pending::Key, request::Purpose};
 use crate::limits::{OLDER_TRANSFERS_SEARCHED, STEADY_ROWS_MAX};
@@ -42,7 +42,7 @@ pub(super) struct Place {
     pub lacks: Option<Lack>,
 }
 
-/// What a transfer waits for that its sender's newer ones would take from it.
+/// What a transfer waits for that its signer's newer ones would take from it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lack {
     Room,
@@ -55,10 +55,13 @@ type Age = (Timestamp, u64);
 struct Waiting {
     place: Place,
     age: Age,
-    sender: AccountId,
-    debit: u64,
+    needs: Needs,
+    cosigner: Option<AccountId>,
     deadline: Duration,
 }
+
+/// A signer, and the card of a tap or the rider of a decline. A refusal may be about those two alone.
+type Accounts = (AccountId, Option<AccountId>);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -69,12 +72,22 @@ pub(super) struct Queue {
     pauses: BTreeSet<(Duration, Key)>,
     deadlines: BTreeSet<(Duration, Key)>,
     /// Those whose place has a [`Lack`].
-    lacking: BTreeMap<(AccountId, Age), Key>,
+    lacking: BTreeMap<(Accounts, Age), Key>,
 }
 
 impl Place {
     pub fn new(line: Line, purpose: Purpose) -> Self {
         Self { line, purpose, paused_until: None, lacks: None }
+    }
+}
+
+impl Waiting {
+    fn lacking_key(&self) -> Option<(Accounts, Age)> {
+        let cosigner = match self.place.lacks? {
+            Lack::Room => None,
+            Lack::Funds => self.cosigner,
+        };
+        Some(((self.needs.signer.account, cosigner), self.age))
     }
 }
 
@@ -86,8 +99,12 @@ impl Queue {
         deadline: Duration,
         place: Place,
     ) {
-        let (sender, age) = (transfer.from, (transfer.expires_at, serial));
-        let waiting = Waiting { place, age, sender, debit: debit(transfer), deadline };
+        let age = (transfer.expires_at, serial);
+        let cosigner = transfer.cosignatory().map(|signatory| signatory.account);
+        let waiting = Waiting { place, age, needs: transfer.needs(), cosigner, deadline };
+        if let Some(lacking) = waiting.lacking_key() {
+            self.lacking.insert(lacking, key);
+        }
         assert!(self.waiting.insert(key, waiting).is_none(), "a transfer has two places");
         match place.paused_until {
             Some(until) => _ = self.pauses.insert((until, key)),
@@ -101,22 +118,20 @@ impl Queue {
                 }
             }
         }
-        if place.lacks.is_some() {
-            self.lacking.insert((sender, age), key);
-        }
         if deadline < Duration::MAX {
             self.deadlines.insert((deadline, key));
         }
     }
 
     pub fn remove(&mut self, key: Key) -> Option<Place> {
-        let Waiting { place, age, sender, deadline, .. } = self.waiting.remove(key)?;
+        let waiting = self.waiting.remove(key)?;
+        let Waiting { place, age, deadline, .. } = waiting;
         match place.paused_until {
             Some(until) => _ = self.pauses.remove(&(until, key)),
             None => _ = self.lines.entry(place.line).or_default().remove(&age),
         }
-        if place.lacks.is_some() {
-            self.lacking.remove(&(sender, age));
+        if let Some(lacking) = waiting.lacking_key() {
+            self.lacking.remove(&lacking);
         }
         self.deadlines.remove(&(deadline, key));
         Some(place)
@@ -154,20 +169,25 @@ impl Queue {
         self.deadlines.first().filter(|&&(deadline, _)| deadline <= now).map(|&(_, key)| key)
     }
 
-    /// The transfer that should have this one's turn: the oldest of the same sender that lacks room
+    /// The transfer that should have this one's turn: the oldest of the same signer that lacks room
     /// or funds, and lives until `expiry_min`. Otherwise newer ones would take whatever comes free.
     ///
-    /// One that lacks funds takes no turn from a smaller one, which the sender may be able to pay.
+    /// One that lacks funds takes no turn from one that may be paid without them: a smaller debit, a
+    /// capture, or another card's tap.
     pub fn older_than(&self, key: Key, expiry_min: Timestamp) -> Option<Key> {
-        let Waiting { sender, age, debit, .. } = self.waiting[key];
-        let older = self.lacking.range((sender, age.min((expiry_min, 0)))..(sender, age));
-        older.take(OLDER_TRANSFERS_SEARCHED).map(|(_, &older)| older).find(|&older| {
-            let older = &self.waiting[older];
-            older.place.lacks == Some(Lack::Room) || older.debit <= debit
-        })
+        let Waiting { needs, cosigner, age, .. } = self.waiting[key];
+        let oldest = |accounts: Accounts| {
+            let older = self.lacking.range((accounts, age.min((expiry_min, 0)))..(accounts, age));
+            older.take(OLDER_TRANSFERS_SEARCHED).map(|(_, &older)| older).find(|&older| {
+                let older = &self.waiting[older];
+                older.place.lacks == Some(Lack::Room) || older.needs.costs_no_more_than(&needs)
+            })
+        };
+        let signer = needs.signer.account;
+        let of_both = cosigner.and_then(|cosigner| oldest((signer, Some(cosigner))));
+        oldest((signer, None))
+            .into_iter()
+            .chain(of_both)
+            .min_by_key(|&older| self.waiting[older].age)
     }
-}
-
-fn debit(transfer: &Transfer) -> u64 {
-    transfer.amount.0.saturating_add(transfer.fee_limit.0)
 }

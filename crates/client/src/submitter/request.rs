@@ -128,6 +128,10 @@ impl Request {
         self.keys.iter().flatten().copied()
     }
 
+    pub fn last_key(&self) -> Option<Key> {
+        self.keys().next_back()
+    }
+
     /// Drops the last rows while they need no answer, so that no row is looked at twice.
     pub fn trim(&mut self, is_pending: impl Fn(Key) -> bool) {
         while self.keys.pop_if(|key| !key.is_some_and(&is_pending)).is_some() {}

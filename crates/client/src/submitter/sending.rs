@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tollway_protocol::Code;
+
 use super::{
     Action, Connection, Kind, Now, Submitter, Ticket,
     gateways::Turn,
@@ -10,8 +12,11 @@ use super::{
     queue::{Line, Place, Senders},
     request::{Purpose, Request},
 };
-use crate::limits::{
-    DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, REQUEST_ROWS_MAX, STEADY_ROWS_MAX, SUBMISSION_WAIT,
+use crate::{
+    limits::{
+        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, REQUEST_ROWS_MAX, STEADY_ROWS_MAX, SUBMISSION_WAIT,
+    },
+    updates::is_decline,
 };
 
 pub(super) const NEW: [Line; 2] = [Line::New(Senders::Riders), Line::New(Senders::Hot)];
@@ -102,7 +107,7 @@ impl<T: Ticket> Submitter<T> {
         let older = self.queue.older_than(key, self.expiry_min(now));
         let place = self.queue.remove(key).expect("it is in a line");
         let transfer = &self.pending[key];
-        if now.elapsed >= transfer.order.deadline || transfer.ticket.is_cancelled() {
+        if transfer.is_given_up(now) {
             self.give_up(key);
             return None;
         }
@@ -110,15 +115,59 @@ impl<T: Ticket> Submitter<T> {
             self.enqueue(now, key, Place { line: Line::Doubtful, ..place });
             return None;
         }
-        let is_wanted = |&older: &Key| !self.pending[older].ticket.is_cancelled();
-        let Some(older) = older.filter(|older| kind == Kind::Submit && is_wanted(older)) else {
+        if kind == Kind::LookUp {
+            return Some((key, place));
+        }
+        if let windows @ 1.. = self.taps.windows_ahead(&transfer.signed.transfer) {
+            // Each window takes a block or more, so those that are far ahead are looked at less often.
+            let pause = self.timing.backoff(windows.ilog2() as u8, &mut self.rng);
+            self.enqueue(now, key, Place { paused_until: Some(now.elapsed + pause), ..place });
+            return None;
+        }
+        let Some(older) = older.filter(|&older| self.may_go_out_of_turn(now, older)) else {
             return Some((key, place));
         };
         let older_place = self.queue.remove(older).expect("it was found in the queue");
-        let refusal = self.pending[older].last_refusal().filter(|&code| lack_of(code).is_some());
-        self.pending[key].wait_behind(refusal);
+        self.pending[older].sent_for = Some(key);
         self.enqueue(now, key, older_place);
         Some((older, Place { lacks: older_place.lacks, ..place }))
+    }
+
+    fn may_go_out_of_turn(&self, now: Now, key: Key) -> bool {
+        let transfer = &self.pending[key];
+        !transfer.is_given_up(now) && self.taps.windows_ahead(&transfer.signed.transfer) == 0
+    }
+
+    /// `node` has refused older transfers that went in these ones' turns. Those whose callers wait for
+    /// a decline follow them there. Another node might give them the money that the older ones wait for.
+    pub(super) fn follow_refused(&mut self, now: Now, node: usize, held_back: &[(Key, Code)]) {
+        let mut keys = Vec::new();
+        for &(key, code) in held_back {
+            let Some(transfer) = self.pending.get_mut(key) else { continue };
+            if !transfer.ticket.awaits_decline() {
+                if lack_of(code).is_some() {
+                    transfer.note_held_back(code);
+                }
+            } else if is_decline(code)
+                && transfer.next_kind(now.clock) == Kind::Submit
+                && self.may_go_out_of_turn(now, key)
+                && self.queue.remove(key).is_some()
+            {
+                keys.push(key);
+            }
+        }
+        if !keys.is_empty() {
+            self.open(now, (node, Kind::Submit, Purpose::Retry), &keys);
+        }
+    }
+
+    /// The older transfer that went in its turn is paid, so it need not wait out that one's pause.
+    pub(super) fn follow_certified(&mut self, now: Now, key: Key) {
+        if self.pending.get(key).is_some_and(|transfer| transfer.ticket.awaits_decline())
+            && let Some(place) = self.queue.remove(key)
+        {
+            self.enqueue(now, key, Place { paused_until: None, ..place });
+        }
     }
 
     /// Returns how many left. The rest go back, since the nodes that they need have no room.
