@@ -14,7 +14,7 @@ use tollway_protocol::{
     stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
-use crate::{Error, Holder, Node};
+use crate::{Error, Holder, Node, off_thread};
 
 /// What a node said about some rows of a request. No row is answered twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -213,14 +213,11 @@ impl Verifier {
             }
         };
         let finalization = finality.finalization.clone();
-        let check = tokio::task::spawn_blocking(move || {
-            turn.spec().epoch_at(height).finalized(&finalization)
-        });
-        check.await.unwrap_or(Err(ProofError::Finalization)).map(drop)
+        off_thread(move || turn.spec().epoch_at(height).finalized(&finalization)).await.map(drop)
     }
 }
 
-/// Wakes the waiters when it is dropped, even by a runtime that shuts down before the check has run.
+/// Wakes the waiters when it is dropped, even if the check panics.
 struct Turn {
     permit: Option<OwnedSemaphorePermit>,
     verifier: Arc<Verifier>,

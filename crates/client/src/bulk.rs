@@ -14,7 +14,9 @@ use tollway_protocol::{
     limits::LEAF_BALANCES,
 };
 
-use crate::{Client, Error, Node, OrderOutcome, Outcome, limits::BULK_READS_MAX};
+use crate::{
+    Client, Error, Node, OrderOutcome, Outcome, limits::BULK_READS_MAX, updates::outcomes_among,
+};
 
 /// What became of one account in [`Client::open_accounts`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,11 +44,21 @@ impl Client {
             Ok((Order::new(&id, placed_at, sponsor, Payee::New(owner), amount)?, key.clone()))
         };
         let orders = accounts.iter().map(order).collect::<Result<_, _>>()?;
-        let outcomes = self.pay_each(orders, timeout).outcomes().await;
-        let left = timeout.saturating_sub(began_at.elapsed());
-        let numbers = self.opened_accounts(&outcomes, left).await;
-        let opening = |(outcome, account)| Opening { outcome, account };
-        Ok(outcomes.into_iter().zip(numbers).map(opening).collect())
+        // An order that cannot be paid takes all of the time, so the others' numbers are read meanwhile.
+        let updates = stream::unfold(self.pay_each(orders, timeout), |mut updates| async {
+            Some((updates.next().await?, updates))
+        });
+        let with_numbers = |updates| async move {
+            let (indexes, outcomes): (Vec<_>, Vec<_>) = outcomes_among(updates).unzip();
+            let left = timeout.saturating_sub(began_at.elapsed());
+            let numbers = self.opened_accounts(&outcomes, left).await;
+            let opening = |(outcome, account)| Opening { outcome, account };
+            Vec::from_iter(indexes.into_iter().zip(outcomes.into_iter().zip(numbers).map(opening)))
+        };
+        let mut openings =
+            updates.map(with_numbers).buffer_unordered(BULK_READS_MAX).concat().await;
+        openings.sort_unstable_by_key(|&(index, _)| index);
+        Ok(openings.into_iter().map(|(_, opening)| opening).collect())
     }
 
     /// The account that each order opened, if it did and the receipts come in time.

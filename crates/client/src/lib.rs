@@ -54,6 +54,7 @@ mod reader;
 mod resolver;
 mod signer;
 pub mod submitter;
+mod threads;
 mod timing;
 mod updates;
 
@@ -67,4 +68,6 @@ pub use order::{Canceller, OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use signer::Signer;
+#[doc(hidden)]
+pub use threads::off_thread;
 pub use updates::{Update, Updates};

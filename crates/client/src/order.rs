@@ -83,7 +83,7 @@ impl Client {
     /// say. None has to save anything. Concurrent calls share requests.
     pub async fn pay(&self, order: &Order, key: &SecretKey, timeout: Duration) -> OrderOutcome {
         let outcomes = self.pay_each(vec![(*order, key.clone().into())], timeout).outcomes();
-        outcomes.await.pop().unwrap_or(OrderOutcome::Unknown { last_refusal: None })
+        outcomes.await.remove(0)
     }
 
     /// As [`Self::pay`], for any number of orders, each with its payer's key. It signs on all cores, and
@@ -123,7 +123,7 @@ impl Client {
     ) -> OrderOutcome {
         let updates =
             self.start(vec![(*order, key.clone().into())], Goal::Cancel(canceller), timeout);
-        updates.outcomes().await.pop().unwrap_or(OrderOutcome::Unknown { last_refusal: None })
+        updates.outcomes().await.remove(0)
     }
 
     fn start(

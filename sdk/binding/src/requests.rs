@@ -6,9 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use serde::Deserialize;
-use tollway_client::{Canceller, Client};
+use tollway_client::{Canceller, Client, off_thread};
 use tollway_protocol::{
     AccountId, Amount, Height, Order, Position, PublicKey, SecretKey, Timestamp, api,
 };
@@ -187,11 +187,8 @@ async fn with_keys(
     let mut threads = Vec::new();
     for seeds in seeds.chunks(KEYS_PER_THREAD).map(<[Seed]>::to_vec) {
         let derive = |seed: Seed| (seed, Arc::new(seed.secret()));
-        threads.push(tokio::task::spawn_blocking(move || {
-            Vec::from_iter(seeds.into_iter().map(derive))
-        }));
+        threads.push(off_thread(move || Vec::from_iter(seeds.into_iter().map(derive))));
     }
-    let keys = try_join_all(threads).await.map_err(Failure::value)?;
-    let keys: HashMap<_, _> = keys.into_iter().flatten().collect();
+    let keys: HashMap<_, _> = join_all(threads).await.into_iter().flatten().collect();
     orders.iter().map(|(order, seed)| Ok((order.checked()?, keys[seed].clone()))).collect()
 }

@@ -46,3 +46,14 @@ async def test_accounts_are_opened_once_and_funded(folder: Folder) -> None:
         height = (await client.latest_block()).height
         balances = await client.balances([*numbers, 1_000_000], height)
     assert [each and each.balance for each in balances] == [*range(600), None]
+
+
+async def test_an_account_that_cannot_be_afforded_withholds_no_other_number(folder: Folder) -> None:
+    riders = [(SecretKey.generate().public, amount) for amount in (30, 10**15, 40)]
+    async with folder.client() as client:
+        key = folder.test_key(4723)
+        opened = await client.open_accounts("cards", ago(0), 4723, riders, key, timeout=15)
+        assert [each.account is not None for each in opened] == [True, False, True]
+        numbers = [each.account for each in opened if each.account]
+        balances = await client.balances(numbers, (await client.latest_block()).height)
+    assert [each and each.balance for each in balances] == [30, 40]

@@ -25,6 +25,7 @@ use super::{
 use crate::{
     Client, Intake, Outcomes, Policy, Tag, Update,
     limits::REQUEST_ROWS_MAX,
+    off_thread,
     pipeline::{Report, Timeout},
     submitter::Kind,
     updates,
@@ -328,9 +329,5 @@ async fn sign(spec: Arc<ChainSpec>, rows: Vec<Unsigned>) -> Vec<(Phase, (Tag, Si
     let is_single = rows.len() == 1;
     let sign = move |row: Unsigned| (row.phase, (row.tag, row.sign(&spec)));
     let sign_all = move || rows.into_iter().map(sign).collect();
-    if is_single {
-        return sign_all();
-    }
-    // It fails only if the runtime is shutting down.
-    tokio::task::spawn_blocking(sign_all).await.unwrap_or_default()
+    if is_single { sign_all() } else { off_thread(sign_all).await }
 }

@@ -9,7 +9,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::{Builder, Runtime},
 };
-use tollway_client::Client;
+use tollway_client::{Client, Outcome};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 
 use crate::{
@@ -83,4 +83,22 @@ fn processes_that_are_forked_from_one_client_draw_different_ids_and_keys() {
     from_child.read_exact(&mut childs_key).unwrap();
     assert_ne!(id, childs_id);
     assert_ne!(key, childs_key);
+}
+
+#[test]
+fn a_call_whose_runtime_is_dropped_still_gives_one_outcome_for_each_row() {
+    let (reader, doomed) = (Runtime::new().unwrap(), Runtime::new().unwrap());
+    let stage = reader.block_on(Stage::new(&[Honest; 4]));
+    stage.world().unfunded.insert(AccountId(3));
+    let transfers = vec![stage.payment(3, PLENTY), stage.payment(3, PLENTY)];
+    let updates = {
+        let _inside = doomed.enter();
+        stage.client().deliver_each(transfers, PLENTY)
+    };
+    drop(doomed);
+    let outcomes = reader.block_on(updates.outcomes());
+    assert!(
+        matches!(outcomes[..], [Outcome::Unknown { .. }, Outcome::Unknown { .. }]),
+        "{outcomes:?}"
+    );
 }
