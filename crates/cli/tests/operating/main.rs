@@ -19,6 +19,7 @@ mod init;
 mod last_resort;
 mod launch;
 mod leaders;
+mod long_transfers;
 mod misbehaviour;
 mod names;
 mod node;

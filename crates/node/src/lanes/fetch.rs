@@ -4,11 +4,14 @@ use std::{collections::VecDeque, future::ready, iter::Peekable, sync::Arc, time:
 
 use commonware_macros::select;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tollway_core::{lanes::BatchCopy, sync::fetch::limits::PIECES_A_WINDOW};
+use tollway_core::{
+    lanes::BatchCopy,
+    sync::fetch::limits::{PIECES_A_WINDOW, REQUESTS_A_PEER_MAX},
+};
 use tollway_protocol::{
     Batch, Block, CompactBlock, EngineFinalization, Entry, Finalization, Hash, Header, Height,
     LaneTip,
-    limits::{TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
+    limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
 };
 
 use super::{Lanes, Shared};
@@ -42,10 +45,12 @@ impl Urgency {
         }
     }
 
-    fn requests_at_once(self) -> usize {
+    fn requests_at_once(self, piece_bytes: usize) -> usize {
+        // A request leaves room for the heaviest transfers, so a long piece may take several.
+        let requests_a_piece = (piece_bytes * TRANSFER_WEIGHT_MAX).div_ceil(limits::FETCH_BYTES);
         match self {
-            Self::Recent => usize::MAX,
-            Self::CatchUp | Self::History => PIECES_A_WINDOW,
+            Self::Recent => REQUESTS_A_PEER_MAX,
+            Self::CatchUp | Self::History => PIECES_A_WINDOW * requests_a_piece,
         }
     }
 }
@@ -202,15 +207,15 @@ impl Fetcher {
             let mut missing = Vec::from_iter(missing).into_iter().peekable();
             // Each request is sized as it is made, so they grow with the window.
             let requests = std::iter::from_fn(|| {
-                let bytes_max = match urgency {
+                let piece_bytes = match urgency {
                     Urgency::Recent => limits::FETCH_BYTES,
                     Urgency::CatchUp | Urgency::History => peers.piece_bytes(),
                 };
-                next_request(&compact, &mut missing, bytes_max)
+                next_request(&compact.entries, &mut missing, piece_bytes)
             });
             let fetches = stream::iter(requests)
                 .map(|wanted| self.fetch_batches(&compact, wanted, urgency).map(|it| it.ok_or(())))
-                .buffer_unordered(urgency.requests_at_once());
+                .buffer_unordered(urgency.requests_at_once(peers.piece_bytes()));
             for (number, batch) in fetches.try_concat().await.ok()? {
                 batches[number as usize] = Some(batch);
             }
@@ -281,7 +286,7 @@ impl Fetcher {
             let digests = entries.iter().map(|entry| entry.batch);
             batches.filter(|batches| batches.iter().map(|batch| batch.digest()).eq(digests))
         };
-        let bytes = entries.iter().copied().map(batch_bytes_max).sum();
+        let bytes = entries.iter().copied().map(likely_bytes).sum();
         let (block, height) = (compact.header.hash(), compact.header.height);
         let request = Request::Batches { block, height, wanted: wanted.clone() };
         let batches = peers.fetch_sized(urgency, bytes, request, accept).await?;
@@ -294,26 +299,55 @@ fn compact_bytes(header: &Header) -> usize {
     size_of::<Header>() + entries * size_of::<Entry>() + lanes * size_of::<LaneTip>()
 }
 
-/// If its transfers each weigh 1. An entry does not say, and a message has room for the heaviest.
-fn batch_bytes_max(entry: &Entry) -> usize {
-    const { assert!(limits::FETCH_BYTES * TRANSFER_WEIGHT_MAX < limits::MESSAGE_BYTES_MAX) };
+/// Of its batch, if the transfers each weigh 1. An entry says only how many there are.
+fn likely_bytes(entry: &Entry) -> usize {
     usize::from(entry.length) * TRANSFER_BYTES_MAX
 }
 
-/// Takes the numbers of as many entries as have their batches in `bytes_max`, and at least one.
+/// A lane takes no batch that weighs more than a full one of plain transfers.
+fn bytes_max(entry: &Entry) -> usize {
+    (usize::from(entry.length) * TRANSFER_WEIGHT_MAX).min(BATCH_TRANSFERS_MAX) * TRANSFER_BYTES_MAX
+}
+
+/// Takes the numbers of as many entries as are likely to have their batches in `piece_bytes`, and at least
+/// one. They are sure to fit [`limits::FETCH_BYTES`], since a peer of 0.2.0 bans whoever asks for more.
 fn next_request(
-    compact: &CompactBlock,
+    entries: &[Entry],
     numbers: &mut Peekable<impl Iterator<Item = u32>>,
-    bytes_max: usize,
+    piece_bytes: usize,
 ) -> Option<Vec<u32>> {
-    let bytes_of = |&number: &u32| batch_bytes_max(&compact.entries[number as usize]);
-    let mut wanted = vec![numbers.next()?];
-    let mut bytes = bytes_of(&wanted[0]);
+    let (mut wanted, mut likely, mut most) = (Vec::new(), 0, 0);
     while wanted.len() < limits::FETCH_BATCHES_MAX
-        && let Some(number) = numbers.next_if(|number| bytes + bytes_of(number) <= bytes_max)
+        && let Some(&number) = numbers.peek()
     {
-        bytes += bytes_of(&number);
-        wanted.push(number);
+        likely += likely_bytes(&entries[number as usize]);
+        most += bytes_max(&entries[number as usize]);
+        if !wanted.is_empty() && (likely > piece_bytes || most > limits::FETCH_BYTES) {
+            break;
+        }
+        wanted.extend(numbers.next());
     }
-    Some(wanted)
+    (!wanted.is_empty()).then_some(wanted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn requests_cover_a_block_and_each_fits_an_answer_whatever_its_transfers_weigh() {
+        for weight in 1..=TRANSFER_WEIGHT_MAX {
+            for length in [1, 10, 100, BATCH_TRANSFERS_MAX / weight] {
+                let entry =
+                    Entry { lane: 0, batch: Hash::ZERO, length: length as u16, first_index: 0 };
+                let (entries, mut numbers) = (vec![entry; 2000], (0..2000).peekable());
+                let next = || next_request(&entries, &mut numbers, limits::FETCH_BYTES);
+                let requests = Vec::from_iter(std::iter::from_fn(next));
+                assert_eq!(requests.concat(), Vec::from_iter(0..2000));
+                let batches = requests.iter().map(Vec::len).max().unwrap();
+                let bytes = batches * length * weight * TRANSFER_BYTES_MAX;
+                assert!(bytes <= limits::FETCH_BYTES, "{length} transfers of weight {weight}");
+            }
+        }
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tollway_protocol::limits::TRANSFER_WEIGHT_MAX;
+
 /// A cut for a view further than this from ours is dropped.
 pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 
@@ -17,7 +19,11 @@ pub const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_millis(80);
 /// The pause after every peer was asked in vain.
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
 
-/// The most in one response.
+/// The batches in one response. A node of 0.2.0 asks for [`FETCH_BYTES`] as if each transfer weighed 1.
+pub const SERVED_BATCHES_BYTES_MAX: usize = FETCH_BYTES * TRANSFER_WEIGHT_MAX;
+const _: () = assert!(SERVED_BATCHES_BYTES_MAX < super::MESSAGE_BYTES_MAX);
+
+/// The most that one request asks for.
 pub const FETCH_BYTES: usize = 1 << 20;
 pub const FETCH_BATCHES_MAX: usize = 512;
 pub const FETCH_HEADERS_MAX: u16 = 128;
