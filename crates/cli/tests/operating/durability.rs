@@ -1,5 +1,7 @@
 //! What a command says that it wrote must outlive a power cut.
 
+mod progress;
+
 use std::{
     collections::BTreeSet,
     fs,

@@ -14,7 +14,7 @@ const TIME_BEHIND_MAX: Duration = Duration::from_secs(2);
 const CLOCK_BEHIND_MAX: Duration = Duration::from_secs(1);
 
 /// A disk hangs once one change has taken this long.
-const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
+pub const DISK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {

@@ -25,7 +25,7 @@ use tollway_protocol::{Block, ChainSpec, ChangeError, Hash, Header, Rules, Times
 pub use self::{
     change::judge_change,
     derive::{Body, Weights, derive},
-    hindrance::Hindrance,
+    hindrance::{DISK_WAIT_MAX, Hindrance},
     repeat::{judge_repeat, may_repeat_in},
 };
 use crate::{

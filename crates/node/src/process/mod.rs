@@ -172,13 +172,13 @@ setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, So
             Retention::log(setup.retention);
             let network = setup.spec.id();
             let node = crate::start(context.child("node"), host.clone(), link, setup).await;
+            host.spawn("progress", progress.clone().keep(node.clone(), last_vote.clone()));
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
-            let (voter, keep_progress) = (node.clone(), progress.keep(host.clone(), last_vote));
-            host.spawn("progress", async move {
+            let voter = node.clone();
+            host.spawn("lost_votes", async move {
                 voter.seat.until(|seat| seat.validator.is_some()).await;
-                voter.host.spawn("lost_votes", progress::report_loss(voter.clone()));
-                keep_progress.await;
+                progress::report_loss(voter).await;
             });
             if node.validator().is_some() {
                 host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
@@ -221,7 +221,7 @@ setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, So
         result
     });
     clients.shutdown_background();
-    result
+    result.and_then(|()| progress.finish(last_vote.get()))
 }
 
 /// Of what is read again, only `validators` and `followers` are used.
