@@ -22,6 +22,7 @@ impl Node {
         let load = lanes.read(|machine, now| machine.load(now));
         let ordered = ordered_height(&chain, &self.store);
         let condition = self.condition(&chain, ordered);
+        let proved = ordered.min(self.store.proved());
         let now = self.host.now();
         let describe = |(validator, peer): (ValidatorIndex, _)| {
             let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
@@ -51,9 +52,9 @@ impl Node {
             version: Some(crate::VERSION.to_owned()),
             protocol_version: Some(self.spec.version_at(ordered.next())),
             validator: seat.validator,
-            ordered_height: ordered,
-            executed_height: executed.unwrap_or_default(),
-            settled_height: settled.unwrap_or_default(),
+            ordered_height: proved,
+            executed_height: executed.unwrap_or_default().min(proved),
+            settled_height: settled.unwrap_or_default().min(proved),
             adopted_blocks: self.executor.adopted_blocks(),
             earliest_height: self.retention.earliest(),
             gaps: gaps.map(Into::into).collect(),

@@ -255,6 +255,10 @@ async fn replay(
     {
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
+        // A commit may be on disk before the change that its block records, as the proof of an earlier one.
+        if wanted.is_some() && !spec.agrees_with(block.compact()) {
+            break;
+        }
         ensure!(
             spec.agrees_with(block.compact()),
             "data/epochs lacks a change that block {height} has recorded. Try another node"

@@ -29,3 +29,10 @@ pub enum Change {
     },
     Fingerprinted(Table),
 }
+
+/// The highest block that these edits commit with a finalization of its own.
+pub fn highest_finalized(edits: &[Edit]) -> Height {
+    let is_finalized =
+        |edit: &&Edit| matches!(edit.change, Change::Committed { has_finalization: true, .. });
+    edits.iter().filter(is_finalized).map(|edit| edit.height).max().unwrap_or_default()
+}

@@ -12,7 +12,7 @@ use tracing::{info, warn};
 
 use super::{
     catalogues::Loaded,
-    edit::Edit,
+    edit::{Edit, highest_finalized},
     index::Seam,
     log::Log,
     name::SegmentName,
@@ -82,6 +82,7 @@ impl Log {
         for run in edits.iter().map(near).collect::<RangeInclusiveSet<u64>>() {
             holds.push(self.hold(Height(*run.start())..=Height(*run.end())).await);
         }
+        self.note_proved(highest_finalized(edits));
         let index = &mut self.state.lock().index;
         index.load(name, length, edits);
         let seams = index.seams(edits);
@@ -179,6 +180,7 @@ impl Log {
                         file = self.files.path(name),
                         "a file of the block log is readable again"
                     );
+                    self.note_proved(highest_finalized(&edits));
                     self.state.lock().index.load_late(name, length, edits);
                 }
                 Ok(Loaded::Empty | Loaded::Foreign) => {}

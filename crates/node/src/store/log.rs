@@ -5,12 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{Notify, Semaphore};
-use tollway_protocol::ChainSpec;
+use tollway_protocol::{ChainSpec, Height};
 use tracing::warn;
 
 use super::{files::Files, index::Paging, name::SegmentName, state::State};
 use crate::{
-    Host,
+    Host, Watch,
     disk::{self, DiskError, File},
     disk_waits::DiskWaits,
     limits::{
@@ -34,6 +34,8 @@ pub struct Log {
     pub found_damage: Notify,
     /// The writer's, which every block and commit has to wait for.
     pub waits: DiskWaits,
+    /// The highest block whose own finalization is durable.
+    pub proved: Watch<Height>,
     /// Held while a page of the index is opened, so that readers of old blocks open one at a time.
     pub opening: tokio::sync::Mutex<()>,
 }
@@ -62,6 +64,10 @@ impl Sizes {
 }
 
 impl Log {
+    pub(super) fn note_proved(&self, height: Height) {
+        self.proved.update(|proved| *proved = height.max(*proved));
+    }
+
     /// Running out of descriptors for a moment is no reason to give blocks up as damaged.
     pub(super) async fn file(&self, name: SegmentName) -> Option<Arc<dyn File>> {
         let is_kept = || self.state.lock().index.has_segment(name);

@@ -59,7 +59,7 @@ use self::{
 };
 pub use self::{find::Search, index::Hold};
 use crate::{
-    Host, Runtime,
+    Host, Runtime, Watch,
     disk::{self, Disk},
     disk_waits::DiskWaits,
     limits::{STORE_DESCENDANTS_MAX, STORE_JOBS_MAX, STORE_READS_MAX, STORE_STAGING_CREDIT_BYTES},
@@ -206,6 +206,7 @@ impl Store {
             found_unreadable: Notify::new(),
             found_damage: Notify::new(),
             waits: DiskWaits::new(host.clone()),
+            proved: Watch::default(),
             opening: tokio::sync::Mutex::default(),
         });
         let leftovers = log.load(names).await?;
@@ -311,6 +312,16 @@ impl Store {
         if outcome.await.is_err() {
             pending().await
         }
+    }
+
+    /// The highest block that the log could still prove after a power cut. No client may hear of a higher one.
+    pub fn proved(&self) -> Height {
+        self.log.proved.get()
+    }
+
+    /// Waits until [`Self::proved`] reaches the height.
+    pub async fn until_proved(&self, height: Height) {
+        self.log.proved.until(|&proved| proved >= height).await;
     }
 
     pub(crate) fn disk_waits(&self) -> DiskWaits {

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 use tollway_protocol::{Block, Hash, Height, encode};
 
 use super::{
-    edit::{Change, Edit},
+    edit::{Change, Edit, highest_finalized},
     fingerprints::Table,
     log::Log,
     name::SegmentName,
@@ -46,6 +46,8 @@ pub struct Writer {
     jobs: mpsc::Receiver<Job>,
     segment: Segment,
     synced_length: u32,
+    /// The highest block whose own finalization has been written.
+    finalized: Height,
     fresh: mpsc::Receiver<Segment>,
     full: mpsc::Sender<Segment>,
 }
@@ -78,7 +80,9 @@ impl Writer {
         let (to_writer, fresh) = mpsc::channel(1);
         let (full, from_writer) = mpsc::channel(1);
         spawn(&log.host, "store_segments", rotate(log.clone(), number, to_writer, from_writer));
-        let writer = Self { log: log.clone(), jobs, segment, synced_length: 0, fresh, full };
+        let (synced_length, finalized) = (0, Height::GENESIS);
+        let writer =
+            Self { log: log.clone(), jobs, segment, synced_length, finalized, fresh, full };
         spawn(&log.host, "store_writer", writer.run());
         Ok(())
     }
@@ -131,6 +135,7 @@ impl Writer {
             self.add(job, &mut group);
         }
         self.write(group.append).await?;
+        self.finalized = self.finalized.max(highest_finalized(&group.edits));
         for flushing in group.flushing {
             let _ = flushing.send(());
         }
@@ -220,6 +225,7 @@ impl Writer {
         if self.synced_length < self.segment.length {
             self.log.waits.during(self.segment.file.sync()).await?;
             self.synced_length = self.segment.length;
+            self.log.note_proved(self.finalized);
         }
         Ok(())
     }

@@ -19,7 +19,10 @@ use tollway_core::{
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{Amount, EngineFinalization, Finality, Header, Height};
 
-use super::{BlockSource, Committer, Finalizations, Snapshots, snapshots::Fetch, source::Missing};
+use super::{
+    BlockSource, Committer, Finalizations, Snapshots, publisher::Publisher, snapshots::Fetch,
+    source::Missing,
+};
 use crate::{Priority, Watch, limits, metrics::Metrics, p2p::Urgency, watch::or_never};
 
 const NO_STATE: &str = "accounts.balances is not the file that genesis was made from: waiting for a \
@@ -55,7 +58,8 @@ impl Syncer {
         if self.source.conflicts.choice().is_none_or(|choice| finalized.view() >= choice.view()) {
             host.timeout(limits::INFORMED_WAIT, join.until(Join::is_informed)).await;
         }
-        host.spawn("become_current", become_current(self.source.clone(), finalized.clone(), join));
+        let (source, publisher) = (self.source.clone(), self.committer.publisher.clone());
+        host.spawn("become_current", become_current(source, publisher, finalized.clone(), join));
         loop {
             let target = select! {
                 evidence = chain.find(|chain| chain.divergence().cloned()) => {
@@ -165,11 +169,20 @@ impl Syncer {
             .buffered(read_ahead)
             .ready_chunks(self.group_max(&ancestry));
         let (from, mut began) = (self.committer.height(), source.host.clock());
-        while let Some(group) = groups.next().await {
+        while let Some(mut group) = groups.next().await {
+            // A block's proof is synced with it. If that is a descendant's finalization, the descendant
+            // is saved first, or else the log would show a gap.
+            while source.chain.snapshot().is_current()
+                && group.len() < read_ahead
+                && let Some(&(index, Some(_))) = group.last()
+                && ancestry[index].1.is_none()
+                && let Some(more) = groups.next().await
+            {
+                group.extend(more);
+            }
             let mut is_too_slow = false;
-            let saved = group.iter().take_while(|(_, valid)| valid.is_some());
-            let saved = Vec::from_iter(saved.map(|&(index, _)| &ancestry[index]));
-            let is_synced = self.committer.sync_group(&saved).await;
+            let saved = group.iter().take_while(|(_, valid)| valid.is_some()).count();
+            let is_synced = self.committer.sync_group(&ancestry[..=group[0].0], saved).await;
             for (index, valid) in group {
                 let (valid, finalization) = (valid.ok_or(Missing)?, ancestry[index].1.clone());
                 let (chain, height) = (&source.chain, valid.block.height());
@@ -335,7 +348,12 @@ fn blocks_holding(ancestry: &Ancestry, transfers: usize, most: usize) -> usize {
 ///
 /// The target's age keeps a long replay from ending at a block that is no longer near the top. No vote or
 /// answer rests on it, since a current node can fall behind by any amount, and each has a check of its own.
-async fn become_current(source: BlockSource, finalized: Finalizations, join: Watch<Join>) {
+async fn become_current(
+    source: BlockSource,
+    publisher: Publisher,
+    finalized: Finalizations,
+    join: Watch<Join>,
+) {
     let BlockSource { host, peers, chain, .. } = source;
     chain.apply(Event::Progress("asking peers where the chain is".into())).await;
     join.until(Join::is_informed).await;
@@ -346,7 +364,7 @@ async fn become_current(source: BlockSource, finalized: Finalizations, join: Wat
         select! {
             _ = host.sleep(age) => {},
             _ = chain.until(|chain| chain.has_reached(view)) => {
-                chain.apply(Event::CaughtUp(view)).await;
+                publisher.make_current(view).await;
                 tracing::info!(view, "caught up");
             },
         }

@@ -5,18 +5,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
-use tollway_core::chain::{Event, ValidBlock};
+use tollway_core::chain::{Event, ValidBlock, ancestry::finality};
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height, Timestamp};
 
-use super::BlockSource;
+use super::{BlockSource, publisher::Publisher};
 use crate::{disk_waits::DiskWaits, epochs::Epochs};
 
 pub struct Committer {
     source: BlockSource,
     epochs: Epochs,
     live_ids: Arc<LiveIds>,
-    disk_waits: DiskWaits,
+    pub(super) publisher: Publisher,
     /// The operator's word that nobody has earlier blocks.
     first_height: Height,
     /// The highest block whose ids are in the live ids. They outlast any state.
@@ -34,10 +34,10 @@ impl Committer {
         first_height: Height,
     ) -> Self {
         Self {
+            publisher: Publisher::new(source.clone(), disk_waits),
             source,
             epochs,
             live_ids,
-            disk_waits,
             first_height,
             ids_height: Height::GENESIS,
             start: None,
@@ -79,16 +79,22 @@ impl Committer {
         }
     }
 
-    /// Makes the commits of several saved blocks, the lowest first, durable together. False for a
-    /// single one, which is left to [`Self::commit`].
-    pub async fn sync_group(&self, group: &[&(Header, Option<Finalization>)]) -> bool {
-        let [_, .., (last, _)] = group else { return false };
-        let BlockSource { store, conflicts, .. } = &self.source;
-        for (header, own) in group {
+    /// Makes the commits of the ancestry's `count` lowest blocks, which are saved, durable together. False
+    /// if that is left to [`Self::commit`]: for a single one, and while the node is recovering.
+    pub async fn sync_group(
+        &self,
+        ancestry: &[(Header, Option<Finalization>)],
+        count: usize,
+    ) -> bool {
+        let BlockSource { store, chain, .. } = &self.source;
+        if count < 2 || !chain.snapshot().is_current() {
+            return false;
+        }
+        let highest = ancestry.len() - count;
+        for (header, own) in ancestry[highest..].iter().rev() {
             store.commit(header, own.clone()).await;
         }
-        self.disk_waits.during(conflicts.lineage.sync_commit(last)).await;
-        true
+        self.publisher.sync_if_current(&finality(&ancestry[..=highest])).await
     }
 
     /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
@@ -99,7 +105,7 @@ impl Committer {
         own: Option<Finalization>,
         is_synced: bool,
     ) {
-        let BlockSource { host, store, chain, conflicts, .. } = &self.source;
+        let BlockSource { host, store, chain, .. } = &self.source;
         let Header { height, time, .. } = *valid.block.header();
         let lifetime = self.source.spec.longest_lifetime();
         if height > self.ids_height.next() {
@@ -117,14 +123,11 @@ impl Committer {
         let record = async {
             self.epochs.learn(valid.block.compact(), &finality).await;
             store.commit(valid.block.header(), own).await;
-            // Clients get certificates next. A node that is catching up copies what others have synced.
-            if !is_synced && chain.snapshot().is_current() {
-                self.disk_waits.during(conflicts.lineage.sync_commit(valid.block.header())).await;
-            }
+            is_synced || self.publisher.sync_if_current(&finality).await
         };
-        join(add_ids, record).await;
+        let ((), is_synced) = join(add_ids, record).await;
         if self.start.is_some() || height > self.height() {
-            chain.apply(Event::Finalized(valid.clone(), finality.clone())).await;
+            self.publisher.publish(valid.clone(), finality.clone(), is_synced).await;
         }
         if let Some(state) = self.start.take_if(|state| state.height() == height) {
             // Only now is the block's epoch sure to be known.

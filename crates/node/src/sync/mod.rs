@@ -12,6 +12,7 @@ mod freshness;
 mod join;
 mod lineage;
 mod proofs;
+mod publisher;
 mod retention;
 mod serve;
 mod snapshots;

@@ -1,5 +1,7 @@
 //! What a node's disk says after a power cut: its blocks and headers, which `export-state` goes by, and its votes.
 
+mod answers;
+
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Runner, deterministic};
