@@ -20,18 +20,18 @@ use tollway_protocol::{
 
 use super::{Connection, pay::because};
 use crate::{
-    csv_file::{self, Column, CsvFile},
+    csv_file::{self, Column, Content, CsvFile},
     exit::Exit,
     output::{Output, progress},
 };
 
 const COLUMNS: [Column; 6] = [
-    Column { names: &["order", "order_id"], is_required: true },
-    Column { names: &["placed_at"], is_required: true },
-    Column { names: &["from"], is_required: true },
-    Column { names: &["to"], is_required: true },
-    Column { names: &["amount"], is_required: true },
-    Column { names: &["reference"], is_required: false },
+    Column { names: &["order", "order_id"], content: Content::Text, is_required: true },
+    Column { names: &["placed_at"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["from"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["to"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["amount"], content: Content::Money, is_required: true },
+    Column { names: &["reference"], content: Content::Text, is_required: false },
 ];
 
 #[derive(Serialize)]
@@ -111,8 +111,8 @@ pub async fn pay(
     let report = Report::new(names, &outcomes, &opened);
     output.print_done(&report)?;
     let lacks_number = outcomes.iter().zip(&opened).any(|(outcome, opened)| {
-        let payee = outcome.payment().map(|payment| &payment.signed.transfer.to);
-        matches!(payee, Some(Payee::New(_))) && opened.is_none()
+        outcome.payment().is_some_and(|payment| payment.signed.transfer.opens_account())
+            && opened.is_none()
     });
     let worst = report.counts.keys().last().copied().unwrap_or(Status::Paid);
     if lacks_number || worst == Status::Unknown {
@@ -139,7 +139,7 @@ fn read(file: impl std::io::Read) -> Result<(Names, Vec<Order>)> {
     let (mut names, mut orders, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
     CsvFile::new(file, &COLUMNS)?.for_each(|[name, placed_at, from, to, amount, reference]| {
         ensure!(reference.is_empty(), "an order has no reference: rename or remove that column");
-        let name: String = name.parse("text in UTF-8")?;
+        let name = name.id()?;
         let To(to) = to.parse("an account's number, or a public key to open one for")?;
         let (placed_at, from) = (Timestamp(placed_at.number()?), AccountId(from.number()?));
         let order = Order::new(&name, placed_at, from, to, Amount(amount.number()?))?;
@@ -261,8 +261,46 @@ mod tests {
     #[test]
     fn a_file_saved_another_way_has_the_same_orders() {
         let saved =
-            "Monday\r\nAmount;To;From;Placed at;Order ID\r\n;;;;\r\n5;2;1;1800000000000; a\r\n";
+            "Monday\r\nAmount;To;From;Placed at;Order ID\r\n;;;;\r\n5; 2;1;1800000000000;a\r\n";
         assert_eq!(read(saved.as_bytes()).unwrap().1, orders(ROW).unwrap());
+    }
+
+    #[test]
+    fn an_id_is_taken_as_written_or_refused() {
+        let with_id = |id: &str| orders(&ROW.replacen('a', id, 1));
+        for id in ["a b", "007", "12e45678", "4E-12", "2027010906450001", "1.5", "e+", "café"] {
+            let (time, to) = (Timestamp(1_800_000_000_000), Payee::Account(AccountId(2)));
+            let order = Order::new(id, time, AccountId(1), to, Amount(5)).unwrap();
+            assert_eq!(with_id(id).unwrap(), [order]);
+        }
+        let padded = ["a ", " a", "\"A17  \"", "a\t", "a\u{a0}", "\u{feff}a"];
+        let shortened = ["2.02701E+15", "\"2,02701E+15\"", "1E+15", "2.027e+15", "2.027E15"];
+        for (ids, cause) in [(&padded[..], "space around it"), (&shortened[..], "spreadsheet")] {
+            for id in ids {
+                let message = format!("{:#}", with_id(id).unwrap_err());
+                assert!(message.starts_with("line 2") && message.contains(cause), "{message}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
+        let key = SecretKey::from_seed([1; 32]).public();
+        for (columns, row) in [
+            ("order,from,amount,to", "a,1,AMOUNT,2".to_owned()),
+            ("order,from,amount,to", format!("a,1,AMOUNT,{key}")),
+            ("order,amount,from,to", "a,AMOUNT,1,2".into()),
+            ("order,from,to,amount", "a,1,2,AMOUNT".into()),
+            ("from,to,amount,order", "1,2,AMOUNT,a".into()),
+        ] {
+            let file = format!("placed_at,{columns},note\n1800000000000,{row}\n");
+            let with_amount = |amount| read(file.replace("AMOUNT", amount).as_bytes());
+            with_amount("1020").unwrap();
+            for amount in ["1,020", "12,50", "12,5"] {
+                let message = format!("{:#}", with_amount(amount).unwrap_err());
+                assert!(message.contains("line 2: `amount` may be"), "{file}: {message}");
+            }
+        }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use tollway_protocol::{
     AccountId, Amount, Genesis, Hash, PublicKey, StateSummary, limits::ACCOUNTS_MAX,
 };
 
-use crate::csv_file::{self, Column, CsvFile};
+use crate::csv_file::{self, Column, Content, CsvFile};
 
 /// Tells an export from any other list, even when it is parted from its proof.
 pub const EXPORTED_BALANCE: &str = "exported_balance";
@@ -29,9 +29,9 @@ const NUMBER_NAMES: &[&str] = &[
 ];
 
 const COLUMNS: [Column; 3] = [
-    Column { names: NUMBER_NAMES, is_required: false },
-    Column { names: &["key", "public_key"], is_required: true },
-    Column { names: &["balance", EXPORTED_BALANCE], is_required: true },
+    Column { names: NUMBER_NAMES, content: Content::NumberOrKey, is_required: false },
+    Column { names: &["key", "public_key"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["balance", EXPORTED_BALANCE], content: Content::Money, is_required: true },
 ];
 
 pub struct Accounts {

@@ -5,12 +5,12 @@ use std::io::Read;
 use anyhow::{Context, Result, ensure};
 use tollway_protocol::{Amount, limits::ACCOUNTS_MAX};
 
-use crate::csv_file::{Column, CsvFile};
+use crate::csv_file::{Column, Content, CsvFile};
 
 const COLUMNS: [Column; 3] = [
-    Column { names: &["first_account"], is_required: true },
-    Column { names: &["count"], is_required: true },
-    Column { names: &["balance"], is_required: true },
+    Column { names: &["first_account"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["count"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["balance"], content: Content::Money, is_required: true },
 ];
 
 /// The first row covers every account, and later rows override it.

@@ -1,0 +1,276 @@
+//! Reading a CSV file as a person or a spreadsheet saved it.
+//!
+//! Columns are found by name, in any order and case. Title rows, empty rows and other columns are
+//! passed over. Whatever could mean two things is refused, with its line.
+
+mod cell;
+mod rows;
+mod shifts;
+
+use std::{
+    fs::File,
+    io::{Cursor, Read},
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::ByteRecord;
+
+use self::{
+    cell::{Cell, is_blank, shown},
+    rows::{End, Rows, is_line_end},
+    shifts::Shifts,
+};
+use crate::output::progress;
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+
+/// The header must be within so many bytes of the start.
+const HEAD_BYTES_MAX: u64 = 1 << 16;
+
+pub struct Column {
+    /// What the header may call it. Messages use the first.
+    pub names: &'static [&'static str],
+    pub content: Content,
+    pub is_required: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Content {
+    /// What people write with a comma in it. A file has one such column.
+    Money,
+    NumberOrKey,
+    Text,
+}
+
+/// The rows below the header. `N` columns of them are read.
+pub struct CsvFile<'a, const N: usize> {
+    rows: Rows<Box<dyn Read + 'a>>,
+    separator: u8,
+    header: Header<N>,
+}
+
+struct Header<const N: usize> {
+    /// Of each column that is present.
+    places: [Option<Place>; N],
+    /// Those of the cells up to the last that has one, [`simplified`].
+    names: Vec<String>,
+    cells: usize,
+    rows_above: usize,
+}
+
+/// Where a column is in a row, and the name that it was found under.
+#[derive(Clone, Copy)]
+struct Place {
+    index: usize,
+    name: &'static str,
+    content: Content,
+}
+
+/// What `read` makes of the file at `path`. Any error names the file.
+pub fn read<T>(path: &Path, read: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<T> {
+    let open_and_read = || {
+        let file = File::open(path)?;
+        let bar = progress("reading", file.metadata()?.len());
+        read(&mut bar.wrap_read(file))
+    };
+    open_and_read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+impl<'a, const N: usize> CsvFile<'a, N> {
+    pub fn new(mut input: impl Read + 'a, columns: &[Column; N]) -> Result<Self> {
+        let mut head = Vec::new();
+        input.by_ref().take(HEAD_BYTES_MAX).read_to_end(&mut head)?;
+        let (separator, header) = Header::find(&head, columns)?;
+        let whole: Box<dyn Read> = Box::new(Cursor::new(head).chain(input));
+        let mut file = Self { rows: Rows::new(whole, separator), separator, header };
+        for _ in 0..file.header.rows_above {
+            file.rows.advance()?;
+            let line = file.rows.line;
+            ensure!(!file.looks_like_data(columns), "line {line}: move it below the header");
+        }
+        file.rows.advance()?;
+        file.check_quotes().with_context(|| format!("line {}", file.rows.line))?;
+        Ok(file)
+    }
+
+    /// Which of its names the header has for each column, if it has the column.
+    pub fn names(&self) -> [Option<&'static str>; N] {
+        self.header.places.map(|place| place.map(|place| place.name))
+    }
+
+    /// Gives `take` each row's cells, in the order of the columns. Those of an absent one are empty.
+    ///
+    /// Act on none before this returns: a later row can put an earlier one in doubt.
+    pub fn for_each(self, mut take: impl FnMut([Cell<'_>; N]) -> Result<()>) -> Result<()> {
+        self.for_each_with_others(|cells, _| take(cells))
+    }
+
+    /// Gives it the cells that are in none of the columns too, each with its place in the row from 0.
+    pub fn for_each_with_others(
+        mut self,
+        mut take: impl FnMut([Cell<'_>; N], &mut dyn Iterator<Item = (usize, &[u8])>) -> Result<()>,
+    ) -> Result<()> {
+        let read = Vec::from_iter(self.header.places.into_iter().flatten());
+        let (mut shifts, mut has_rows) = (Shifts::new(&read, &self.header.names), false);
+        while self.rows.advance()? {
+            let mut take_row = || {
+                self.check_quotes()?;
+                if self.rows.cells.iter().all(is_blank) {
+                    return Ok(());
+                }
+                has_rows = true;
+                self.check_shape()?;
+                if let Some(shifts) = &mut shifts {
+                    shifts.check_row(&self.rows)?;
+                }
+                let is_read = |index| read.iter().any(|place| place.index == index);
+                let cells = self.rows.cells.iter().map(<[u8]>::trim_ascii).enumerate();
+                take(self.cells(), &mut cells.filter(|&(index, _)| !is_read(index)))
+            };
+            take_row().with_context(|| format!("line {}", self.rows.line))?;
+        }
+        ensure!(has_rows, "there are no rows below the header");
+        shifts.map_or(Ok(()), Shifts::check_file)
+    }
+
+    fn cells(&self) -> [Cell<'_>; N] {
+        self.header.places.map(|place| Cell {
+            column: place.map_or("", |place| place.name),
+            bytes: place.and_then(|place| self.rows.cells.get(place.index)).unwrap_or_default(),
+        })
+    }
+
+    /// A stray quote would swallow rows.
+    fn check_quotes(&self) -> Result<()> {
+        let places = self.header.places.iter().flatten();
+        let has_rows = |cell: &[u8]| {
+            let Some(end) = cell.iter().position(|&byte| is_line_end(byte)) else { return false };
+            let first_values = cell[..end].split(|&byte| byte == self.separator).count();
+            cell[end..].contains(&self.separator)
+                || places.clone().all(|place| place.index < first_values)
+        };
+        ensure!(
+            !self.rows.cells.iter().any(has_rows),
+            "a quoted value runs on into lines that may be rows. Close its quote on this line"
+        );
+        ensure!(
+            self.rows.end() != End::OpenQuote,
+            "a quote is never closed, so the file may have been cut short"
+        );
+        let is_whole = |cell: &[u8]| {
+            !cell.iter().any(|&byte| byte == self.separator || is_line_end(byte))
+                || self.rows.has_in_quotes(cell)
+                || self.rows.has_in_quotes(cell.trim_ascii_end())
+        };
+        ensure!(
+            self.rows.cells.iter().all(is_whole),
+            "a quote is not closed at the end of its value, and takes in the next"
+        );
+        Ok(())
+    }
+
+    /// A stray separator would cut a number short, and so would the end of a file that is not whole.
+    fn check_shape(&self) -> Result<()> {
+        let (cells, named) = (&self.rows.cells, self.header.names.len());
+        // The rest of a number that was cut could pass for a column that is not read.
+        let has_unread = self.header.places.iter().flatten().count() < named;
+        let is_too_long = (has_unread && cells.len() > self.header.cells)
+            || !cells.iter().skip(named).all(is_blank);
+        ensure!(
+            !is_too_long,
+            "it has more values than the header has names. Write numbers without separators, and \
+             put quotes around text that has a {:?}",
+            char::from(self.separator)
+        );
+        ensure!(
+            cells.len() >= named || self.rows.end() == End::Line,
+            "it stops before the last column, so the file may have been cut short. If it is whole, \
+             add a line break"
+        );
+        for Cell { column, bytes } in self.cells() {
+            // After a space, quotes would be read as part of the value.
+            let is_late = !bytes.starts_with(b"\"") && bytes.trim_ascii().starts_with(b"\"");
+            ensure!(!is_late, "remove the space before the quote in `{column}`");
+        }
+        Ok(())
+    }
+
+    /// Sorting a sheet can put rows above its header.
+    fn looks_like_data(&self, columns: &[Column; N]) -> bool {
+        let cells = columns.iter().zip(self.cells()).filter(|(column, _)| column.is_required);
+        let cells = Vec::from_iter(cells.map(|(_, cell)| cell));
+        cells.iter().all(|cell| !cell.is_empty())
+            && cells.iter().any(|cell| cell.number::<u64>().is_ok())
+    }
+}
+
+impl<const N: usize> Header<N> {
+    /// The first row that names every required column, under whichever separator gives one.
+    fn find(head: &[u8], columns: &[Column; N]) -> Result<(u8, Self)> {
+        let mut open_quote = None;
+        for separator in SEPARATORS {
+            let (mut rows, mut rows_above) = (Rows::new(head, separator), 0);
+            while rows.advance()? {
+                if let Some(header) = Self::of(&rows.cells, rows_above, columns)? {
+                    return Ok((separator, header));
+                }
+                if rows.end() == End::OpenQuote && rows_above == 0 {
+                    open_quote = Some(rows.line);
+                }
+                rows_above += 1;
+            }
+        }
+        if let Some(line) = open_quote {
+            bail!("line {line}: a quote is never closed");
+        }
+        let required = columns.iter().filter(|column| column.is_required);
+        let names = Vec::from_iter(required.map(|column| column.names[0])).join(",");
+        let Some(first) = head.split(|&byte| is_line_end(byte)).find(|line| !is_blank(line)) else {
+            bail!("it is empty. It needs the header `{names}`, and rows below that")
+        };
+        bail!(
+            "it has no header that names the columns `{names}`, or is not CSV in UTF-8. It begins {:?}",
+            shown(first.trim_ascii())
+        )
+    }
+
+    fn of(record: &ByteRecord, rows_above: usize, columns: &[Column; N]) -> Result<Option<Self>> {
+        let mut names = Vec::from_iter(record.iter().map(simplified));
+        let found = columns.each_ref().map(|column| {
+            let named = |(index, cell): (usize, &String)| {
+                let name = column.names.iter().find(|name| simplified(name.as_bytes()) == *cell)?;
+                Some(Place { index, name, content: column.content })
+            };
+            Vec::from_iter(names.iter().enumerate().filter_map(named))
+        });
+        if columns.iter().zip(&found).any(|(column, found)| column.is_required && found.is_empty())
+        {
+            return Ok(None);
+        }
+        for (column, found) in columns.iter().zip(&found) {
+            if let [one, other, ..] = found[..] {
+                let (one, other, name) = (one.index + 1, other.index + 1, column.names[0]);
+                bail!("columns {one} and {other} could both be the `{name}`: rename one");
+            }
+        }
+        let unnamed = record.iter().rev().take_while(|cell| is_blank(cell)).count();
+        names.truncate(record.len() - unnamed);
+        Ok(Some(Self {
+            places: found.map(|found| found.first().copied()),
+            names,
+            cells: record.len(),
+            rows_above,
+        }))
+    }
+}
+
+/// Its letters and digits, in lower case.
+fn simplified(name: &[u8]) -> String {
+    let name = String::from_utf8_lossy(name).to_lowercase();
+    // Text in UTF-16 has a zero beside each letter, and must not pass for a header.
+    name.chars().filter(|&letter| letter.is_alphanumeric() || letter == '\0').collect()
+}
+
+#[cfg(test)]
+mod tests;

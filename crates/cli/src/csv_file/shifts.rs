@@ -1,0 +1,124 @@
+//! Values that may have slipped into the next column, in rows of a length that does not show it.
+//!
+//! A row may leave out the columns after the last that is read. Under `amount,to,note`, the row
+//! `1,020,2` can therefore be 1 to account 20, or 1020 to account 2. Only the first of those columns,
+//! the *spare* one, can tell.
+
+use anyhow::{Error, Result, anyhow, bail};
+
+use super::{
+    Content, Place,
+    cell::{is_blank, is_number, shown},
+    rows::Rows,
+};
+
+/// Columns of these names are for words, so a number in one is no sign that it belongs there.
+const NAMES_OF_NOTES: [&str; 5] = ["note", "comment", "memo", "remark", "description"];
+
+const KEY_DIGITS: usize = 64;
+
+pub struct Shifts {
+    money: Place,
+    after_money: Vec<Place>,
+    spare: usize,
+    is_for_notes: bool,
+    has_words: bool,
+    /// Whether a row fills the spare column, and has no two digits after its money.
+    has_own_values: bool,
+    first_line_without: Option<u64>,
+    first_line_with_number: Option<u64>,
+    first_decimals: Option<Error>,
+}
+
+impl Shifts {
+    /// `None` if there is no spare column. A shift then makes a row too long or too short.
+    pub fn new(read: &[Place], names: &[String]) -> Option<Self> {
+        let money = *read.iter().find(|place| place.content == Content::Money)?;
+        let spare = read.iter().map(|place| place.index).max()? + 1;
+        Some(Self {
+            money,
+            after_money: read.iter().filter(|place| place.index > money.index).copied().collect(),
+            spare,
+            is_for_notes: NAMES_OF_NOTES.contains(&names.get(spare)?.trim_end_matches('s')),
+            has_words: false,
+            has_own_values: false,
+            first_line_without: None,
+            first_line_with_number: None,
+            first_decimals: None,
+        })
+    }
+
+    pub fn check_row(&mut self, row: &Rows<impl std::io::Read>) -> Result<()> {
+        let Some(spare) = row.cells.get(self.spare) else {
+            self.first_line_without.get_or_insert(row.line);
+            return Ok(());
+        };
+        if is_blank(spare) {
+            return Ok(());
+        }
+        if is_number(spare) {
+            self.first_line_with_number.get_or_insert(row.line);
+        }
+        let (start, end) = (&row.cells[self.money.index], &row.cells[self.money.index + 1]);
+        let (start, end) = (start.trim_ascii(), end.trim_ascii());
+        let could_take_next = |&Place { index, content, .. }: &Place| {
+            let next = row.cells[index + 1].trim_ascii();
+            let is_account = is_number(next) || next.len() == KEY_DIGITS;
+            content == Content::Text || (is_number(&row.cells[index]) && is_account)
+        };
+        if !is_number(start) || !self.after_money.iter().all(could_take_next) {
+            self.has_words = true;
+            return Ok(());
+        }
+        // Not with another separator, nor with a quote or a space between them.
+        let are_joined = || row.has(&[start, end].join(&b','));
+        if is_thousands(start, end) && are_joined() {
+            return Err(self.doubt(start, end));
+        }
+        let is_short = end.len() == 2 || (end.len() == 1 && self.is_for_notes);
+        let is_decimals = is_short && is_number(end) && are_joined();
+        if is_decimals && self.first_decimals.is_none() {
+            let doubt = self.doubt(start, end);
+            self.first_decimals = Some(doubt.context(format!("line {}", row.line)));
+        }
+        self.has_words |= !is_number(end);
+        self.has_own_values |= !is_decimals;
+        Ok(())
+    }
+
+    /// What takes every row to judge. A column of zones or counts is not taken for decimals.
+    pub fn check_file(self) -> Result<()> {
+        if let Some(doubt) = self.first_decimals
+            && (self.is_for_notes || self.has_words || !self.has_own_values)
+        {
+            return Err(doubt);
+        }
+        if let (Some(short), Some(long)) = (self.first_line_without, self.first_line_with_number) {
+            bail!(
+                "line {short} has no column {}, and line {long} has a number there, so one of them \
+                 may have its values in the wrong columns. Write numbers without separators, and \
+                 give every row all the columns",
+                self.spare + 1
+            );
+        }
+        Ok(())
+    }
+
+    fn doubt(&self, start: &[u8], end: &[u8]) -> Error {
+        let (column, start, end) = (self.money.name, shown(start), shown(end));
+        anyhow!(
+            "`{column}` may be {start} or {start},{end}. Write numbers in minor units, without \
+             separators. If {end} is the next column's, put quotes around {start}, or make \
+             `{column}` the last column"
+        )
+    }
+}
+
+/// Such as 1,020 or 1,020.50.
+fn is_thousands(start: &[u8], end: &[u8]) -> bool {
+    let mut parts = end.splitn(2, |&byte| byte == b'.');
+    matches!(start, [b'1'..=b'9', ..])
+        && start.len() <= 3
+        && parts.next().is_some_and(|group| group.len() == 3 && is_number(group))
+        && parts.all(is_number)
+}
