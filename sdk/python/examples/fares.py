@@ -71,8 +71,14 @@ COLUMNS = ("tap", "rider", "amount")
 #: The header must be among so many first lines.
 HEAD_LINES = 100
 
-#: What a spreadsheet calls a row of sums.
-TOTAL = re.compile(r"((grand |sub-? ?)?totals?|sum)( .*)?", re.IGNORECASE)
+#: What a spreadsheet calls a row of sums, alone or beside the name of what it sums.
+TOTAL = re.compile(r"(.*\s)?((sub-?)?totals?|sum):?(\s.*)?", re.IGNORECASE)
+
+#: How a spreadsheet shortens a long number. Without a point or a plus it may be hexadecimal.
+EXPONENT = re.compile(r"[0-9]+([.,][0-9]*e[+-]?|e\+)[0-9]+", re.IGNORECASE)
+
+#: A spreadsheet keeps so many digits of a number, and writes zeros for the rest.
+SHEET_DIGITS = 15
 
 
 @dataclass(frozen=True)
@@ -109,6 +115,8 @@ def parse(line: bytes, header: Header) -> tuple[str, int, int]:
         raise ValueError("it is a row of totals")
     if not tap.strip():
         raise ValueError("`tap` is empty")
+    if EXPONENT.fullmatch(tap.strip()):
+        raise ValueError(f"`tap` is {tap!r}, which a spreadsheet has shortened. Keep it as text")
     return tap, number("rider", rider, range(2**32)), number("amount", amount, range(1, 2**63))
 
 
@@ -150,6 +158,35 @@ def quoted_lines(lines: list[bytes], separator: str) -> range:
     return range(opening[0], max(ends + odd))
 
 
+@dataclass
+class Sums:
+    """Of some rows of fares, to know their total in any language."""
+
+    count: int = 0
+    riders: int = 0
+    amounts: int = 0
+
+    def add(self, rider: int, amount: int) -> None:
+        self.count += 1
+        self.riders += rider
+        self.amounts += amount
+
+    def are(self, rider: int, amount: int) -> bool:
+        return self.count > 1 and amount == self.amounts and rider in (self.riders, self.count)
+
+
+def respelt_taps(database: sqlite3.Connection) -> dict[tuple[str, int, int], str]:
+    """Each stored tap, by the fare that a spreadsheet makes of it if it takes it for a number."""
+    query = "SELECT tap, rider, amount FROM fares WHERE tap NOT GLOB '*[^0-9]*'"
+    fares, respelt = set(database.execute(query)), {}
+    for tap, rider, amount in fares:
+        digits = tap.lstrip("0")
+        for spelling in digits, digits[:SHEET_DIGITS].ljust(len(digits), "0"):
+            if (spelling, rider, amount) not in fares:
+                respelt[spelling, rider, amount] = tap
+    return respelt
+
+
 def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
     """Yields what is wrong with each line that is left out. A stored tap is charged for good."""
     try:
@@ -165,7 +202,8 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
         yield f"{taps} {cause}: it must be {form}, and the columns {','.join(COLUMNS)}"
         return
     quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
-    count = riders = amounts = 0
+    # A group is the rows since the last that was no fare, and a subtotal may follow it.
+    whole, group, respelt = Sums(), Sums(), respelt_taps(database)
     with database:
         for index, line in enumerate(lines):
             if index == header.index or not line.strip(padding):
@@ -174,20 +212,25 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
                 if index in quoted:
                     raise ValueError("it may be part of a quoted field")
                 tap, rider, amount = parse(line, header)
+                if whole.are(rider, amount) or group.are(rider, amount):
+                    raise ValueError("it adds up the rows above it. If it is a fare, move it")
             except (ValueError, csv.Error) as error:
                 if index > header.index:
                     yield f"line {index + 1} is not charged: {error}"
+                group = Sums()
                 continue
             if index < header.index:
-                fault = "it is above the header"
-            elif count > 1 and amount == amounts and rider in (riders, count):
-                fault = "it adds up the rows above it. If it is a fare, move it"
+                yield f"line {index + 1} is not charged: it is above the header"
+                continue
+            whole.add(rider, amount)
+            group.add(rider, amount)
+            if stored := respelt.get((tap.strip(), rider, amount)):
+                fault = f"it is tap {stored}, as a spreadsheet writes that. Keep `tap` as text"
             else:
                 fault = store(database, tap, rider, amount)
-                count, riders, amounts = count + 1, riders + rider, amounts + amount
             if fault:
                 yield f"line {index + 1} is not charged: {fault}"
-    if not count:
+    if not whole.count:
         print(f"{taps} has no taps", file=sys.stderr)
 
 
