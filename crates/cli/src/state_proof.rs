@@ -19,15 +19,16 @@ pub const ACCOUNTS_FILE: &str = "accounts.csv";
 /// What `genesis` and `join` need of the file, whichever version of the protocol wrote it.
 #[derive(Deserialize)]
 pub struct Coverage {
-    state: StateHeight,
+    state: StateSize,
     /// Older programs did not say.
     leaves_out_transfers: Option<bool>,
     pub rules: Option<Rules>,
 }
 
 #[derive(Deserialize)]
-struct StateHeight {
+struct StateSize {
     height: Height,
+    accounts: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,10 +82,30 @@ pub struct Proved {
 }
 
 impl Coverage {
-    /// That of the proof in the same folder as `accounts`, if there is one.
-    pub fn beside(accounts: &Path) -> Result<Option<Self>> {
-        let path = accounts.with_file_name(PROOF_FILE);
-        if path.try_exists()? { read_json(&path).map(Some) } else { Ok(None) }
+    /// That of the proof in the same folder as `file`, if there is one. It must be of the `accounts` in
+    /// that file, as far as can be told without the old genesis.
+    pub fn beside(file: &Path, accounts: &Accounts) -> Result<Option<Self>> {
+        let path = file.with_file_name(PROOF_FILE);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let coverage: Self = read_json(&path)?;
+        let (file, listed, exported) =
+            (file.display(), accounts.balances.len(), coverage.state.accounts);
+        let advice = "Use the file as `export-state` wrote it";
+        ensure!(
+            listed == exported,
+            "{file} has {listed} accounts, and the {PROOF_FILE} beside it is of {exported}. {advice}"
+        );
+        // Programs that recorded no rules may have hashed balances in another way.
+        if coverage.rules.is_some() {
+            let (_, state) = accounts.as_genesis();
+            ensure!(
+                state.balances_root == read_json::<Proof>(&path)?.proved_profiles().0,
+                "{file} has other balances than the {PROOF_FILE} beside it. {advice}"
+            );
+        }
+        Ok(Some(coverage))
     }
 
     pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
@@ -130,9 +151,10 @@ impl Proof {
         })
     }
 
-    /// Which blocks of which chain the export takes in.
+    /// Which blocks of which chain the export takes in. It adds the file's epochs to `spec`.
     pub fn included(&self, spec: &ChainSpec) -> Result<Included> {
         ensure!(self.network == spec.id(), "it is of another network");
+        self.epochs.iter().try_for_each(|Hex(boundary)| spec.extend(boundary.clone()))?;
         let mut anchor = Some(spec.genesis_header()).filter(|_| self.state == spec.genesis().state);
         if let Some(Hex(carrier)) = &self.carrier {
             ensure!(carrier.verify(spec)?.carried == self.state, "its carrier has another state");
@@ -145,8 +167,16 @@ impl Proof {
         Ok(Included { anchor: anchor.context("it proves no block")?, last: self.state.height })
     }
 
+    /// With the root of the balances alone.
+    fn proved_profiles(&self) -> (Hash, Option<ProvedProfiles>) {
+        let profiles =
+            self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
+        let balances_root =
+            profiles.as_ref().map_or(self.state.balances_root, |it| it.balances_root);
+        (balances_root, profiles)
+    }
+
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
-        self.epochs.iter().try_for_each(|Hex(boundary)| spec.extend(boundary.clone()))?;
         self.included(spec)?;
         // The file has neither of these two.
         let in_force = Rules {
@@ -156,10 +186,7 @@ impl Proof {
         };
         ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
         let at_first = accounts.with_keys(&self.first_keys).context("it names unknown accounts")?;
-        let profiles =
-            self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
-        let balances_root =
-            profiles.as_ref().map_or(self.state.balances_root, |it| it.balances_root);
+        let (balances_root, profiles) = self.proved_profiles();
         let are_same =
             at_first.are_those_of(&StateSummary { balances_root, ..self.state }, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");

@@ -7,8 +7,8 @@ use std::{
 
 use tokio::sync::Mutex;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Header, Height, Payee, Receipt, ReceiptProof,
-    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Finality, Header, Height, Payee, ProofError, Receipt,
+    ReceiptProof, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -103,6 +103,33 @@ impl Client {
     pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
         let read = |node: Node| async move { node.learn_epochs().await.map(drop) };
         self.reader.any(timeout, Some(Code::NotFound), read).await
+    }
+
+    /// Learns enough to judge a saved proof: after this, one that does not verify is false.
+    ///
+    /// One that verifies already needs no node, and a true one needs only one node's epochs. Only a
+    /// fresh block shows that there are no validators left to learn of.
+    pub async fn learn_validators_of(
+        &self,
+        finality: &Finality,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let (spec, finality) = (self.spec.clone(), finality.clone());
+        let are_known = move || finality.verify(&spec) != Err(ProofError::Finalization);
+        if are_known() {
+            return Ok(());
+        }
+        let read = |node: Node| {
+            let are_known = are_known.clone();
+            async move {
+                node.learn_epochs().await?;
+                if !are_known() {
+                    node.latest_block().await?;
+                }
+                Ok(())
+            }
+        };
+        self.reader.any(timeout, None, read).await
     }
 
     /// Gets each transfer ordered if it can be, and returns their outcomes in the same order.

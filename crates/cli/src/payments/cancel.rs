@@ -58,8 +58,8 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
         }
         Ok(Unpaid { cancel: Some(paid) })
     };
-    if let (Some(position), Some(Hex(certificate))) = (record.position(spec)?, &record.certificate)
-    {
+    let position = record.position_with(&client, timeout).await?;
+    if let (Some(position), Some(Hex(certificate))) = (position, &record.certificate) {
         return conclude(payment, position, certificate);
     }
     // With another id or expiry, the cancel would be ordered and leave the real payment alone.

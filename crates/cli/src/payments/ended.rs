@@ -33,6 +33,8 @@ impl Included {
 #[derive(Clone, Copy)]
 pub enum Sought {
     Transfer(Transfer),
+    /// That transfer, or another with its sender and id that has ruled it out.
+    HolderOfId(Transfer),
     /// Any of its attempts, on any terms.
     Order(Order),
 }
@@ -42,6 +44,10 @@ impl Sought {
     fn times(&self, spec: &ChainSpec) -> RangeInclusive<Timestamp> {
         let (first, last) = match self {
             Self::Transfer(transfer) => (transfer.expires_at, transfer.expires_at),
+            Self::HolderOfId(Transfer { expires_at, .. }) => (
+                expires_at.minus(spec.longest_lifetime()),
+                expires_at.plus(spec.longest_lifetime()),
+            ),
             Self::Order(order) => {
                 let first = order.attempts(spec).next().expect("an order has attempts");
                 (first.expires_at, order.expires_at(spec))
@@ -50,9 +56,13 @@ impl Sought {
         first.minus(spec.longest_lifetime())..=last
     }
 
-    fn matches(&self, ordered: &Transfer) -> bool {
+    fn matches(&self, ordered: &Transfer, spec: &ChainSpec) -> bool {
         match self {
             Self::Transfer(transfer) => transfer == ordered,
+            Self::HolderOfId(transfer) => {
+                (transfer.from, transfer.id) == (ordered.from, ordered.id)
+                    && transfer.overlaps(ordered.expires_at, spec.longest_lifetime())
+            }
             Self::Order(order) => order.has_attempt(ordered),
         }
     }
@@ -103,7 +113,7 @@ async fn search(
         }
         let (transfers, outcomes) = proved_transfers(client, node, &block, timeout).await?;
         let mut rows = transfers.into_iter().zip(outcomes);
-        let found = rows.find(|(signed, _)| sought.matches(&signed.transfer));
+        let found = rows.find(|(signed, _)| sought.matches(&signed.transfer, client.spec()));
         if let Some((signed, Outcome::Certified { position, certificate })) = found {
             return Ok(Some(Payment { signed, position, certificate }));
         }

@@ -2,6 +2,7 @@
 
 mod batch;
 mod cancel;
+mod control;
 mod describe;
 pub mod ended;
 mod fares;

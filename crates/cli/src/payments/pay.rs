@@ -11,16 +11,16 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Holder, Node, Outcome};
+use tollway_client::{Client, Holder, Node, Outcome, Payment};
 use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Order, Payee, Position, SecretKey, SignedTransfer,
-    Timestamp, Transfer, TransferId,
+    AccountId, Action, Amount, ChainSpec, Code, Height, Order, Payee, Position, SecretKey,
+    SignedTransfer, Timestamp, Transfer, TransferId,
     api::{self, Hex},
 };
 
 use super::{
-    Connection,
+    Connection, control,
     describe::{Described, describe},
     ended::{self, Sought},
     order,
@@ -160,6 +160,15 @@ pub struct Paid {
     pub resumed: bool,
 }
 
+/// Somebody's decision that a payment is not to be made, which an expiry is not.
+#[derive(Debug, thiserror::Error)]
+#[error("account {by} cancelled it in block {height}")]
+struct Cancelled {
+    transfer: Transfer,
+    by: AccountId,
+    height: Height,
+}
+
 pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
     if let (Some(order_id), Some(placed_at)) = (&options.order, options.placed_at) {
         let mut order = Order::new(order_id, placed_at, options.from, to, amount)?;
@@ -260,16 +269,43 @@ async fn send_unnamed(
             let record = record.create_or_read(&file, client.spec())?;
             deliver(&client, (to, amount), file, record, options).await
         };
-        match in_doubt_if_saved(&claim_file, run).await {
-            Err(error) if resumed && Exit::of(&error) == Exit::Refused => {
-                note(format_args!("That payment was not made, so it is signed anew ({error:#})."));
-                taken.release()?;
-            }
-            outcome => {
-                *claim = Some(taken);
-                return outcome.map(|paid| Paid { resumed, ..paid });
-            }
+        let outcome = in_doubt_if_saved(&claim_file, run).await;
+        if resumed && let Some(reason) = why_sign_anew(&client, &outcome, options).await? {
+            note(reason);
+            taken.release()?;
+            continue;
         }
+        *claim = Some(taken);
+        return outcome.map(|paid| Paid { resumed, ..paid });
+    }
+}
+
+/// `None` if what became of an earlier run's transfer is this run's outcome too.
+async fn why_sign_anew(
+    client: &Client,
+    earlier: &Result<Paid>,
+    options: &Options,
+) -> Result<Option<String>> {
+    match earlier {
+        Ok(paid) => {
+            let transfer = SignedTransfer::from(paid.transfer).transfer;
+            let (key, timeout) = (options.secret_key(client.spec())?, *options.connection.timeout);
+            let done = format!("That was done in block {}", paid.position.height);
+            let may_be_undone = control::may_be_undone(client, &transfer, key, timeout).await;
+            let may_be_undone = may_be_undone
+                .context("it was done, and may have been undone since. Run the same command again")
+                .context(Exit::Unknown)?;
+            Ok(may_be_undone.then(|| format!("{done}, and may not hold today. It is signed anew.")))
+        }
+        Err(error) if Exit::of(error) == Exit::Refused => {
+            // A thief who has the account's key can cancel its freeze, so that is tried again.
+            let is_final = error.downcast_ref().is_some_and(|Cancelled { transfer, .. }| {
+                !matches!(transfer.action(), Some(Action::Freeze { .. }))
+            });
+            let reason = format!("That payment was not made, so it is signed anew ({error:#}).");
+            Ok(if is_final { None } else { Some(reason) })
+        }
+        Err(_) => Ok(None),
     }
 }
 
@@ -307,10 +343,14 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     };
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
     let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
-    let sought = Sought::Transfer(signed[0].transfer);
+    let sought = Sought::HolderOfId(signed[0].transfer);
     let found = ended::find(&client, sought, &included, timeout).await.context(Exit::Unknown)?;
-    if found.is_none() {
+    if found.as_ref().is_none_or(|payment| payment.signed.transfer != signed[0].transfer) {
         ensure_signed(&record, &proof, client.spec()).context(Exit::Unknown)?;
+        if let Some(Payment { signed: holder, position, certificate }) = found {
+            let holder = Holder { signed: holder, position, certificate: (*certificate).clone() };
+            return Err(displaced(&file, signed[0].transfer, &holder, client.spec()));
+        }
     }
     record.certificate = found.map(|payment| Hex((*payment.certificate).clone()));
     let absent = || included.absence();
@@ -377,7 +417,7 @@ async fn finish(
     errand: impl Future<Output = Vec<Outcome>>,
 ) -> Result<Paid> {
     let signed = record.signed();
-    let position = match record.position(client.spec())? {
+    let position = match record.position_with(client, timeout).await? {
         Some(position) => position,
         None => match explaining_delay(errand, file.display()).await.remove(0) {
             Outcome::Certified { position, certificate } => {
@@ -386,11 +426,9 @@ async fn finish(
                 file = record.update(&file).context(Exit::Unknown)?;
                 position
             }
-            Outcome::Duplicate(holder) if holder.signed.transfer.cancels(&signed.transfer) => {
-                let (by, height) = (holder.signed.transfer.signer(), holder.position.height);
-                return Err(unpaid(&file, anyhow!("account {by} cancelled it in block {height}")));
+            Outcome::Duplicate(holder) => {
+                return Err(displaced(&file, signed.transfer, &holder, client.spec()));
             }
-            Outcome::Duplicate(holder) => return Err(duplicate(&file, &holder, client.spec())),
             Outcome::Refused(code) if record.is_intact(client.spec()) => {
                 return Err(unpaid(&file, anyhow!(code)));
             }
@@ -440,8 +478,13 @@ async fn finish(
     })
 }
 
-/// Names the payment that has the id, and saves its certificate beside `file` for `verify`.
-fn duplicate(file: &Path, holder: &Holder, spec: &ChainSpec) -> anyhow::Error {
+/// Says what has the id of `transfer`. If that is a payment, it saves its certificate beside `file` for
+/// `verify`.
+fn displaced(file: &Path, transfer: Transfer, holder: &Holder, spec: &ChainSpec) -> anyhow::Error {
+    if holder.signed.transfer.cancels(&transfer) {
+        let (by, height) = (holder.signed.transfer.signer(), holder.position.height);
+        return unpaid(file, Cancelled { transfer, by, height }.into());
+    }
     let mut record = Record::new(spec, holder.signed, None);
     record.certificate = Some(Hex(holder.certificate.clone()));
     let (transfer, position) = (holder.signed.into(), holder.position);

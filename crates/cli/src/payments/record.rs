@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tollway_client::Client;
 use tollway_node::process::{
     durable::{self, NewFile, Readers},
     read_json,
@@ -159,6 +160,21 @@ impl Record {
         let index =
             index.context("the certificate is of another transfer").context(Exit::Unproven)?;
         Ok(Some(positions[index]))
+    }
+
+    /// The same where there are nodes to ask, since validators that are not known here may have signed it.
+    pub async fn position_with(
+        &self,
+        client: &Client,
+        timeout: Duration,
+    ) -> Result<Option<Position>> {
+        if let Some(Hex(certificate)) = &self.certificate {
+            let learnt = client.learn_validators_of(&certificate.inclusion.finality, timeout).await;
+            learnt
+                .context("its certificate is not of the validators known here, and there may be later ones")
+                .context(Exit::Unknown)?;
+        }
+        self.position(client.spec())
     }
 
     /// Makes the folders too. Their names are synced only once there is a draft, since a run that

@@ -159,7 +159,7 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     let given = &options.rules;
     ensure!(!given.has_rounds_without_time(), "--burn-rounds needs --burn-us");
     let accounts = Accounts::read(&options.accounts)?;
-    let coverage = Coverage::beside(&options.accounts)?;
+    let coverage = Coverage::beside(&options.accounts, &accounts)?;
     let rules = match old_rules(&accounts, coverage.as_ref(), (given.fee, given.opening_fee))? {
         Some(old) => {
             note("Rules that were not given are the old network's, but with no burn.");
@@ -258,7 +258,7 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<Option<Rul
     let (keys, state) = accounts.as_genesis();
     ensure!(keys == genesis.account_keys, "genesis has other keys than {}", path.display());
     ensure!(state == genesis.state, "genesis has other balances than {}", path.display());
-    let coverage = Coverage::beside(path)?;
+    let coverage = Coverage::beside(path, &accounts)?;
     match &coverage {
         Some(coverage) => coverage.ensure_whole(options.leave_out_above)?,
         None => ensure!(

@@ -1,0 +1,89 @@
+//! Runs that are left unfinished, and what the same command makes of them later.
+
+use std::{fs, path::Path};
+
+use serde_json::Value;
+use tollway_protocol::SecretKey;
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, Setup},
+};
+
+use crate::program::{BALANCE, REFUSED, UNKNOWN, exit_with, running_network, succeed, tollway};
+
+fn run(root: &Path, command: &str) -> Value {
+    succeed(root, &format!("{command} --dir network"))
+}
+
+/// Leaves the command unfinished and unsent, and runs `next` on its transfer as another machine would.
+fn leave_unfinished(root: &Path, command: &str, next: &str) {
+    let unsent = format!("{command} --dir network --node http://127.0.0.1:1 --timeout 1ms");
+    exit_with(root, &unsent, UNKNOWN, "resolve");
+    let (claims, aside) = (root.join("network/payments/unfinished"), root.join("aside"));
+    let claim = fs::read_dir(&claims).unwrap().next().unwrap().unwrap().path();
+    fs::copy(claim, root.join("copy.json")).unwrap();
+    fs::rename(&claims, &aside).unwrap();
+    run(root, &format!("{next} copy.json"));
+    fs::rename(aside, claims).unwrap();
+}
+
+fn leave_ordered(root: &Path, command: &str) {
+    leave_unfinished(root, command, &format!("{command} --save"));
+}
+
+#[tokio::test]
+async fn a_cancelled_payment_is_not_signed_anew_and_a_cancelled_freeze_is() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    for (from, cancel, fee) in [(1, "cancel", 1), (3, "cancel --as-payee", 0)] {
+        let pay = format!("pay --from {from} --to 2 --amount 100");
+        leave_unfinished(root, &pay, cancel);
+        exit_with(root, &format!("{pay} --dir network"), REFUSED, "cancelled it");
+        let next = run(root, &pay);
+        assert_eq!(crate::payments::balance(root, from, &next), BALANCE - 101 - fee);
+    }
+    leave_unfinished(root, "freeze --account 5", "cancel");
+    assert_eq!(run(root, "freeze --account 5")["to"]["kind"], "freeze");
+}
+
+#[tokio::test]
+async fn a_change_of_control_is_made_again_only_if_it_was_undone() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "--private").await);
+    run(root, "set-controller --account 5 --controller 1");
+    let replace_key = format!("replace-key --owner {}", SecretKey::generate().public());
+    for (change, undo) in [("freeze", "unfreeze"), ("unfreeze", "freeze"), (&replace_key, "freeze")]
+    {
+        let change = format!("{change} --account 5 --by 1");
+        leave_ordered(root, &change);
+        let undone = run(root, &format!("{undo} --account 5 --by 1"));
+        let again = run(root, &change);
+        let height = |done: &Value| done["position"]["height"].as_u64().unwrap();
+        assert!(height(&again) > height(&undone), "{change} was skipped");
+        assert_eq!(again["resumed"], Value::Null);
+    }
+    // An account could not make either of these a second time.
+    for change in ["freeze --account 6".into(), format!("{replace_key} --account 7")] {
+        leave_ordered(root, &change);
+        assert_eq!(run(root, &change)["resumed"], true, "{change}");
+    }
+}
+
+#[tokio::test]
+async fn a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, slow) = (root.path(), Setup { k: 32, block_interval_ms: 200, ..Setup::default() });
+    let _network = LocalNetwork::launch(root, &slow, &Funding::uniform(5, BALANCE)).await.unwrap();
+    let owner = succeed(root, "new-key --out new.key")["public_key"].take();
+    let (owner, now) = (owner.as_str().unwrap(), std::time::UNIX_EPOCH.elapsed().unwrap());
+    let replaced = run(root, &format!("replace-key --account 1 --owner {owner}"));
+    crate::payments::balance(root, 1, &replaced);
+    let rows = format!("order,placed_at,from,to,amount\ncard,{},1,{owner},5\n", now.as_millis());
+    fs::write(root.join("cards.csv"), rows).unwrap();
+
+    let batch = "pay --dir network --batch cards.csv --key new.key";
+    let hasty = tollway(root, &format!("{batch} --timeout 1500ms")).output().unwrap();
+    let has_number = String::from_utf8_lossy(&hasty.stdout).contains("opened account");
+    assert_eq!(hasty.status.code(), Some(if has_number { 0 } else { UNKNOWN }));
+    assert_eq!(succeed(root, batch)["orders"][0]["opened"], 5);
+}
