@@ -29,6 +29,15 @@ test("it signs as the vectors do", () => {
   }
 });
 
+test("an opening is not signed without the terms that it was given", () => {
+  const { json, secret_key, public_key } = vectors.transfers[0];
+  const transfer = {
+    ...entry.fromJson<entry.Transfer>(json),
+    to: { new: public_key, controller: 1 },
+  };
+  assert.throws(() => network.sign(transfer, new entry.SecretKey(secret_key)), /only a plain/);
+});
+
 test("certificates of one transfer get the vectors' verdicts", () => {
   const verdicts = new Set();
   for (const { name, encoding, result } of vectors.certificates) {

@@ -157,8 +157,9 @@ pub const STREAMS_MAX: u32 = 32_768;
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 
-/// One JSON body, which is room for the most transfers that a request may hold.
-pub const JSON_BYTES_MAX: usize = 4 << 20;
+/// One JSON body, which is room for the most transfers that a request may hold, of the longest kind. On
+/// the smallest node it must fit in one address's half of [`BODIES_BYTES_MAX`].
+pub const JSON_BYTES_MAX: usize = 9 << 20;
 
 /// About what a transfer takes in JSON, by which the rows of an unread body are estimated.
 pub const JSON_ROW_BYTES: usize = 300;

@@ -9,6 +9,7 @@ mod connections;
 #[path = "../../src/fuzz/edits.rs"]
 mod edits;
 mod fuzz;
+mod long_json;
 mod payments;
 mod privacy;
 mod reads;

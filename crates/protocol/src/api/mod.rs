@@ -42,6 +42,7 @@ mod activity;
 mod bulk;
 mod epochs;
 mod history;
+mod payee;
 mod problem;
 mod reads;
 mod status;
@@ -51,7 +52,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 pub use self::{
-    activity::*, bulk::*, epochs::*, history::*, problem::*, reads::*, status::*, submission::*,
+    activity::*, bulk::*, epochs::*, history::*, payee::*, problem::*, reads::*, status::*,
+    submission::*,
 };
 
 /// A value that JSON carries as the hexadecimal of its one encoding.

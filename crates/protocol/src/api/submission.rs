@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Hex, Problem};
+use super::{Hex, Payee, Problem};
 use crate::{
-    AccountId, Amount, Certificate, Hash, Position, PublicKey, Signature, SignedTransfer, Terms,
-    Timestamp, TransferId, stream::Row,
+    AccountId, Amount, Certificate, Hash, Position, Signature, SignedTransfer, Timestamp,
+    TransferId, stream::Row,
 };
 
 /// How long a `POST` waits unless told otherwise.
@@ -14,34 +14,6 @@ pub const WAIT_DEFAULT_MS: u64 = 10_000;
 
 /// The longest that a `POST` waits, whatever it is told.
 pub const WAIT_MAX_MS: u64 = 120_000;
-
-/// An account's number, `{"new": KEY}` to open an account for that key, or the terms of another kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged)]
-pub enum Payee {
-    Account(AccountId),
-    New { new: PublicKey },
-    Terms(#[serde(deserialize_with = "terms_with_named_kind")] Terms),
-}
-
-/// By itself serde would take a variant's number for its name.
-fn terms_with_named_kind<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Terms, D::Error> {
-    #[derive(Deserialize)]
-    struct Named {
-        #[serde(rename = "kind")]
-        _kind: String,
-    }
-    #[derive(Deserialize)]
-    struct Both {
-        #[serde(flatten)]
-        terms: Terms,
-        #[serde(flatten)]
-        _named: Named,
-    }
-    Both::deserialize(deserializer).map(|both| both.terms)
-}
 
 /// A signed transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

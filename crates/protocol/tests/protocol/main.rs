@@ -8,4 +8,5 @@ mod committee;
 mod encodings;
 mod lanes;
 mod merkle;
+mod payees;
 mod signatures;

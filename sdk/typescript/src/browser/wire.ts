@@ -25,7 +25,8 @@ export function whole(value: number | bigint | string, bytes: number): Uint8Arra
 }
 
 export function encodeTransfer({ from, to, amount, feeLimit, id, expiresAt }: Transfer) {
-  if (typeof to !== "number" && !("new" in to)) {
+  const hasTerms = Object.entries(to).some(([name, value]) => name !== "new" && value != null);
+  if (typeof to !== "number" && (hasTerms || !("new" in to))) {
     throw new TollwayError("value", "in a browser, only a plain payment or opening can be made");
   }
   const payee =
