@@ -21,20 +21,20 @@ use tokio_rustls::{
 pub struct Tls(pub(super) TlsAcceptor);
 
 impl Tls {
-    /// Both files are PEM. A certificate that is out of date is used all the same, since the alternative
-    /// is a node that does not start.
+    /// Both files are PEM. A chain that is out of date or damaged is used all the same, since the
+    /// alternative is a node that does not start.
     pub fn load(certificate: &Path, key: &Path) -> Result<Self> {
         let chain = read_chain(certificate)?;
-        if let Err(error) = ensure_in_date(certificate, &chain) {
+        if let Err(error) = ensure_usable(certificate, &chain) {
             tracing::warn!("{error}, so clients will refuse it");
         }
         Self::new(chain, key)
     }
 
-    /// As [`Self::load`], to replace one that is in use. So it refuses a certificate that is out of date.
+    /// As [`Self::load`], to replace one that is in use. So it refuses such a chain.
     pub fn load_renewed(certificate: &Path, key: &Path) -> Result<Self> {
         let chain = read_chain(certificate)?;
-        ensure_in_date(certificate, &chain)?;
+        ensure_usable(certificate, &chain)?;
         Self::new(chain, key)
     }
 
@@ -63,6 +63,17 @@ fn read_pem<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, pem::Error>) 
     let text = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let advice = "Is it the right file, and has it kept its line breaks?";
     parse(&text).map_err(|_| anyhow!("{} is not the PEM that is needed. {advice}", path.display()))
+}
+
+fn ensure_usable(path: &Path, chain: &[CertificateDer]) -> Result<()> {
+    for (certificate, number) in chain.iter().zip(1..) {
+        // Any other error may only mean that it is an authority's, such as an old root.
+        let error = ParsedCertificate::try_from(certificate).err();
+        if error == Some(CertificateError::BadEncoding.into()) {
+            bail!("certificate {number} of {} is damaged", path.display());
+        }
+    }
+    ensure_in_date(path, chain)
 }
 
 /// The verifier checks the dates first. With no roots it then fails for the issuer, which is for clients
