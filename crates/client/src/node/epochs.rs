@@ -23,8 +23,7 @@ impl Node {
             let page: api::Epochs = parse(accepted(self.exchange(request).await?).await?).await?;
             let height = page.latest.as_ref().map(|Hex(latest)| latest.header.height);
             let spec = self.verifier.spec.clone();
-            let added = tokio::task::spawn_blocking(move || page.add_to(&spec));
-            added.await.map_err(|_| Error::TimedOut)??;
+            crate::off_thread(move || page.add_to(&spec)).await?;
             if self.spec().newest_epoch().number() + 1 < from + EPOCHS_MAX as u32 {
                 return Ok(height.unwrap_or_default());
             }
