@@ -26,6 +26,31 @@ pub trait Disk: Send + Sync {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)>;
     fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()>;
     fn names(&self) -> Io<'_, Vec<Vec<u8>>>;
+
+    fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
+        Box::pin(async move { Ok(self.names().await?.iter().any(|found| found == name)) })
+    }
+}
+
+/// Why a read gave nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    Missing,
+    /// The disk answered, with bytes that cannot be what was written.
+    Damaged,
+    /// The disk did not answer. That says nothing of the bytes, so it is no reason to delete them.
+    Unreadable,
+}
+
+impl From<DiskError> for Flaw {
+    fn from(error: DiskError) -> Self {
+        match &error {
+            DiskError::Io(cause) if cause.kind() == io::ErrorKind::NotFound => Self::Missing,
+            DiskError::Io(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => Self::Damaged,
+            _ if is_damage(&error) => Self::Damaged,
+            _ => Self::Unreadable,
+        }
+    }
 }
 
 pub trait File: Send + Sync {
@@ -106,7 +131,7 @@ pub async fn read_again_on_failure<T, Read: Future<Output = Result<T, DiskError>
     read().await
 }
 
-/// Whether opening a file failed because the runtime's own header in it is damaged.
+/// Whether opening a file failed because the runtime's own header in it is damaged or unreadable.
 pub fn is_bad_header(error: &DiskError) -> bool {
     matches!(
         error,
@@ -169,20 +194,19 @@ pub async fn remove(
 }
 
 /// The start of a file that the node can do without. It is empty if the file is missing, or has a
-/// bad header or sector, in which case it is removed.
+/// bad header or sector. The file stays until the caller has something to put in its place.
 pub async fn read_small(disk: &dyn Disk, name: &[u8], limit: usize) -> Result<Bytes, DiskError> {
-    if disk.names().await?.is_empty() {
+    if !disk.has(name).await? {
         return Ok(Bytes::new());
     }
     match disk.open(name).await {
         Ok((file, length)) => match file.read(0, limit.min(length as usize), Cache::Keep).await {
-            Err(DiskError::ReadFailed | DiskError::Io(_)) => {}
-            read => return read,
+            Err(DiskError::ReadFailed | DiskError::Io(_)) => Ok(Bytes::new()),
+            read => read,
         },
-        Err(error) if is_bad_header(&error) => {}
-        Err(error) => return Err(error),
+        Err(error) if is_bad_header(&error) => Ok(Bytes::new()),
+        Err(error) => Err(error),
     }
-    disk.remove(name).await.map(|()| Bytes::new())
 }
 
 #[cfg(test)]
@@ -261,7 +285,7 @@ mod tests {
             disk.open(b"small").await.unwrap();
             let disk = BadSectors(disk);
             assert!(read_small(&disk, b"small", 100).await.unwrap().is_empty());
-            assert!(disk.names().await.unwrap().is_empty(), "it can be written again");
+            assert!(disk.has(b"small").await.unwrap(), "it may be readable later");
         });
     }
 

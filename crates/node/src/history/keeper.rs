@@ -47,11 +47,47 @@ impl Keeper {
     }
 
     pub fn look_after(&self, shelf: Arc<Shelf>) {
-        self.reader.host.spawn("place_shares", self.clone().place(shelf.clone()));
+        self.reader.host.spawn("place_shares", self.clone().keep_placing(shelf.clone()));
+        self.reader.host.spawn("list_shares", self.clone().follow_folder(shelf.clone()));
+        self.reader.host.spawn("reread_shares", self.clone().reread(shelf.clone()));
         self.reader.host.spawn("scrub", self.clone().scrub(shelf));
     }
 
-    /// Compares the shares that an earlier run left with the headers, as those come.
+    /// Notices shares that leave the folder or come into it. A large one is listed less often, unless
+    /// a sample shows a loss.
+    async fn follow_folder(self, shelf: Arc<Shelf>) {
+        loop {
+            for _ in 0..=shelf.segments() / limits::SEGMENTS_LISTED_A_POLL {
+                self.reader.host.sleep(limits::POLL_INTERVAL).await;
+                if shelf.misses_a_share().await {
+                    break;
+                }
+            }
+            shelf.reconcile().await;
+        }
+    }
+
+    /// Tries again the shares that could not be read. No peer may be able to make them again.
+    async fn reread(self, shelf: Arc<Shelf>) {
+        let host = &self.reader.host;
+        loop {
+            let began = host.clock();
+            for segment in shelf.doubted() {
+                shelf.examine(segment).await;
+            }
+            let rest = host.since(began) * limits::SHARE_REREAD_REST_FACTOR;
+            host.sleep(rest.clamp(limits::POLL_INTERVAL, limits::SCRUB_PAUSE_MAX)).await;
+        }
+    }
+
+    async fn keep_placing(self, shelf: Arc<Shelf>) {
+        loop {
+            self.clone().place(shelf.clone()).await;
+            shelf.found_unplaced.notified().await;
+        }
+    }
+
+    /// Compares the shares that were found in the folder with the headers, as those come.
     pub async fn place(self, shelf: Arc<Shelf>) {
         let lineage = &self.reader.lineage;
         while shelf.last_unplaced(&(0..u64::MAX)).is_some() {
@@ -118,7 +154,7 @@ impl Keeper {
                 {
                     return;
                 }
-                older.retire(segment).await;
+                older.discard(segment).await;
                 next = segment.last.next();
             }
         }

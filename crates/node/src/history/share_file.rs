@@ -12,7 +12,7 @@ use tollway_protocol::{
 use super::format::{Manifest, PIECE_BYTES, Pieces, SegmentId};
 use crate::{
     Host, Priority,
-    disk::{Cache, File},
+    disk::{Cache, DiskError, File, Flaw},
     limits,
 };
 
@@ -48,44 +48,39 @@ pub struct ShareFile {
 }
 
 impl ShareFile {
-    /// Checks all but the pieces. `None` if it is damaged, or is not that share of that segment.
+    /// Checks all but the pieces. A file that is not that share of that segment counts as damaged.
     pub async fn open(
         host: &Host,
         spec: &ChainSpec,
         (file, length): (Arc<dyn File>, u64),
         (segment, code, share): (SegmentId, Code, usize),
-    ) -> Option<Self> {
-        let end = length.checked_sub(FOOTER_BYTES as u64)?;
-        let footer = file.read(end, FOOTER_BYTES, Cache::Keep).await.ok()?;
-        let (trailer_bytes, hash): (u32, Hash) = decode(&footer).ok()?;
-        let start = end.checked_sub(trailer_bytes.into())?;
-        let bytes = file.read(start, trailer_bytes as usize, Cache::Keep).await.ok()?;
+    ) -> Result<Self, Flaw> {
+        let end = length.checked_sub(FOOTER_BYTES as u64).ok_or(Flaw::Damaged)?;
+        let footer = file.read(end, FOOTER_BYTES, Cache::Keep).await?;
+        let (trailer_bytes, hash): (u32, Hash) = decode(&footer).or(Err(Flaw::Damaged))?;
+        let start = end.checked_sub(trailer_bytes.into()).ok_or(Flaw::Damaged)?;
+        let bytes = file.read(start, trailer_bytes as usize, Cache::Keep).await?;
         if Hash::of(&[&bytes]) != hash {
-            return None;
+            return Err(Flaw::Damaged);
         }
-        let trailer: Trailer = decode(&bytes).ok()?;
+        let trailer: Trailer = decode(&bytes).or(Err(Flaw::Damaged))?;
         let manifest = &trailer.manifest;
         if !manifest.is_well_formed(spec, code) || manifest.segment != segment {
-            return None;
+            return Err(Flaw::Damaged);
         }
         let (pieces, hashes) = (manifest.rows() * PIECE_BYTES, manifest.rows() * size_of::<Hash>());
         if (pieces + hashes) as u64 != start {
-            return None;
+            return Err(Flaw::Damaged);
         }
-        let hashes = file.read(pieces as u64, hashes, Cache::Keep).await.ok()?;
+        let hashes = file.read(pieces as u64, hashes, Cache::Keep).await?;
         let leaves = Vec::from_iter(hashes.as_chunks().0.iter().copied().map(Hash));
         let copy = leaves.clone();
         let tree = host.compute(Priority::Intake, move || Tree::new(copy)).await;
-        let root = root_from(code.shares(), vec![(share, tree.root())], &trailer.path)?;
-        (root == manifest.root).then(|| Self {
-            host: host.clone(),
-            file,
-            length,
-            share,
-            trailer,
-            leaves,
-            tree,
-        })
+        let root = root_from(code.shares(), vec![(share, tree.root())], &trailer.path);
+        if root != Some(manifest.root) {
+            return Err(Flaw::Damaged);
+        }
+        Ok(Self { host: host.clone(), file, length, share, trailer, leaves, tree })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -97,33 +92,33 @@ impl ShareFile {
         size_of_val(&self.leaves[..]) + self.trailer.finalizations.len() * size_of::<Trailer>()
     }
 
-    /// `rows` must be among the segment's. `None` if they are damaged.
-    pub async fn read(&self, rows: Range<usize>, priority: Priority) -> Option<Pieces> {
+    /// `rows` must be among the segment's.
+    pub async fn read(&self, rows: Range<usize>, priority: Priority) -> Result<Pieces, Flaw> {
         let (offset, length) = ((rows.start * PIECE_BYTES) as u64, rows.len() * PIECE_BYTES);
-        let bytes = self.file.read(offset, length, Cache::Bypass).await.ok()?;
+        let bytes = self.file.read(offset, length, Cache::Bypass).await?;
         let copy = bytes.clone();
         let hash = move || Hash::of_each(&Vec::from_iter(copy.chunks(PIECE_BYTES)));
         if self.host.compute(priority, hash).await != self.leaves[rows.clone()] {
-            return None;
+            return Err(Flaw::Damaged);
         }
-        Some(Pieces { bytes, siblings: self.tree.prove(rows), path: self.trailer.path.clone() })
+        Ok(Pieces { bytes, siblings: self.tree.prove(rows), path: self.trailer.path.clone() })
     }
 
     /// Reads every byte afresh.
-    pub async fn is_intact(&self, spec: &ChainSpec) -> bool {
+    pub async fn check(&self, spec: &ChainSpec) -> Result<(), Flaw> {
         let (opened, share) = (
             (self.file.clone(), self.length),
             (self.manifest().segment, self.manifest().code, self.share),
         );
-        if Self::open(&self.host, spec, opened, share).await.is_none() {
-            return false;
-        }
+        Self::open(&self.host, spec, opened, share).await?;
         for first in (0..self.leaves.len()).step_by(limits::SHARE_CHECK_ROWS) {
             let rows = first..self.leaves.len().min(first + limits::SHARE_CHECK_ROWS);
-            if self.read(rows, Priority::Background).await.is_none() {
-                return false;
-            }
+            self.read(rows, Priority::Background).await?;
         }
-        true
+        Ok(())
+    }
+
+    pub async fn sync(&self) -> Result<(), DiskError> {
+        self.file.sync().await
     }
 }

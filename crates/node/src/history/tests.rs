@@ -1,5 +1,7 @@
 //! The format, a shelf that loses power, and a reader among liars. Whole networks are in the simulation.
 
+mod folder;
+
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;

@@ -67,6 +67,10 @@ impl Disk for Unopened {
     fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
         Box::pin(async { self.folder().await?.names().await })
     }
+
+    fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
+        Box::pin(async { self.folder().await?.has(name).await })
+    }
 }
 
 struct Folder(PathBuf);
@@ -114,23 +118,20 @@ impl Disk for Folder {
             fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().into_encoded_bytes())).collect()
         })
     }
+
+    fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
+        let path = self.path(name);
+        blocking(move || path.try_exists())
+    }
 }
 
 impl disk::File for OpenFile {
     fn read(&self, offset: u64, length: usize, cache: Cache) -> Io<'_, Bytes> {
-        let file = self.0.clone();
-        blocking(move || {
-            // An open file stays readable when it is deleted, until the node stops.
-            if std::os::unix::fs::MetadataExt::nlink(&file.metadata()?) == 0 {
-                return Err(ErrorKind::NotFound.into());
-            }
-            let mut bytes = vec![0; length];
-            file.read_exact_at(&mut bytes, offset)?;
-            if let Cache::Bypass = cache {
-                evict(&file);
-            }
-            Ok(bytes.into())
-        })
+        let read = move || {
+            let file = self.0.clone();
+            blocking(move || read_at(&file, offset, length, cache))
+        };
+        disk::read_again_on_failure(read).boxed()
     }
 
     fn write(&self, mut offset: u64, parts: Vec<Bytes>, _: Cache) -> Io<'_, ()> {
@@ -155,6 +156,19 @@ impl disk::File for OpenFile {
         let file = self.0.clone();
         blocking(move || file.sync_data().map(|()| evict(&file)))
     }
+}
+
+fn read_at(file: &File, offset: u64, length: usize, cache: Cache) -> io::Result<Bytes> {
+    // An open file stays readable when it is deleted, until the node stops.
+    if std::os::unix::fs::MetadataExt::nlink(&file.metadata()?) == 0 {
+        return Err(ErrorKind::NotFound.into());
+    }
+    let mut bytes = vec![0; length];
+    file.read_exact_at(&mut bytes, offset)?;
+    if let Cache::Bypass = cache {
+        evict(file);
+    }
+    Ok(bytes.into())
 }
 
 /// So that the next check reads the disk, and not the page cache. It is only advice, and may fail.

@@ -6,17 +6,19 @@ use rangemap::RangeSet;
 use tollway_core::history::SEGMENT_HEIGHTS;
 use tollway_protocol::{Hash, Height};
 
+use super::Name;
 use crate::history::format::SegmentId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// An earlier run left it, and it has not been compared with the headers.
+    /// It was found in the folder, and has not been compared with the headers.
     Unplaced,
     /// It is of this node's chain.
     Placed,
     /// And this run has read every piece.
     Checked,
-    Damaged,
+    /// A read failed, or a mark says that one did. It is a gap until it reads well or is made again.
+    Doubted,
     /// It is of another chain, which its operators may yet choose. So it is left alone.
     Foreign,
 }
@@ -39,6 +41,9 @@ pub struct Catalogue {
     /// The heights of the entries that are held.
     pub held: RangeSet<u64>,
     pub unplaced: BTreeSet<SegmentId>,
+    pub doubted: BTreeSet<SegmentId>,
+    /// The shares of other generations than their entry's.
+    pub others: BTreeMap<SegmentId, BTreeSet<Name>>,
     pub with_second: BTreeSet<SegmentId>,
     pub agreed: BTreeSet<SegmentId>,
 }
@@ -60,10 +65,19 @@ impl Catalogue {
     }
 
     pub fn remove(&mut self, segment: SegmentId) {
-        self.set(segment, Standing::Damaged);
+        self.set(segment, Standing::Doubted);
         self.entries.remove(&segment);
         self.with_second.remove(&segment);
         self.agreed.remove(&segment);
+        self.doubted.remove(&segment);
+        self.others.remove(&segment);
+    }
+
+    pub fn set_others(&mut self, segment: SegmentId, names: BTreeSet<Name>) {
+        self.others.remove(&segment);
+        if !names.is_empty() {
+            self.others.insert(segment, names);
+        }
     }
 
     pub fn set(&mut self, segment: SegmentId, standing: Standing) {
@@ -77,5 +91,11 @@ impl Catalogue {
             self.held.insert(heights);
         }
         self.unplaced.remove(&segment);
+        self.doubted.remove(&segment);
+        if standing == Standing::Unplaced {
+            self.unplaced.insert(segment);
+        } else if standing == Standing::Doubted {
+            self.doubted.insert(segment);
+        }
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tollway_protocol::{Finalization, Height};
 
-use super::{Entry, Kind, Name, Shelf, Standing};
+use super::{Kind, Name, Shelf, Standing};
 use crate::{
-    disk::{Cache, File},
+    disk::{Cache, File, Flaw},
     history::{
         format::{Manifest, SegmentId, ShareProof},
         share_file::Trailer,
@@ -18,6 +18,8 @@ pub struct Draft<'a> {
     mark: Name,
     /// Each with its length. They are made at the first write.
     files: Vec<(Arc<dyn File>, u64)>,
+    /// Whether a file that the catalogue has yet to hear of has one of their names. Nothing is written then.
+    is_forestalled: bool,
 }
 
 impl Shelf {
@@ -29,9 +31,10 @@ impl Shelf {
         if earlier.is_some_and(|entry| entry.is_held()) || !drafts.insert(segment) {
             return None;
         }
-        let generation = earlier.map_or(0, |entry| entry.generation.wrapping_add(1));
+        let newest = self.known_shares(segment).pop_last();
+        let generation = newest.map_or(0, |name| name.generation.wrapping_add(1));
         let mark = Name { segment, generation, code: self.suffix, kind: Kind::Unfinished };
-        Some(Draft { shelf: self, mark, files: Vec::new() })
+        Some(Draft { shelf: self, mark, files: Vec::new(), is_forestalled: false })
     }
 }
 
@@ -39,17 +42,31 @@ impl Draft<'_> {
     /// Each write is synced, so that a vote's sync never finds much waiting on the same disk.
     pub async fn append(&mut self, parts: [Vec<u8>; 2]) {
         let shelf = self.shelf;
-        if self.files.is_empty() {
-            shelf.create(self.mark).await;
-            for share in shelf.numbers {
-                self.files.push((shelf.create(self.mark.with(Kind::Share(share))).await, 0));
-            }
+        if self.files.is_empty() && !self.is_forestalled {
+            self.is_forestalled = !self.create_files().await;
         }
         for ((file, length), bytes) in self.files.iter_mut().zip(parts) {
             let offset = std::mem::replace(length, *length + bytes.len() as u64);
             shelf.or_stop(file.write(offset, vec![bytes.into()], Cache::Bypass).await).await;
             shelf.or_stop(file.sync().await).await;
         }
+    }
+
+    /// False if a name is taken. It looks before each step, since each waits for a sync.
+    async fn create_files(&mut self) -> bool {
+        let shelf = self.shelf;
+        let names = shelf.numbers.map(|share| self.mark.with(Kind::Share(share)));
+        if shelf.has(names[0]).await || shelf.has(names[1]).await {
+            return false;
+        }
+        shelf.create(self.mark).await;
+        for name in names {
+            if shelf.has(name).await {
+                return false;
+            }
+            self.files.push((shelf.create(name).await, 0));
+        }
+        true
     }
 
     /// Whether the shares read back well, and the segment is now held.
@@ -64,38 +81,53 @@ impl Draft<'_> {
             Trailer { path, finalizations, manifest }.after(&leaves)
         };
         self.append(proofs.map(tail)).await;
-        let (shelf, Name { segment, generation, .. }) = (self.shelf, self.mark);
-        for (share, opened) in shelf.numbers.into_iter().zip(std::mem::take(&mut self.files)) {
-            let is_intact = match shelf.parse(self.mark.with(Kind::Share(share)), opened).await {
-                Some(file) => file.is_intact(&shelf.spec).await,
-                None => false,
-            };
-            if !is_intact {
-                shelf.damaged.inc();
-                tracing::error!(first = %segment.first, "a new share did not read back");
-                shelf.remove_all(self.mark).await;
-                return false;
+        if self.is_forestalled {
+            self.abandon().await;
+            return false;
+        }
+        let (shelf, segment) = (self.shelf, self.mark.segment);
+        let names = shelf.numbers.map(|share| self.mark.with(Kind::Share(share)));
+        for (name, opened) in names.into_iter().zip(std::mem::take(&mut self.files)) {
+            let read_back = async { shelf.parse(name, opened).await?.check(&shelf.spec).await };
+            match read_back.await {
+                Ok(()) => {}
+                // Whatever has the name now is not this draft's.
+                Err(Flaw::Missing) => return false,
+                Err(flaw) => {
+                    shelf.damaged.inc();
+                    tracing::error!(first = %segment.first, ?flaw, "a new share did not read back");
+                    let _turn = shelf.changing.lock().await;
+                    shelf.remove_all(self.mark).await;
+                    return false;
+                }
             }
         }
-        shelf.remove(self.mark).await;
-        let earlier = {
-            let mut catalogue = shelf.catalogue.lock();
-            let entry = Entry { generation, standing: Standing::Unplaced };
-            let earlier = catalogue.entries.insert(segment, entry);
-            catalogue.set(segment, Standing::Checked);
-            catalogue.with_second.insert(segment);
-            catalogue.agreed.remove(&segment);
-            earlier
-        };
-        if let Some(Entry { generation, .. }) = earlier {
-            shelf.remove_all(Name { generation, ..self.mark }).await;
+        let turn = shelf.changing.lock().await;
+        // Shares that are gone may have left the first two.
+        for mark in [Kind::Agreed, Kind::Damaged, Kind::Unfinished].map(|it| self.mark.with(it)) {
+            if shelf.has(mark).await {
+                shelf.remove(mark).await;
+            }
         }
+        let shares = shelf.known_shares(segment).into_iter().chain(names).collect();
+        shelf.record(self.mark, Standing::Checked, shares, false);
+        drop(turn);
+        shelf.remove_replaced(segment, names.map(Some)).await;
         true
     }
 
     pub async fn abandon(mut self) {
+        let shelf = self.shelf;
         if !std::mem::take(&mut self.files).is_empty() {
-            self.shelf.remove_all(self.mark).await;
+            let _turn = shelf.changing.lock().await;
+            // A share that opens is not this draft's: it was copied in, or its volume was mounted.
+            if !shelf.flaws(self.mark).await.contains(&None) {
+                shelf.remove_all(self.mark).await;
+            }
+        }
+        if self.is_forestalled {
+            drop(self);
+            shelf.reconcile().await;
         }
     }
 }

@@ -1,22 +1,25 @@
 //! A validator's shares of one code, on disk.
 //!
 //! - **A segment is held** once both shares are synced and read back, and its last hash is the chain's.
-//! - **Damage makes it a gap.** What is left is still served, until new files have taken its place.
+//! - **A failed read makes it a gap,** until its files read well or new ones have taken their place. What is
+//!   left is still served.
 //! - **A failed write, sync or removal stops the node.**
 
 mod catalogue;
 mod draft;
 mod name;
+mod stock;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rangemap::RangeSet;
+use tokio::sync::Notify;
 use tollway_core::history::Code;
 use tollway_protocol::{ChainSpec, Hash, Height};
 
@@ -31,7 +34,7 @@ use super::{
 };
 use crate::{
     Host, Priority,
-    disk::{self, Disk, DiskError},
+    disk::{self, Disk, DiskError, Flaw},
     limits,
 };
 
@@ -53,16 +56,20 @@ pub struct Shelf {
     /// The numbers of this validator's first and second share.
     pub numbers: [usize; 2],
     catalogue: Mutex<Catalogue>,
-    /// The files that were opened last, newest first. A file is opened by one task at a time.
+    /// The files that were opened last, newest first.
     open: Mutex<VecDeque<(Name, Arc<ShareFile>)>>,
-    opening: tokio::sync::Mutex<()>,
+    /// A file is opened by one task at a time. These are all that someone may still be reading.
+    opening: tokio::sync::Mutex<BTreeMap<Name, Weak<ShareFile>>>,
+    /// Held while files and their entry change together, and while the two are compared.
+    changing: tokio::sync::Mutex<()>,
     /// The segments that are being written.
     drafts: Mutex<BTreeSet<SegmentId>>,
     damaged: Counter,
+    pub found_unplaced: Notify,
 }
 
 impl Shelf {
-    /// Removes what a crash left unfinished. Any file that is not this seat's is left alone.
+    /// Any file that is not this seat's is left alone.
     pub async fn open(
         host: Host,
         spec: Arc<ChainSpec>,
@@ -77,7 +84,9 @@ impl Shelf {
             catalogue: Mutex::default(),
             open: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
+            changing: tokio::sync::Mutex::default(),
             drafts: Mutex::default(),
+            found_unplaced: Notify::new(),
             code,
             role,
             damaged,
@@ -85,36 +94,7 @@ impl Shelf {
             spec,
             disk,
         };
-        let names = shelf.or_stop(shelf.disk.names().await).await;
-        let names = names.iter().filter_map(|name| Name::parse(name));
-        let names = BTreeSet::from_iter(names.filter(|name| name.code == shelf.suffix));
-        let [first, second] = shelf.numbers.map(Kind::Share);
-        let own = names.iter().filter(|it| [first, second, Kind::Unfinished].contains(&it.kind));
-        for name in BTreeSet::from_iter(own.map(|name| name.with(first))) {
-            let has = |kind| names.contains(&name.with(kind));
-            let next = Name { generation: name.generation.wrapping_add(1), ..name };
-            let is_replaced =
-                names.contains(&next) && !names.contains(&next.with(Kind::Unfinished));
-            if has(Kind::Unfinished) || is_replaced {
-                if role == Role::Own {
-                    shelf.remove_all(name).await;
-                }
-                continue;
-            }
-            let Name { segment, generation, .. } = name;
-            let mut catalogue = shelf.catalogue.lock();
-            catalogue.entries.insert(segment, Entry { generation, standing: Standing::Unplaced });
-            catalogue.unplaced.insert(segment);
-            if has(second) {
-                catalogue.with_second.insert(segment);
-            }
-            if has(Kind::Agreed) {
-                catalogue.agreed.insert(segment);
-            }
-            if has(Kind::Damaged) || !has(first) {
-                catalogue.set(segment, Standing::Damaged);
-            }
-        }
+        shelf.take_stock().await;
         Arc::new(shelf)
     }
 
@@ -140,7 +120,7 @@ impl Shelf {
     /// The first segment of this chain that ends at or above the height, sound or damaged.
     pub fn next_placed(&self, from: Height) -> Option<SegmentId> {
         let catalogue = self.catalogue.lock();
-        let is_placed = |entry: &Entry| entry.is_held() || entry.standing == Standing::Damaged;
+        let is_placed = |entry: &Entry| entry.is_held() || entry.standing == Standing::Doubted;
         catalogue.entries.range(before(from)..).find(|it| is_placed(it.1)).map(|it| *it.0)
     }
 
@@ -174,7 +154,7 @@ impl Shelf {
     /// The segments at this height of which a quorum gave the manifest's hash, placed or not.
     pub fn agreed_at(&self, height: Height) -> Vec<SegmentId> {
         let catalogue = self.catalogue.lock();
-        let sound = catalogue.at(height).filter(|(_, entry)| entry.standing != Standing::Damaged);
+        let sound = catalogue.at(height).filter(|(_, entry)| entry.standing != Standing::Doubted);
         let segments = sound.map(|(segment, _)| segment);
         segments.filter(|segment| catalogue.agreed.contains(segment)).collect()
     }
@@ -196,24 +176,34 @@ impl Shelf {
     }
 
     pub async fn drop_second(&self, segment: SegmentId) {
+        let _turn = self.changing.lock().await;
         let was_kept = self.catalogue.lock().with_second.remove(&segment);
         if was_kept && let Some(name) = self.name_of(segment, Kind::Share(self.numbers[1])) {
             self.remove(name).await;
         }
     }
 
-    /// For shares that fit nobody else's.
+    /// For shares that fit nobody else's, or that those of another code have replaced.
     pub async fn discard(&self, segment: SegmentId) {
-        let Some(name) = self.name_of(segment, Kind::Unfinished) else { return };
-        self.catalogue.lock().set(segment, Standing::Damaged);
-        self.remove_all(name).await;
+        let _turn = self.changing.lock().await;
+        let shares = self.known_shares(segment);
+        self.catalogue.lock().remove(segment);
+        for name in BTreeSet::from_iter(shares.iter().map(|name| name.with(Kind::Unfinished))) {
+            self.remove_all(name).await;
+        }
     }
 
-    /// For shares that those of another code have replaced.
-    pub async fn retire(&self, segment: SegmentId) {
-        let Some(name) = self.name_of(segment, Kind::Unfinished) else { return };
-        self.catalogue.lock().remove(segment);
-        self.remove_all(name).await;
+    /// Those that have files, whether or not they are held or of this chain.
+    pub fn segments_at(&self, height: Height) -> Vec<SegmentId> {
+        self.catalogue.lock().at(height).map(|(segment, _)| segment).collect()
+    }
+
+    /// Whichever share of the segment opens.
+    pub async fn any_file(&self, segment: SegmentId) -> Option<Arc<ShareFile>> {
+        match self.file(self.share_name(segment, self.numbers[0])?).await {
+            None => self.file(self.share_name(segment, self.numbers[1])?).await,
+            first => first,
+        }
     }
 
     /// The first share of the held segment at this height.
@@ -240,7 +230,7 @@ impl Shelf {
         if rows.is_empty() || rows.end > file.manifest().rows() {
             return None;
         }
-        self.or_damaged(name, file.read(rows, Priority::Intake).await).await
+        self.or_doubted(name, file.read(rows, Priority::Intake).await).await
     }
 
     /// Whether the segment is held, and every piece of it has been read since the node started.
@@ -255,20 +245,29 @@ impl Shelf {
 
     /// Reads a held segment's files afresh and in whole.
     pub async fn check(&self, segment: SegmentId) -> bool {
-        for name in self.numbers.map(|share| self.share_name(segment, share)).into_iter().flatten()
-        {
-            let Some(file) = self.file(name).await else { return false };
-            let is_intact = file.is_intact(&self.spec).await;
-            if self.or_damaged(name, is_intact.then_some(file)).await.is_none() {
+        let names = self.shares_in_use(segment);
+        for name in names.into_iter().flatten() {
+            if self.or_doubted(name, self.check_file(name).await).await.is_none() {
                 return false;
             }
         }
-        let mut catalogue = self.catalogue.lock();
-        let is_held = catalogue.entries.get(&segment).is_some_and(Entry::is_held);
-        if is_held {
+        let has_others = {
+            let mut catalogue = self.catalogue.lock();
+            if !catalogue.entries.get(&segment).is_some_and(Entry::is_held) {
+                return false;
+            }
             catalogue.set(segment, Standing::Checked);
+            catalogue.others.contains_key(&segment)
+        };
+        if has_others {
+            self.remove_replaced(segment, names).await;
         }
-        is_held
+        true
+    }
+
+    async fn check_file(&self, name: Name) -> Result<(), Flaw> {
+        let checked = self.open_share(name).await?.check(&self.spec).await;
+        checked.inspect_err(|_| self.close(name))
     }
 
     fn name_of(&self, segment: SegmentId, kind: Kind) -> Option<Name> {
@@ -283,51 +282,77 @@ impl Shelf {
         self.name_of(segment, Kind::Share(share)).filter(|_| is_kept)
     }
 
-    fn is_kept(&self, name: Name) -> bool {
-        self.numbers.iter().any(|&share| self.share_name(name.segment, share) == Some(name))
+    fn shares_in_use(&self, segment: SegmentId) -> [Option<Name>; 2] {
+        self.numbers.map(|share| self.share_name(segment, share))
     }
 
     async fn file(&self, name: Name) -> Option<Arc<ShareFile>> {
+        self.or_doubted(name, self.open_share(name).await).await
+    }
+
+    async fn open_share(&self, name: Name) -> Result<Arc<ShareFile>, Flaw> {
         let cached = || self.open.lock().iter().find(|it| it.0 == name).map(|it| it.1.clone());
         if let Some(file) = cached() {
-            return Some(file);
+            return Ok(file);
         }
-        let _turn = self.opening.lock().await;
-        // Opening a file that was removed meanwhile would make an empty one.
-        if cached().is_some() || !self.is_kept(name) {
-            return cached();
+        let mut in_use = self.opening.lock().await;
+        if let Some(file) = cached() {
+            return Ok(file);
+        }
+        // Opening a file that is not there would make an empty one.
+        if !self.disk.has(name.to_string().as_bytes()).await? {
+            return Err(Flaw::Missing);
         }
         let file = match self.disk.open(name.to_string().as_bytes()).await {
-            Ok(opened) => self.parse(name, opened).await,
             // A reader still has it, though it has left the list.
-            Err(DiskError::BlobAlreadyOpen(..)) => return None,
-            Err(_) => None,
+            Err(DiskError::BlobAlreadyOpen(..)) => {
+                in_use.get(&name).and_then(Weak::upgrade).ok_or(Flaw::Unreadable)?
+            }
+            opened => Arc::new(self.parse(name, opened?).await?),
         };
-        let file = Arc::new(self.or_damaged(name, file).await?);
+        in_use.retain(|_, file| file.strong_count() > 0);
+        in_use.insert(name, Arc::downgrade(&file));
         let mut open = self.open.lock();
         open.push_front((name, file.clone()));
         open.truncate(limits::OPEN_SEGMENTS_MAX);
-        Some(file)
+        Ok(file)
     }
 
-    async fn parse(&self, name: Name, opened: (Arc<dyn disk::File>, u64)) -> Option<ShareFile> {
-        let Kind::Share(share) = name.kind else { return None };
+    /// The next read then opens whichever file has the name by then.
+    fn close(&self, name: Name) {
+        self.open.lock().retain(|(open, _)| *open != name);
+    }
+
+    async fn parse(
+        &self,
+        name: Name,
+        opened: (Arc<dyn disk::File>, u64),
+    ) -> Result<ShareFile, Flaw> {
+        let Kind::Share(share) = name.kind else { return Err(Flaw::Missing) };
         ShareFile::open(&self.host, &self.spec, opened, (name.segment, self.code, share)).await
     }
 
-    /// The note keeps a restart from counting the share again. A disk that cannot take it stops nothing.
-    async fn or_damaged<T>(&self, name: Name, read: Option<T>) -> Option<T> {
-        let is_new = || {
-            let entry = self.catalogue.lock().entries.get(&name.segment).copied();
-            entry.is_some_and(|entry| entry.standing != Standing::Damaged)
-        };
-        if read.is_none() && self.role == Role::Own && self.is_kept(name) && is_new() {
-            self.catalogue.lock().set(name.segment, Standing::Damaged);
+    /// The mark keeps a restart from counting the share unread. A disk that cannot take it stops nothing.
+    async fn or_doubted<T>(&self, name: Name, read: Result<T, Flaw>) -> Option<T> {
+        if let Err(flaw) = read
+            && self.role == Role::Own
+            && self.shares_in_use(name.segment).contains(&Some(name))
+            && !self.catalogue.lock().doubted.contains(&name.segment)
+        {
+            self.catalogue.lock().set(name.segment, Standing::Doubted);
+            self.close(name);
             self.damaged.inc();
-            tracing::warn!(file = %name, "a share is damaged: making it again");
-            let _ = self.disk.open(name.with(Kind::Damaged).to_string().as_bytes()).await;
+            tracing::warn!(file = %name, ?flaw, "a share is damaged or unreadable: making it again");
+            if flaw != Flaw::Missing {
+                let _ = self.disk.open(name.with(Kind::Damaged).to_string().as_bytes()).await;
+            }
         }
-        read
+        read.ok()
+    }
+
+    /// False also if the disk does not say.
+    async fn has(&self, name: Name) -> bool {
+        self.disk.has(name.to_string().as_bytes()).await.unwrap_or(false)
     }
 
     async fn create(&self, name: Name) -> Arc<dyn disk::File> {
@@ -336,7 +361,7 @@ impl Shelf {
 
     async fn remove(&self, name: Name) {
         let _turn = self.opening.lock().await;
-        self.open.lock().retain(|(open, _)| *open != name);
+        self.close(name);
         self.or_stop(self.disk.remove(name.to_string().as_bytes()).await).await;
     }
 

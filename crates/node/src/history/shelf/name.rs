@@ -1,4 +1,4 @@
-//! The names of the files in `shares`. A start reads nothing but these.
+//! The names of the files in `shares`.
 
 use std::{collections::BTreeSet, fmt};
 
@@ -23,7 +23,7 @@ pub enum Kind {
     Share(usize),
     /// An empty file: a quorum gave this manifest's hash.
     Agreed,
-    /// An empty file: a share failed its check.
+    /// An empty file: a read of a share failed, so a start has to check it.
     Damaged,
     /// An empty file: the shares are not yet synced and read back. It sorts last, and is removed last.
     Unfinished,
