@@ -34,6 +34,20 @@ impl Seating {
         Self { epoch: sitting.number(), ..last }
     }
 
+    /// Those of the committees that are recorded, and have yet to take over from this one.
+    pub fn pending(&self, spec: &ChainSpec) -> Vec<Self> {
+        let later = spec.epochs().filter(|epoch| epoch.number() > self.epoch);
+        let mut seatings = vec![self.clone()];
+        for epoch in later {
+            let validators = Vec::from_iter(epoch.validators().iter().map(|it| it.identity));
+            let last = &seatings[seatings.len() - 1];
+            if validators != last.validators {
+                seatings.push(last.clone().after(validators, epoch.first_height()));
+            }
+        }
+        seatings.split_off(1)
+    }
+
     pub fn first(validators: Vec<PublicKey>, segment_heights: u64) -> Self {
         let (codes, seats) = (BTreeMap::new(), BTreeMap::new());
         let empty = Self { epoch: 0, segment_heights, validators: Vec::new(), codes, seats };

@@ -77,6 +77,13 @@ impl Claims {
         })
     }
 
+    /// The least [`Self::spare`] now and after each of the pending handovers. A disk that goes now may not
+    /// be rebuilt before a leaver takes its shares away.
+    pub fn lasting_spare(&self, seating: &Seating, pending: &[Seating], heights: &Run) -> i32 {
+        let later = pending.iter().map(|next| self.spare(next, heights));
+        later.fold(self.spare(seating, heights), i32::min)
+    }
+
     /// Whether `validators` could take over: no height's spare would fall below 0, or lower if it is.
     ///
     /// A code that is no longer due does not count, since its shares may go before they take over.
@@ -190,6 +197,18 @@ mod tests {
             claims.0.extend(alike(0..keepers, &claim(&[(1, 100)], &[])).0);
             let seating = Seating::first(keys(0..4), 8);
             assert_eq!(claims.spare(&seating, &(Height(50)..=Height(100))), spare);
+        }
+    }
+
+    #[test]
+    fn a_validator_that_is_about_to_leave_is_no_holder_and_its_successor_may_be() {
+        let seating = Seating::first(keys(0..4), 8);
+        let pending = [seating.clone().after(keys(1..5), Height(150))];
+        for (joiner, spare) in [(claim(&[(51, 100)], &[]), 0), (claim(&[(1, 100)], &[]), 1)] {
+            let mut claims = alike(0..4, &claim(&[(51, 100)], &[(4, 1, 96)]));
+            claims.0.insert(key(4), joiner);
+            assert_eq!(claims.lasting_spare(&seating, &[], &HEIGHTS), 1);
+            assert_eq!(claims.lasting_spare(&seating, &pending, &HEIGHTS), spare);
         }
     }
 

@@ -33,6 +33,8 @@ struct Outcome {
     heights: RangeInclusive<Height>,
     seating: Arc<Seating>,
     claims: Arc<Claims>,
+    /// How many were recorded, whether or not they had taken over.
+    committees: usize,
     spare: i32,
 }
 
@@ -45,7 +47,8 @@ impl Poll {
     /// How many more validators may lose their disks. `None` without a recent poll, as after a pause or
     /// a change of validators.
     pub fn spare(&self) -> Option<i32> {
-        Some(self.recent()?.spare)
+        let committees = self.shelves.spec.committees().count();
+        Some(self.recent().filter(|last| last.committees == committees)?.spare)
     }
 
     pub(super) fn check_change(&self, validators: &[PublicKey]) -> Result<(), Risk> {
@@ -68,8 +71,11 @@ impl Poll {
             let Some(top) = top else { continue };
             let (began, heights) = (self.host.clock(), first_height..=top);
             let (claims, seating) = (self.ask(keeper.reader.claim()).await, self.shelves.seating());
-            let spare = claims.spare(&seating, &heights);
-            self.last.set(Some(Arc::new(Outcome { began, heights, seating, claims, spare })));
+            let spec = &self.shelves.spec;
+            let committees = spec.committees().count();
+            let spare = claims.lasting_spare(&seating, &seating.pending(spec), &heights);
+            let outcome = Outcome { began, heights, seating, claims, committees, spare };
+            self.last.set(Some(Arc::new(outcome)));
         }
     }
 

@@ -18,7 +18,7 @@ use crate::{Host, Watch, disk::Disk};
 
 pub struct Shelves {
     host: Host,
-    spec: Arc<ChainSpec>,
+    pub(super) spec: Arc<ChainSpec>,
     disk: Option<Arc<dyn Disk>>,
     identity: PublicKey,
     damaged: Counter,
