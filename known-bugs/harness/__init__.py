@@ -1,0 +1,1 @@
+"""What the scripts of the known bugs share."""
