@@ -31,7 +31,7 @@ pub struct Node {
     pub chain: Chain,
     pub updates: Vec<Update>,
     genesis: (ValidBlock, State),
-    key: SecretKey,
+    pub key: SecretKey,
     /// By validator.
     pub identities: Vec<SecretKey>,
 }

@@ -175,7 +175,7 @@ impl<R> Backlog<R> {
 
     /// As [`Pending::warm`], for transfers that are offered.
     pub fn warm<'a>(&self, transfers: impl Iterator<Item = &'a SignedTransfer> + Clone) {
-        self.offers.warm(transfers.clone().map(|signed| signed.transfer.from.0));
+        self.offers.warm(transfers.clone().map(|signed| signed.transfer.signer().0));
         self.pending.warm(transfers);
     }
 
@@ -200,7 +200,7 @@ impl<R> Backlog<R> {
         if self.overtaken.contains(key_of(signed)) && self.is_overtaken(room, caller, signed) {
             return Flow::overtaken(caller);
         }
-        self.flow(caller, signed.transfer.from)
+        self.flow(caller, signed.transfer.signer())
     }
 
     /// Call it for each transfer that is refused for want of room.
@@ -215,7 +215,7 @@ impl<R> Backlog<R> {
         signed.transfer.expires_at > room.late
             && self.queue(room.class).first_expiry(riders).is_some_and(|first| first < room.soon)
             && !is_forwarded(caller)
-            && self.flow(caller, signed.transfer.from) == riders
+            && self.flow(caller, signed.transfer.signer()) == riders
     }
 
     /// The entry's serial must be [`Self::accepted`]. Its sender has at least `available` to spend.
@@ -281,7 +281,7 @@ impl<R> Backlog<R> {
     /// Returns whether the caller's flow had room for it.
     fn queue_repeat(&mut self, caller: Caller, signed: &SignedTransfer) -> bool {
         let (flow, expires_at) =
-            (self.flow(caller, signed.transfer.from), signed.transfer.expires_at);
+            (self.flow(caller, signed.transfer.signer()), signed.transfer.expires_at);
         let has_room = self.queue(Class::of(caller)).has_room(flow, expires_at, 0, REPEATS_MAX);
         if has_room && let Some(handle) = self.pending.handle(key_of(signed)) {
             self.push(flow, (handle, caller), expires_at);
@@ -360,7 +360,7 @@ impl<R> Backlog<R> {
             && let Some(&mut Entry { signed, caller, .. }) =
                 self.pending.advance(handle, stage, Stage::Queued)
         {
-            let flow = self.flow(caller, signed.transfer.from);
+            let flow = self.flow(caller, signed.transfer.signer());
             self.push(flow, (handle, caller), signed.transfer.expires_at);
             self.resubmitted += 1;
         }

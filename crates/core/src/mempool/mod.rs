@@ -30,6 +30,7 @@ mod overtaken;
 mod pending;
 mod review;
 mod table;
+mod takings;
 mod waste;
 
 use std::{sync::Arc, time::Duration};
@@ -37,8 +38,8 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use tollway_ledger::Funds;
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, Code, Epoch, Height, SignedTransfer, Timestamp, Transfer,
-    TransferId, ValidatorIndex, stream::Row,
+    AccountId, Amount, Batch, Block, Claim, Code, Epoch, Height, SignedTransfer, Timestamp,
+    Transfer, TransferId, ValidatorIndex, stream::Row,
 };
 
 use self::{
@@ -48,6 +49,7 @@ use self::{
     limits::PARKED_TRANSFERS_MAX,
     outlet::Outlet,
     pending::{Entry, Stage, key_of},
+    waste::Signers,
 };
 pub use self::{
     checks::{Check, Checked, Submission, Verdict, check_each},
@@ -160,8 +162,8 @@ impl<R: Clone> Mempool<R> {
                 verdict.repeat(row, signed, outcome);
                 return false;
             }
-            let Transfer { from, expires_at, .. } = signed.transfer;
-            self.backlog.count_offer(from);
+            let expires_at = signed.transfer.expires_at;
+            self.backlog.count_offer(signed.transfer.signer());
             let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
             let ahead = ahead.entry(flow).or_insert(unverified);
             let judged = match tip_and_times {
@@ -328,6 +330,7 @@ impl<R: Clone> Mempool<R> {
         assert_eq!(tip.reserve.height(), tip.ordered.height.next(), "a debit would count twice");
         // A cautious reserve refuses transfers that a block would take, so it blames nobody.
         if tip.reserve.is_exact() && tip.ordered.height != self.backlog.waste.settled {
+            self.backlog.waste.charge_spent_fees(|signer| tip.reserve.available(signer));
             self.backlog.waste.settle(tip.ordered.height);
             self.resubmit(&tip, BlockTimes::at(&tip, now), &mut notify);
             self.backlog.queue_repeats();
@@ -387,8 +390,9 @@ impl<R: Clone> Mempool<R> {
             (pending.under_way(from), pending.get(key_of(signed)).is_some());
         if let Some(Funds { debit, available }) = known
             && available.checked_sub(under_way.debits) >= Some(debit)
-            && waste.allows(from, under_way.transfers)
+            && waste.allows(Signers::alone(from), under_way.transfers)
             && !is_id_pending
+            && self.judge_terms(tip, &signed.transfer).is_ok()
         {
             return Ok(available);
         }
@@ -401,10 +405,39 @@ impl<R: Clone> Mempool<R> {
     fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
         let under_way = self.backlog.pending.under_way(transfer.signer());
         tip.reserve.preview(transfer, time, under_way.debits)?;
-        if !self.backlog.waste.allows(transfer.signer(), under_way.transfers) {
+        self.judge_terms(tip, transfer)?;
+        if !self.backlog.waste.allows(Signers::alone(transfer.signer()), under_way.transfers) {
             return Err(Code::SenderThrottled);
         }
         Ok(tip.reserve.available(transfer.signer()).unwrap_or_default())
+    }
+
+    /// Whether those under way leave it the counter or hold, and the card's money, that it needs.
+    fn judge_terms(&self, tip: &Tip, transfer: &Transfer) -> Result<(), Code> {
+        if transfer.action().is_none() {
+            return Ok(());
+        }
+        let Backlog { pending, waste, .. } = &self.backlog;
+        let (needs, signers, takings) =
+            (transfer.needs(), Signers::of(transfer), pending.takings());
+        // The rival may never be ordered, so this is no decline. Changes to an account can follow each other.
+        if let Some(claim @ (Claim::Tap { .. } | Claim::Capture { .. })) = needs.claim
+            && takings.is_claimed(claim)
+        {
+            return Err(Code::IdPending);
+        }
+        if let Some(card) = needs.card {
+            let taken =
+                pending.under_way(card.account).debits.saturating_add(takings.tapped(card.account));
+            let left = || tip.reserve.available(card.account)?.checked_sub(taken);
+            if taken > Amount::ZERO && left() < Some(card.amount) {
+                return Err(Code::InsufficientReserve);
+            }
+        }
+        if signers.cosigner.is_some() && !waste.allows(signers, takings.cosigned(signers)) {
+            return Err(Code::SenderThrottled);
+        }
+        Ok(())
     }
 
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
@@ -419,11 +452,11 @@ impl<R: Clone> Mempool<R> {
             for (index, signed) in (0..).zip(batch.transfers()) {
                 let Some(entry) = self.backlog.pending.remove_ordered(signed) else { continue };
                 if entry.signed == *signed {
-                    self.backlog.waste.credit(entry.caller.source(), signed.transfer.signer());
+                    self.backlog.waste.credit(entry.caller.source(), Signers::of(&signed.transfer));
                     transfers.push(Ordered { index, submitter: entry.submitter, row: entry.row });
                 } else {
                     // If it were kept until the id is free again, the order would be paid twice.
-                    self.release(entry, notify);
+                    self.release(entry, Some(&signed.transfer), notify);
                 }
             }
             if !transfers.is_empty() {
@@ -436,15 +469,25 @@ impl<R: Clone> Mempool<R> {
 
     fn end_expired(&mut self, time: Timestamp, notify: &mut impl FnMut(Notice<R>)) {
         for entry in self.backlog.pending.remove_expired(time) {
-            self.release(entry, notify);
+            self.release(entry, None, notify);
         }
     }
 
-    /// Ends a transfer that no block has ordered. Only one in the lane was spread for no fee.
-    fn release(&mut self, entry: Entry<R>, notify: &mut impl FnMut(Notice<R>)) {
+    /// Ends a transfer that no block has ordered. Only one in the lane was spread for no fee. Its signer is
+    /// not to blame if the `holder` of its id is another's, as with a decline.
+    fn release(
+        &mut self,
+        entry: Entry<R>,
+        holder: Option<&Transfer>,
+        notify: &mut impl FnMut(Notice<R>),
+    ) {
         let Entry { signed, caller, submitter, row, stage, .. } = entry;
         if stage == Stage::InLane {
-            self.backlog.waste.charge(caller.source(), Some(signed.transfer.signer()));
+            if holder.is_some_and(|holder| holder.signer() != signed.transfer.signer()) {
+                self.backlog.waste.charge(caller.source(), None);
+            } else {
+                self.backlog.waste.charge_signers(caller.source(), &signed.transfer);
+            }
         }
         notify(Notice::Released { submitter, row, signed });
     }

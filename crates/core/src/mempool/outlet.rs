@@ -116,7 +116,7 @@ impl Outlet {
                 outgoing.push((serial, next));
             }
         }
-        lane.batch(&in_order_of_acceptance(outgoing), load)
+        lane.batch(&in_order_of_sending(outgoing), load)
     }
 
     pub fn write<R>(&mut self, backlog: &mut Backlog<R>, batches: &mut Vec<OwnBatch>) {
@@ -171,7 +171,7 @@ impl Outlet {
                 weight += u64::from(next.1.signed.transfer.weight());
                 Some(next)
             };
-            let outgoing = in_order_of_acceptance((0..count).map_while(next).collect());
+            let outgoing = in_order_of_sending((0..count).map_while(next).collect());
             if outgoing.is_empty() {
                 break;
             }
@@ -212,7 +212,7 @@ impl Outlet {
         // The others are copies. Anyone can get one ordered through another lane, so nobody is blamed.
         for Outgoing { signed, caller } in &refused {
             if backlog.pending.holds(signed) {
-                backlog.waste.charge(caller.source(), Some(signed.transfer.signer()));
+                backlog.waste.charge_signers(caller.source(), &signed.transfer);
             }
         }
         for Outgoing { signed, .. } in refused.iter().chain(&dropped) {
@@ -247,8 +247,9 @@ impl Outlet {
 
 /// `outgoing` has just left the clients' queue.
 fn set_light_apart<R>(backlog: &Backlog<R>, outgoing: &[Outgoing]) -> Forwarded {
-    let flows =
-        Vec::from_iter(outgoing.iter().map(|it| backlog.flow(it.caller, it.signed.transfer.from)));
+    let flows = Vec::from_iter(
+        outgoing.iter().map(|it| backlog.flow(it.caller, it.signed.transfer.signer())),
+    );
     let mut counts = HashMap::<_, i64>::default();
     flows.iter().for_each(|&flow| *counts.entry(flow).or_default() += 1);
     let is_emptied = |flow| backlog.queue(Class::Client).first_expiry(flow).is_none();
@@ -263,8 +264,20 @@ fn set_light_apart<R>(backlog: &Backlog<R>, outgoing: &[Outgoing]) -> Forwarded 
     forwarded
 }
 
-/// A request's rows stay together, so that one proof covers them.
-fn in_order_of_acceptance(mut outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
+/// A request's rows stay together, so that one proof covers them. But each signer's transfers fill its
+/// places in order of expiry, since a block pays them in turn until the money runs out.
+fn in_order_of_sending(mut outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
     outgoing.sort_by_cached_key(|&(serial, _)| serial);
-    outgoing.into_iter().map(|(_, outgoing)| outgoing).collect()
+    let mut sent = Vec::from_iter(outgoing.iter().map(|&(_, outgoing)| outgoing));
+    let transfer = |place: usize| &outgoing[place].1.signed.transfer;
+    let mut places = Vec::from_iter((0..sent.len()).map(|place| (transfer(place).signer(), place)));
+    places.sort_unstable();
+    for own in places.chunk_by(|one, other| one.0 == other.0).filter(|own| own.len() > 1) {
+        let mut by_expiry = own.to_vec();
+        by_expiry.sort_by_key(|&(_, place)| transfer(place).expires_at);
+        for (&(_, place), (_, accepted)) in own.iter().zip(by_expiry) {
+            sent[place] = outgoing[accepted].1;
+        }
+    }
+    sent
 }

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use foldhash::{HashSet, fast::RandomState};
 use tollway_protocol::{AccountId, Amount, SignedTransfer, Timestamp, TransferId, stream::Row};
 
-use super::table::Table;
+use super::{table::Table, takings::Takings};
 use crate::Caller;
 
 pub type Key = (AccountId, TransferId);
@@ -85,17 +85,18 @@ struct Senders {
     unposted: Vec<(AccountId, Amount)>,
     /// Takes in every sender whose debits exceed what it is known to have.
     doubted: HashSet<AccountId>,
+    takings: Takings,
 }
 
 impl<R> Pending<R> {
     pub fn new() -> Self {
-        let (unposted, doubted) = Default::default();
+        let (unposted, doubted, takings) = Default::default();
         Self {
             entries: Vec::new(),
             next_slot: 0,
             slots: Table::with_capacity(0),
             hasher: RandomState::default(),
-            senders: Senders { under_way: Table::with_capacity(0), unposted, doubted },
+            senders: Senders { under_way: Table::with_capacity(0), unposted, doubted, takings },
             first_expiry: Timestamp(u64::MAX),
         }
     }
@@ -164,6 +165,10 @@ impl<R> Pending<R> {
         self.senders.under_way.get(sender.0).unwrap_or_default()
     }
 
+    pub fn takings(&self) -> &Takings {
+        &self.senders.takings
+    }
+
     /// The sender's debits that are in the lane or forwarded.
     pub fn sent(&mut self, sender: AccountId) -> Amount {
         self.senders.post();
@@ -227,6 +232,9 @@ impl<R> Pending<R> {
             };
             self.note_available(transfer.signer(), left.unwrap_or_default());
         }
+        if let Some(card) = transfer.needs().card {
+            self.note_available(card.account, Amount::ZERO);
+        }
         entry
     }
 
@@ -283,6 +291,7 @@ impl Senders {
     /// The debit was judged to fit beside the sender's others, so their sum fits a balance.
     fn add<R>(&mut self, entry: &Entry<R>) {
         assert_eq!(entry.stage, Stage::Queued, "a transfer gets under way in the queue");
+        self.takings.add(&entry.signed.transfer);
         let (account, debits) = (entry.signed.transfer.signer(), entry.debit);
         match self.under_way.get_mut(account.0) {
             Some(sender) => {
@@ -300,6 +309,7 @@ impl Senders {
             return;
         }
         self.post();
+        self.takings.subtract(&entry.signed.transfer);
         let account = entry.signed.transfer.signer();
         let sender = self.under_way.get_mut(account.0).expect("it was added to its sender");
         sender.transfers -= 1;

@@ -7,11 +7,14 @@
 //! A sender can also overspend through many gateways at once, from any number of addresses. Nobody
 //! else can make it do so. So a sender that wastes more than it gets ordered is throttled.
 //!
+//! A tap or a decline bears two signatures, and either signer can make it fail. So its waste throttles only
+//! what those two sign together, unless the one who pays its fee has spent that.
+//!
 //! A validator can hand the same transfers to every lane, so that one fee takes all spare room. It then
 //! goes into debt too. A lying lane can make copies of anyone's transfers, so a *copier* is not shut out.
 
 use foldhash::HashMap;
-use tollway_protocol::{AccountId, Height};
+use tollway_protocol::{AccountId, Amount, Height, Transfer};
 
 use super::limits::{
     DEBT_BLOCKS, DEBTORS_MAX, QUANTUM_TRANSFERS, THROTTLE_BLOCKS, THROTTLE_PAUSE_BLOCKS_MAX,
@@ -22,11 +25,31 @@ use crate::{PeerId, Source};
 #[derive(Default)]
 pub struct Waste {
     debts: HashMap<Source, u64>,
-    throttles: HashMap<AccountId, Throttle>,
+    throttles: HashMap<Signers, Throttle>,
     /// The last block that was settled, and what has happened since.
     pub settled: Height,
-    ordered: Vec<(Source, AccountId)>,
-    wasted: HashMap<AccountId, u64>,
+    ordered: Vec<(Source, Signers)>,
+    wasted: HashMap<Signers, u64>,
+    /// By signer: how many of those have a cosigner, and the sum of their fee limits.
+    unearned_fees: HashMap<AccountId, (u64, Amount)>,
+}
+
+/// Who a throttle applies to. A signer's own covers all that it signs, with a cosigner or without.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Signers {
+    pub signer: AccountId,
+    pub cosigner: Option<AccountId>,
+}
+
+impl Signers {
+    pub fn of(transfer: &Transfer) -> Self {
+        let cosigner = transfer.cosignatory().map(|signatory| signatory.account);
+        Self { signer: transfer.signer(), cosigner }
+    }
+
+    pub fn alone(signer: AccountId) -> Self {
+        Self { signer, cosigner: None }
+    }
 }
 
 #[derive(Default)]
@@ -58,7 +81,7 @@ impl Waste {
     }
 
     /// Whether a sender with so many transfers under way may add one.
-    pub fn allows(&self, sender: AccountId, under_way: u64) -> bool {
+    pub fn allows(&self, sender: Signers, under_way: u64) -> bool {
         let allows = |it: &Throttle| self.settled >= it.paused_until && under_way < it.window;
         self.throttles.get(&sender).is_none_or(allows)
     }
@@ -68,15 +91,35 @@ impl Waste {
     }
 
     /// Notes one wasted transfer, and its sender if that is to blame.
-    pub fn charge(&mut self, source: Source, sender: Option<AccountId>) {
+    pub fn charge(&mut self, source: Source, sender: Option<Signers>) {
         if self.debts.len() < DEBTORS_MAX || source.is_named() || self.is_in_debt(source) {
             *self.debts.entry(source).or_default() += DEBT_BLOCKS;
         }
         sender.inspect(|&sender| *self.wasted.entry(sender).or_default() += 1);
     }
 
+    /// Notes a transfer that was spread, and that its signers left unpaid.
+    pub fn charge_signers(&mut self, source: Source, transfer: &Transfer) {
+        let signers = Signers::of(transfer);
+        self.charge(source, Some(signers));
+        if signers.cosigner.is_some() {
+            let (count, fees) = self.unearned_fees.entry(signers.signer).or_default();
+            (*count, *fees) = (*count + 1, fees.saturating_add(transfer.needs().signer.amount));
+        }
+    }
+
+    /// Blames a signer alone for cosigned waste whose fees it no longer has `available`. Otherwise it could
+    /// overspend for ever, with a new cosigner each time. Call it before [`Self::settle`].
+    pub fn charge_spent_fees(&mut self, available: impl Fn(AccountId) -> Option<Amount>) {
+        for (signer, (count, fees)) in self.unearned_fees.drain() {
+            if available(signer) < Some(fees) {
+                *self.wasted.entry(Signers::alone(signer)).or_default() += count;
+            }
+        }
+    }
+
     /// Notes one ordered transfer.
-    pub fn credit(&mut self, source: Source, sender: AccountId) {
+    pub fn credit(&mut self, source: Source, sender: Signers) {
         self.ordered.push((source, sender));
     }
 
@@ -86,8 +129,11 @@ impl Waste {
         let mut tallies: HashMap<_, _> = self.wasted.drain().map(|(it, n)| (it, (0, n))).collect();
         for (source, sender) in self.ordered.drain(..) {
             self.debts.entry(source).and_modify(|debt| *debt = debt.saturating_sub(1));
-            if tallies.contains_key(&sender) || self.throttles.contains_key(&sender) {
-                tallies.entry(sender).or_default().0 += 1;
+            let alone = sender.cosigner.map(|_| Signers::alone(sender.signer));
+            for sender in [sender].into_iter().chain(alone) {
+                if tallies.contains_key(&sender) || self.throttles.contains_key(&sender) {
+                    tallies.entry(sender).or_default().0 += 1;
+                }
             }
         }
         self.debts.retain(|_, debt| {

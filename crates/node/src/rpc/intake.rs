@@ -16,7 +16,7 @@ use tollway_core::{
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
 };
 use tollway_protocol::{
-    Code, Height, SignedTransfer,
+    Code, Debit, Height, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -141,8 +141,10 @@ impl Intake {
         let mut unfunded =
             verdict.refused.iter_mut().filter(|it| it.1 == Code::InsufficientReserve);
         let Some(first) = unfunded.next() else { return };
-        let sender = transfers[first.0 as usize].transfer.from;
-        if let Some(damage) = verdict.bases.iter().find_map(|base| base.prove(sender).err()) {
+        let needs = transfers[first.0 as usize].transfer.needs();
+        let damage_to =
+            |debit: Debit| verdict.bases.iter().find_map(|base| base.prove(debit.account).err());
+        if let Some(damage) = [needs.signer].into_iter().chain(needs.card).find_map(damage_to) {
             let code = damaged(&self.node, damage);
             unfunded.chain([first]).for_each(|refusal| refusal.1 = code);
         }

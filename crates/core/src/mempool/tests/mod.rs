@@ -2,6 +2,7 @@
 
 mod attacks;
 mod fairness;
+mod fares;
 mod forwarding;
 mod network;
 mod privacy;
@@ -308,7 +309,7 @@ fn a_sender_that_races_twenty_gateways_soon_wastes_little_and_still_spends_all_i
 
 #[test]
 fn a_throttled_senders_pauses_grow_to_a_bound() {
-    let (mut waste, payer) = (Waste::default(), AccountId(PAYER));
+    let (mut waste, payer) = (Waste::default(), Signers::alone(AccountId(PAYER)));
     let pauses = [(); 8].map(|()| {
         waste.charge(TILL.source(), Some(payer));
         (0..).find(|_| {

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use tollway_protocol::{
     AccountId, Amount, Batch, BatchHeader, Block, Code, Hash, Height, Payee, Rules, SignedTransfer,
-    Timestamp, Transfer, ValidatorIndex, stream::Row,
+    Timestamp, Transfer, ValidatorIndex, Version, stream::Row,
 };
 
 use crate::{
@@ -70,6 +70,10 @@ impl Network {
     pub fn with_window(validators: usize, window: u32) -> Self {
         let lanes_transfers_max = window * validators as u32;
         Self::with_rules(validators, Rules { lanes_transfers_max, ..Rules::default() })
+    }
+
+    pub fn with_fares() -> Self {
+        Self::with_rules(1, Rules { version: Version::FARES, ..Rules::default() })
     }
 
     fn with_rules(validators: usize, rules: Rules) -> Self {

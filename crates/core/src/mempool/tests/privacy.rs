@@ -49,7 +49,7 @@ fn a_forgery_learns_nothing_of_its_sender_and_the_signed_transfer_gets_the_true_
 fn a_forgery_does_not_learn_that_its_sender_is_throttled() {
     let mut network = Network::new(1);
     let waste = &mut network.gateways[0].backlog.waste;
-    waste.charge(TILL.source(), Some(AccountId(PAYER)));
+    waste.charge(TILL.source(), Some(Signers::alone(AccountId(PAYER))));
     waste.settle(START);
     assert_eq!([network.pay(1, 10), network.pay(2, 10)], [None, Some(Code::SenderThrottled)]);
     let forged = forge(network.payment(PAYER, 2, 10));

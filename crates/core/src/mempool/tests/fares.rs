@@ -1,0 +1,135 @@
+//! Taps, captures and declines: what a gateway counts for them, and whom it blames when they fail.
+
+use tollway_protocol::{Action, Payee, Position, Tap};
+
+use super::*;
+
+const DEPOT: u32 = 3;
+const CARD: u32 = PAYER;
+
+impl Network {
+    fn with_terms(&self, from: u32, id: u32, to: impl Into<Payee>, amount: u64) -> SignedTransfer {
+        let (to, amount) = (to.into(), Amount(amount));
+        let fee_limit = self.node.spec.fee_limit(&to, amount);
+        self.node.sign(Transfer { to, amount, fee_limit, ..self.payment(from, id, 2).transfer })
+    }
+
+    fn tap(&self, (from, id): (u32, u32), card: u32, counter: u64, amount: u64) -> SignedTransfer {
+        let tap = Tap {
+            card: AccountId(card),
+            to: AccountId(from),
+            amount: Amount(amount),
+            counter,
+            valid_until: Timestamp(3_600_000),
+            key: None,
+            reference: Default::default(),
+        };
+        self.with_terms(from, id, tap.sign(&self.node.spec, &self.node.key).present(), amount)
+    }
+
+    fn may_pay_twice(&mut self, sender: u32) -> bool {
+        self.offer(0, TILL, &[900, 901].map(|id| self.payment(sender, id, 2))).is_empty()
+    }
+}
+
+#[test]
+fn a_cards_taps_count_against_each_other_and_after_its_own_payments() {
+    let mut network = Network::with_fares();
+    assert_eq!(network.pay(1, 30), None);
+    let taps = [1, 2, 3].map(|number| network.tap((DEPOT + number, 1), CARD, number.into(), 35));
+    assert_eq!(network.offer(0, TILL, &taps), [(2, Code::InsufficientReserve)]);
+    assert_eq!(network.run().header().transfers, 3);
+    assert_eq!(network.blame(), (false, false));
+}
+
+#[test]
+fn a_pending_tap_for_all_of_a_cards_money_does_not_keep_it_from_freezing_itself() {
+    let mut network = Network::with_fares();
+    let (account, controller) = (AccountId(CARD), AccountId(BANK));
+    network.run_elsewhere(&[network.with_terms(
+        CARD,
+        1,
+        Action::SetController { account, controller },
+        0,
+    )]);
+    (0..4).for_each(|_| _ = network.run());
+    let all = network.node.reserve().available(account).unwrap();
+    let freeze = network.with_terms(CARD, 2, Action::Freeze { account }, 0);
+    assert_eq!(network.offer(0, TILL, &[network.tap((DEPOT, 1), CARD, 1, all.0), freeze]), []);
+    assert!(network.run().transfers().eq([&freeze]));
+}
+
+#[test]
+fn a_gateway_carries_one_presentation_of_a_tap_and_one_capture_of_a_hold() {
+    let mut network = Network::with_fares();
+    let hold = Action::Hold { to: AccountId(DEPOT), lasts_ms: 600_000 };
+    network.offer(0, TILL, &[network.with_terms(BANK, 1, hold, 900)]);
+    let hold = Position { height: network.run().height(), index: 0 };
+    (0..4).for_each(|_| _ = network.run());
+    let capture = Action::Capture { payer: AccountId(BANK), hold, legs: Default::default() };
+    let captures = [1, 2].map(|id| network.with_terms(DEPOT, id, capture, 300));
+    let taps = [3, 4].map(|id| network.tap((DEPOT, id), CARD, 1, 60));
+    for (rivals, afterwards) in [(captures, Code::UnknownHold), (taps, Code::TapUsed)] {
+        assert_eq!(network.offer(0, TILL, &rivals), [(1, Code::IdPending)]);
+        assert!(network.run().transfers().eq([&rivals[0]]));
+        assert_eq!(network.offer(0, TILL, &rivals[1..]), [(0, afterwards)]);
+    }
+}
+
+#[test]
+fn a_cards_holder_who_spends_ahead_of_a_tap_throttles_only_that_cards_taps_at_that_collector() {
+    let mut network = Network::with_fares();
+    assert_eq!(network.offer(0, TILL, &[network.tap((DEPOT, 1), CARD, 1, 60)]), []);
+    assert_eq!(network.name_all(&[network.payment(CARD, 1, 50)]).header().transfers, 1);
+
+    let taps = |collector, card| {
+        [2, 3]
+            .map(|n| network.tap((collector, 10 * card + n), card, (10 * collector + n).into(), 1))
+    };
+    let (same, other_card, other_collector) = (taps(DEPOT, CARD), taps(DEPOT, 9), taps(4, CARD));
+    assert!(network.may_pay_twice(DEPOT));
+    assert_eq!(network.offer(0, TILL, &[other_card, other_collector].concat()), []);
+    assert_eq!(network.offer(0, TILL, &same), [(1, Code::SenderThrottled)]);
+}
+
+#[test]
+fn a_collector_that_spends_the_fees_of_its_taps_elsewhere_is_throttled() {
+    let mut network = Network::with_fares();
+    let taps = Vec::from_iter((10..30).map(|card| network.tap((PAYER, card), card, 1, 1)));
+    assert_eq!(network.offer(0, TILL, &taps), []);
+    assert_eq!(network.name_all(&[network.payment(PAYER, 1, 100)]).header().transfers, 1);
+    let waste = &network.gateways[0].backlog.waste;
+    assert!(!waste.allows(Signers::alone(AccountId(PAYER)), 10));
+}
+
+#[test]
+fn a_payee_that_declines_a_payment_does_not_throttle_its_sender() {
+    let mut network = Network::with_fares();
+    let payment = network.payment(PAYER, 1, 10);
+    assert_eq!(network.offer(0, TILL, &[payment]), []);
+    network.run_elsewhere(&[network.node.sign(payment.decline(&network.node.spec).unwrap())]);
+    assert_eq!(network.released, [0]);
+    assert!(network.may_pay_twice(PAYER));
+}
+
+#[test]
+fn a_payment_whose_money_a_tap_has_taken_is_not_spread() {
+    let mut network = Network::with_fares();
+    assert_eq!(network.pay(1, 60), None);
+    network.commit_elsewhere(&[network.tap((DEPOT, 1), CARD, 1, 60)]);
+    (0..2).for_each(|_| _ = network.run());
+    assert_eq!((network.spread, network.blame()), (0, (false, false)));
+}
+
+#[test]
+fn a_sender_that_is_left_short_has_its_earliest_expiries_paid_however_they_were_accepted() {
+    for gateway in [0, 1] {
+        let mut network = Network::new(1);
+        let rows = [90, 70, 50, 30]
+            .map(|life| network.expiring(network.payment(PAYER, life, 25), life.into()));
+        assert_eq!(network.offer(gateway, TILL, &rows), []);
+        let elsewhere = network.payment(PAYER, 1, 50);
+        let block = network.name_all(&[elsewhere]);
+        assert!(block.transfers().eq([&elsewhere, &rows[3], &rows[2]]), "gateway {gateway}");
+    }
+}
