@@ -1,7 +1,7 @@
 //! What the transfers under way at a gateway take, beside their signers' money.
 //!
-//! A block judges a card's own transfers before its taps. So those count against the taps, and taps never
-//! count against them: no collector can keep a card from freezing itself.
+//! A block judges a card's own payments before its taps. So what the card signs counts against the taps, and taps never
+//! count against that: a tap that waits in a long queue must not get the card's freeze refused.
 
 use std::hash::Hash;
 

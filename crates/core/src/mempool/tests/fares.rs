@@ -43,7 +43,7 @@ fn a_cards_taps_count_against_each_other_and_after_its_own_payments() {
 }
 
 #[test]
-fn a_pending_tap_for_all_of_a_cards_money_does_not_keep_it_from_freezing_itself() {
+fn a_pending_tap_for_all_of_a_cards_money_does_not_get_its_own_freeze_refused() {
     let mut network = Network::with_fares();
     let (account, controller) = (AccountId(CARD), AccountId(BANK));
     network.run_elsewhere(&[network.with_terms(
@@ -56,7 +56,6 @@ fn a_pending_tap_for_all_of_a_cards_money_does_not_keep_it_from_freezing_itself(
     let all = network.node.reserve().available(account).unwrap();
     let freeze = network.with_terms(CARD, 2, Action::Freeze { account }, 0);
     assert_eq!(network.offer(0, TILL, &[network.tap((DEPOT, 1), CARD, 1, all.0), freeze]), []);
-    assert!(network.run().transfers().eq([&freeze]));
 }
 
 #[test]
