@@ -175,17 +175,34 @@ impl Trust {
         self.dir.as_ref().map(Folder::new)
     }
 
-    /// Where the epochs that are known are saved: beside genesis.
+    /// Where to save the epochs that are known: beside genesis. A file that does not follow from this
+    /// genesis may be all that proves another network's certificates, and is left alone.
     pub fn epochs_file(&self) -> Result<PathBuf> {
+        let spec = self.genesis()?;
+        let (usual, spare) = self.epochs_files(&spec)?;
+        let Err(error) = add_saved_epochs(&usual, &spec) else { return Ok(usual) };
+        note(format_args!("The epochs go in {}, since {error:#}", spare.display()));
+        Ok(spare)
+    }
+
+    /// The usual one, and one that is named after the network.
+    fn epochs_files(&self, spec: &ChainSpec) -> Result<(PathBuf, PathBuf)> {
         let beside = self.genesis.as_ref().map(|genesis| genesis.with_file_name(EPOCHS_FILE));
         let in_folder = self.dir.as_ref().map(|dir| dir.join(EPOCHS_FILE));
-        beside.or(in_folder).context("give --dir or --genesis")
+        let usual = beside.or(in_folder).context("give --dir or --genesis")?;
+        let spare = usual.with_file_name(format!("epochs-{}.json", spec.id()));
+        Ok((usual, spare))
     }
 
     /// With any epochs that are saved beside genesis.
     pub fn spec(&self) -> Result<ChainSpec> {
         let spec = self.genesis()?;
-        if let Err(error) = add_saved_epochs(&self.epochs_file()?, &spec) {
+        let (usual, spare) = self.epochs_files(&spec)?;
+        let mut added = add_saved_epochs(&usual, &spec);
+        if spare.exists() {
+            added = add_saved_epochs(&spare, &spec);
+        }
+        if let Err(error) = added {
             note(format_args!("warning: {error:#}"));
         }
         Ok(spec)

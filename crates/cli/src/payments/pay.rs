@@ -236,7 +236,7 @@ async fn send(
         sign(&client, options.naming_key(&client, to).await?, amount, options)?
             .create_or_read(file, client.spec())?
     };
-    *claim = Claim::on(options.connection.trust.dir.as_deref(), client.spec(), &record);
+    *claim = Claim::on(&options.connection.trust, client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
 }
 
@@ -247,14 +247,14 @@ async fn send_unnamed(
     options: &Options,
     claim: &mut Option<Claim>,
 ) -> Result<Paid> {
-    let (client, dir) = (options.connection.client()?, options.connection.trust.dir.as_deref());
+    let (client, trust) = (options.connection.client()?, &options.connection.trust);
     learn_fees(&client, options).await;
     let to = options.naming_key(&client, to).await?;
     // It comes round again only after it has removed a claim that another run left.
     loop {
         let new = sign(&client, to, amount, options)?;
         let new_id = new.signed().transfer.id;
-        let (taken, record) = Claim::take(dir, client.spec(), new)?;
+        let (taken, record) = Claim::take(trust, client.spec(), new)?;
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
         let file = options.default_file(id);
         let resumed = id != new_id;
@@ -336,7 +336,7 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     let ResolveOptions { file, in_export, connection } = options;
     let (client, timeout) = (connection.client()?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
-    *claim = Claim::on(connection.trust.dir.as_deref(), client.spec(), &record);
+    *claim = Claim::on(&connection.trust, client.spec(), &record);
     let signed = [record.signed()];
     let Some(proof) = in_export else {
         return finish(&client, file, record, timeout, client.resolve(&signed, timeout)).await;

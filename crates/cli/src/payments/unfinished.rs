@@ -3,8 +3,10 @@
 //! Before it sends anything, a run saves its transfer in a *claim*: a file that is named after the
 //! payment's terms. It keeps that locked, and removes it once it has reported a certain outcome.
 //! So a claim that is found is of a run that did not finish, and one that is locked is of a live run.
+//! It has a copy in each folder that is meant for claims, since the next run may reach only one of them.
 
 use std::{
+    collections::HashSet,
     env,
     fs::{self, File},
     io,
@@ -16,67 +18,87 @@ use anyhow::{Context, Result, anyhow};
 use tollway_node::process::durable;
 use tollway_protocol::{ChainSpec, Hash, Transfer};
 
-use super::record::{self, Record};
+use super::{
+    Trust,
+    record::{self, Record},
+};
 use crate::{exit::Exit, output::note};
 
+const FOLDER: &str = "payments/unfinished";
+
 pub struct Claim {
-    path: PathBuf,
-    _lock: File,
+    /// At least one, each with its lock.
+    copies: Vec<(PathBuf, File)>,
 }
 
 impl Claim {
     /// Returns the record to send, which is `new` unless an earlier run left one with the same terms.
-    pub fn take(dir: Option<&Path>, spec: &ChainSpec, new: Record) -> Result<(Self, Record)> {
-        let folders = folders(dir);
-        let usable = folders.iter().find(|folder| durable::create_folder(folder).is_ok());
-        let path = usable.unwrap_or(&folders[0]).join(name(spec, &new));
-        let claimed = new.create_or_read(&path, spec).and_then(|_| Self::lock(&path, spec));
-        match claimed {
-            Ok(Some(claimed)) => Ok(claimed),
-            Ok(None) => {
-                Err(anyhow!("this run sent nothing: another has just finished the same payment")
-                    .context(Exit::Unknown))
+    pub fn take(trust: &Trust, spec: &ChainSpec, new: Record) -> Result<(Self, Record)> {
+        let (mut failure, meant) = (anyhow!("there is no folder for it"), meant_folders(trust));
+        for folder in &meant {
+            if let Err(error) = durable::create_folder(folder) {
+                failure = anyhow!(error).context(format!("cannot write {}", folder.display()));
             }
-            Err(error) if path.exists() => {
-                let path = path.display();
-                let advice = format!(
-                    "this run sent nothing, since the same payment is unfinished in {path}. To make \
-                     another as well, give --save with a new file"
-                );
-                Err(error.context(advice).context(Exit::Unknown))
-            }
-            Err(error) => Err(error),
         }
+        let (left, mut vacant): (Vec<_>, Vec<_>) =
+            paths(trust, spec, &new).into_iter().partition(|path| path.exists());
+        vacant.retain(|path| meant.iter().any(|folder| path.starts_with(folder)));
+        let (mut record, mut copies) = (new, Vec::new());
+        for path in left.into_iter().chain(vacant) {
+            match record.clone().create_or_read(&path, spec).and_then(|_| lock(&path, spec)) {
+                Ok(Some((lock, claimed))) => {
+                    if copies.is_empty() || claimed.signed() == record.signed() {
+                        record = claimed;
+                        copies.push((path, lock));
+                    }
+                }
+                Ok(None) => {
+                    let why = "this run sent nothing: another has just finished the same payment";
+                    return Err(anyhow!(why).context(Exit::Unknown));
+                }
+                Err(error) if path.exists() => {
+                    let path = path.display();
+                    let advice = format!(
+                        "this run sent nothing, since the same payment is unfinished in {path}. To make \
+                         another as well, give --save with a new file"
+                    );
+                    return Err(error.context(advice).context(Exit::Unknown));
+                }
+                Err(error) if error.is::<Exit>() => return Err(error),
+                Err(error) => failure = error,
+            }
+        }
+        if copies.is_empty() {
+            return Err(failure.context("a payment needs a place to be noted in, or --save"));
+        }
+        Ok((Self { copies }, record))
     }
 
     /// The claim on a payment that was named by its file, unless there is none or its run is live.
-    pub fn on(dir: Option<&Path>, spec: &ChainSpec, record: &Record) -> Option<Self> {
-        folders(dir).iter().find_map(|folder| {
-            let (claim, claimed) = Self::lock(&folder.join(name(spec, record)), spec).ok()??;
-            (claimed.signed() == record.signed()).then_some(claim)
-        })
-    }
-
-    fn lock(path: &Path, spec: &ChainSpec) -> Result<Option<(Self, Record)>> {
-        let Some(lock) = record::lock(path, Duration::ZERO)? else { return Ok(None) };
-        // Until the lock was held, the name could pass to another payment.
-        let record = Record::read_to_send(path, spec)?;
-        Ok(Some((Self { path: path.into(), _lock: lock }, record)))
+    pub fn on(trust: &Trust, spec: &ChainSpec, record: &Record) -> Option<Self> {
+        let copy = |path: PathBuf| {
+            let (lock, claimed) = lock(&path, spec).ok()??;
+            (claimed.signed() == record.signed()).then_some((path, lock))
+        };
+        let copies = Vec::from_iter(paths(trust, spec, record).into_iter().filter_map(copy));
+        if copies.is_empty() { None } else { Some(Self { copies }) }
     }
 
     pub fn path(&self) -> &Path {
-        &self.path
+        &self.copies[0].0
     }
 
     /// From now on the same command makes a new payment.
     pub fn release(self) -> Result<()> {
-        let remove = || -> io::Result<()> {
-            // A run that stalled while it saved its claim would find the name free, and pay again.
-            durable::remove_drafts(&self.path)?;
-            fs::remove_file(&self.path)?;
-            durable::sync_name(&self.path)
-        };
-        remove().with_context(|| format!("cannot remove {}", self.path.display()))
+        self.copies.iter().rev().try_for_each(|(path, _)| {
+            let remove = || -> io::Result<()> {
+                // A run that stalled while it saved its claim would find the name free, and pay again.
+                durable::remove_drafts(path)?;
+                fs::remove_file(path)?;
+                durable::sync_name(path)
+            };
+            remove().with_context(|| format!("cannot remove {}", path.display()))
+        })
     }
 
     /// For when the outcome has been reported, which no failure may now contradict.
@@ -87,17 +109,35 @@ impl Claim {
     }
 }
 
-/// Where claims may be, best first. Without a network's folder that is the user's own, so that the
-/// command finds its claim wherever it is typed.
-fn folders(dir: Option<&Path>) -> Vec<PathBuf> {
-    let beside_payments = dir.unwrap_or(Path::new("")).join("payments/unfinished");
-    if dir.is_some() {
-        return vec![beside_payments];
+fn lock(path: &Path, spec: &ChainSpec) -> Result<Option<(File, Record)>> {
+    let Some(lock) = record::lock(path, Duration::ZERO)? else { return Ok(None) };
+    // Until the lock was held, the name could pass to another payment.
+    Ok(Some((lock, Record::read_to_send(path, spec)?)))
+}
+
+/// Where a run puts its claim. None depends on the folder in which the command is typed.
+fn meant_folders(trust: &Trust) -> Vec<PathBuf> {
+    if let Some(dir) = &trust.dir {
+        return vec![dir.join(FOLDER)];
     }
+    let beside_genesis = trust.genesis.as_ref().map(|genesis| genesis.with_file_name(FOLDER));
+    users_folder().into_iter().chain(beside_genesis).collect()
+}
+
+fn users_folder() -> Option<PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    let own = state.map(|state| state.join("tollway/unfinished"));
-    own.into_iter().chain([beside_payments]).collect()
+    state.map(|state| state.join("tollway/unfinished"))
+}
+
+/// Where any run may have put its claim, with each folder once. Version 0.2.0 used the current one too.
+fn paths(trust: &Trust, spec: &ChainSpec, record: &Record) -> Vec<PathBuf> {
+    let mut seen = HashSet::new();
+    let folders = meant_folders(trust).into_iter().chain(users_folder()).chain([FOLDER.into()]);
+    folders
+        .filter(|folder| fs::canonicalize(folder).is_ok_and(|real| seen.insert(real)))
+        .map(|folder| folder.join(name(spec, record)))
+        .collect()
 }
 
 /// The key counts, so that an attempt with the wrong one does not hold up the corrected command.
@@ -118,7 +158,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("claim.json");
         let stalled = NewFile::begin(&path, Readers::Owner).unwrap();
-        Claim { _lock: File::create(&path).unwrap(), path }.release().unwrap();
+        Claim { copies: vec![(path.clone(), File::create(path).unwrap())] }.release().unwrap();
 
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 0, "a killed run's draft would stay");
         assert!(stalled.finish().is_err(), "it would be sent, and pay a second time");

@@ -134,3 +134,21 @@ async fn an_export_that_has_lost_rows_or_money_begins_no_network() {
         fail(root, &format!("join --dir node --network {name} {files}"), why);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_networks_keep_their_epochs_in_one_folder() {
+    let till = tempfile::tempdir().unwrap();
+    for name in ["old", "new"] {
+        let root = till.path().join(name);
+        fs::create_dir(&root).unwrap();
+        let network = running_network(&root, "").await;
+        succeed(&root, HANDOVER);
+        succeed(&root, &afresh(&root, &format!("{PAY} --save paid.json")));
+        fs::copy(root.join("network/genesis.json"), root.with_extension("json")).unwrap();
+        let node = network.folder().api(0);
+        succeed(till.path(), &format!("balance 2 --genesis {name}.json --node {node}"));
+    }
+    for name in ["old", "new"] {
+        succeed(till.path(), &format!("verify --genesis {name}.json {name}/paid.json"));
+    }
+}

@@ -3,7 +3,8 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use tollway_protocol::SecretKey;
+use tollway_node::process::secret_file;
+use tollway_protocol::{AccountId, SecretKey};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -86,4 +87,27 @@ async fn a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_account
     let has_number = String::from_utf8_lossy(&hasty.stdout).contains("opened account");
     assert_eq!(hasty.status.code(), Some(if has_number { 0 } else { UNKNOWN }));
     assert_eq!(succeed(root, batch)["orders"][0]["opened"], 5);
+}
+
+#[tokio::test]
+async fn an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
+    std::os::unix::fs::symlink("unmounted", root.join("away")).unwrap();
+    let pay = |home: &str, node: &str| {
+        let command = "pay --genesis ../network/genesis.json --key ../1.key --from 1 --to 2";
+        let mut pay = tollway(root, &format!("{command} --amount 5 --node {node}"));
+        let elsewhere = tempfile::tempdir_in(root).unwrap();
+        let output = pay.env("XDG_STATE_HOME", root.join(home)).current_dir(&elsewhere).output();
+        let output = output.unwrap();
+        let has_noticed = String::from_utf8_lossy(&output.stderr).contains("left unfinished");
+        (output.status.code().unwrap(), has_noticed)
+    };
+    for (first, second) in [("away", "home"), ("away", "away"), ("home", "home"), ("home", "away")]
+    {
+        assert_eq!(pay(first, "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
+        assert_eq!(pay(second, network.folder().api(0)), (0, true), "{first}, then {second}");
+    }
 }
