@@ -31,6 +31,7 @@ mod privacy;
 mod program;
 mod proxies;
 mod released;
+mod reloads;
 mod surroundings;
 mod traffic;
 mod unfinished;

@@ -4,9 +4,10 @@ use std::{
     collections::BTreeSet,
     fmt,
     fs::{self, File},
-    io::{ErrorKind, Write},
+    io::{self, ErrorKind, Write},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::Path,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -100,39 +101,48 @@ impl Config {
     }
 }
 
-/// The policy of the node in `dir`, which follows its files as they change. `me` is its own key.
+/// The policy of the node in `dir`, which follows each of its two files whatever is wrong with the other.
+/// `running` is what the node was started with, and `me` is its own key.
 pub(super) fn load_policy(
     dir: &Path,
+    running: &Config,
     me: PublicKey,
     reloads: &mut Reloads,
 ) -> Result<Watch<Arc<Policy>>> {
-    let (files, dir) = (vec![Config::path(dir), dir.join(REVOKED_FILE)], dir.to_owned());
-    reloads.load("access", files, move |_| read_policy(&dir, me).map(Arc::new))
-}
-
-fn read_policy(dir: &Path, me: PublicKey) -> Result<Policy> {
-    let config = Config::read(dir)?;
-    Ok(Policy {
-        origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
-        issuers: config.access.issuers.into_iter().chain([me]).collect(),
-        revoked: read_revoked(dir)?.1,
-        anonymous_weight: config.access.anonymous_weight,
-    })
+    let policy = Watch::<Arc<Policy>>::default();
+    let (latest, folder, running) = (policy.clone(), dir.to_owned(), running.clone());
+    reloads.apply("access", Config::path(dir), move || {
+        let config = running.with_latest_access(&folder)?;
+        latest.set(Arc::new(Policy {
+            origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
+            issuers: config.access.issuers.into_iter().chain([me]).collect(),
+            revoked: latest.get().revoked.clone(),
+            anonymous_weight: config.access.anonymous_weight,
+        }));
+        Ok(())
+    })?;
+    let (latest, list) = (policy.clone(), dir.join(REVOKED_FILE));
+    reloads.apply(REVOKED_FILE, list.clone(), move || {
+        let (_, revoked) = read_revoked(&list)?;
+        latest.set(Arc::new(Policy { revoked, ..Policy::clone(&latest.get()) }));
+        Ok(())
+    })?;
+    Ok(policy)
 }
 
 /// Adds a credential's id or a holder's key to the list of the node in `dir`. Returns whether it is new.
 pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
-    // The node takes no new list while this has a mistake. It is read before the lock is taken, since
-    // `devnet` holds that of a network's folder, which is easily given for a node's.
-    Config::read(dir).context("--dir must be a node's folder")?;
-    // Two commands at once would each write the list without the other's line.
-    let lock = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
-    let _lock = lock.with_context(|| format!("cannot open {}", dir.display()))?;
-    let (text, revoked) = read_revoked(dir)?;
+    let config = Config::path(dir);
+    fs::metadata(&config).with_context(|| {
+        format!("--dir must be a node's folder: cannot read {}", config.display())
+    })?;
+    let path = dir.join(REVOKED_FILE);
+    let (path, _lock) =
+        lock_list(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    let (text, revoked) = read_revoked(&path)?;
     if revoked.contains(&id.0) {
         return Ok(false);
     }
-    let path = dir.join(REVOKED_FILE);
     let write = || {
         let mut file = NewFile::begin(&path, Readers::Anyone)?;
         text.lines().try_for_each(|line| writeln!(file, "{line}"))?;
@@ -143,10 +153,27 @@ pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
     Ok(true)
 }
 
+/// Returns where the list really is: `path` may be a link to one that several nodes share, and must stay
+/// that. Without the lock, two commands at once would each write the list without the other's line.
+fn lock_list(path: &Path) -> io::Result<(PathBuf, File)> {
+    loop {
+        match File::create_new(path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let list = fs::canonicalize(path)?;
+        let file = File::open(&list)?;
+        file.lock()?;
+        // Whoever had the lock may have replaced the file.
+        if file.metadata()?.ino() == fs::metadata(&list)?.ino() {
+            return Ok((list, file));
+        }
+    }
+}
+
 /// The file's text, and what it lists: one entry to a line, and comments after `#`.
-fn read_revoked(dir: &Path) -> Result<(String, BTreeSet<[u8; 32]>)> {
-    let path = dir.join(REVOKED_FILE);
-    let text = match fs::read_to_string(&path) {
+fn read_revoked(path: &Path) -> Result<(String, BTreeSet<[u8; 32]>)> {
+    let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
             String::new()

@@ -13,7 +13,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Deserializer, de::Error};
+use serde::{
+    Deserialize, Deserializer,
+    de::{DeserializeOwned, Error},
+};
 use tollway_protocol::{AccountId, ChainSpec, Height, PublicKey};
 
 use super::{
@@ -21,6 +24,9 @@ use super::{
     durable::{NewFile, Readers},
 };
 use crate::{Choice, limits, rpc::http::Proxies};
+
+/// The settings that are tables, or lists of them.
+const TABLES: [&str; 6] = ["api", "access", "history", "choice", "validators", "followers"];
 
 /// Paths are relative to the node's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -142,6 +148,49 @@ impl Config {
     pub fn read(folder: &Path) -> Result<Self> {
         let path = Self::path(folder);
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// These settings, with the `[access]` that the file has now.
+    pub(super) fn with_latest_access(&self, folder: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Part {
+            #[serde(default)]
+            access: Access,
+        }
+        let Part { access } = Self::read_part(folder)?;
+        Ok(Self { access, ..self.clone() })
+    }
+
+    /// These settings, with the `validators` and `followers` that the file has now.
+    pub(super) fn with_latest_peers(&self, folder: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Part {
+            validators: Vec<Peer>,
+            #[serde(default)]
+            followers: Vec<Follower>,
+        }
+        let Part { validators, followers } = Self::read_part(folder)?;
+        Ok(Self { validators, followers, ..self.clone() })
+    }
+
+    /// A mistake in another setting's value does not count. But the part would pass for empty if its own
+    /// name were misspelt, or the file half written.
+    fn read_part<T: DeserializeOwned>(folder: &Path) -> Result<T> {
+        let path = Self::path(folder);
+        let read = || {
+            let text = fs::read_to_string(&path)?;
+            if let Err(mistake) = toml::from_str::<Self>(&text) {
+                let table: toml::Table = toml::from_str(&text)?;
+                let has_stray_table = table.iter().any(|(name, value)| {
+                    (value.is_table() || value.is_array()) && !TABLES.contains(&name.as_str())
+                });
+                if has_stray_table || !table.contains_key("validators") {
+                    bail!(mistake);
+                }
+            }
+            anyhow::Ok(toml::from_str(&text)?)
+        };
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 

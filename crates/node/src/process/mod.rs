@@ -118,8 +118,8 @@ fn run_until_stopped(
     let mut setup = load(dir, &config)?;
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
-    let policy = access::load_policy(dir, setup.secret.identity.public(), &mut reloads)?;
-    let latest_config = load_peers(dir, &setup, &mut reloads)?;
+    let policy = access::load_policy(dir, &config, setup.secret.identity.public(), &mut reloads)?;
+    let latest_config = load_peers(dir, &config, &setup, &mut reloads)?;
     let checkpoint = setup.spec.at_genesis();
     add_saved_epochs(&dir.join(&config.network).join(EPOCHS_FILE), &checkpoint)?;
     reloads.start()?;
@@ -224,12 +224,21 @@ setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, So
     result.and_then(|()| progress.finish(last_vote.get()))
 }
 
-/// Of what is read again, only `validators` and `followers` are used.
-fn load_peers(dir: &Path, setup: &Setup, reloads: &mut Reloads) -> Result<Watch<Arc<Config>>> {
-    let (dir, spec, me) = (dir.to_owned(), setup.spec.clone(), setup.secret.identity.public());
+/// `running`, with the latest `validators` and `followers`.
+fn load_peers(
+    dir: &Path,
+    running: &Config,
+    setup: &Setup,
+    reloads: &mut Reloads,
+) -> Result<Watch<Arc<Config>>> {
+    let (spec, me) = (setup.spec.clone(), setup.secret.identity.public());
+    let (dir, running) = (dir.to_owned(), running.clone());
     reloads.load("followers", vec![Config::path(&dir)], move |_| {
-        let config = Config::read(&dir)?;
+        let config = running.with_latest_peers(&dir)?;
         config.check(&spec, me)?;
+        if let Err(mistake) = Config::read(&dir).and_then(|whole| whole.check(&spec, me)) {
+            tracing::error!("this node would not start again: {mistake:#}");
+        }
         Ok(config.into())
     })
 }

@@ -74,6 +74,16 @@ impl Reloads {
         Ok(value)
     }
 
+    /// The same for a file that holds only a part of a value. `apply` puts that part in its place.
+    pub fn apply(
+        &mut self,
+        name: &'static str,
+        file: PathBuf,
+        apply: impl Fn() -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        self.load(name, vec![file], move |_| apply()).map(drop)
+    }
+
     /// It runs on a thread of its own, since the files may be on a disk that hangs.
     pub fn start(self) -> io::Result<()> {
         let Self { mut hangups, runtime, mut settings } = self;
