@@ -5,6 +5,7 @@
 
 use std::{
     fmt::Display,
+    path::PathBuf,
     pin::pin,
     sync::{
         Arc,
@@ -78,6 +79,7 @@ struct Shared {
     registry: Mutex<Registry>,
     collected: Mutex<Registry>,
     failure: Watch<Option<String>>,
+    data_folder: Watch<Option<PathBuf>>,
 }
 
 impl Host {
@@ -115,9 +117,15 @@ impl Host {
                 registry: Mutex::new(Registry::with_prefix("tollway")),
                 collected: Mutex::default(),
                 failure: Watch::default(),
+                data_folder: Watch::default(),
             }),
             None,
         )
+    }
+
+    /// Where the runtime keeps its files, if they are real. The runtime itself cannot rename one.
+    pub(crate) fn data_folder(&self) -> &Watch<Option<PathBuf>> {
+        &self.0.data_folder
     }
 
     /// The same machine, but what is spawned through it stops at [`Self::end`].

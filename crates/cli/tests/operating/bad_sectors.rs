@@ -1,5 +1,7 @@
 //! Small files that every start needs, and whose reads fail.
 
+mod starts;
+
 use std::{
     fs,
     os::unix::fs::MetadataExt,
@@ -55,6 +57,8 @@ async fn a_validator_whose_labels_and_journal_cannot_be_read_comes_back_by_itsel
     start_with_bad_sectors(root.path(), &mut network, 1, &["owner", "blocks/6c6162656c"]);
     all_go_on(&network).await;
     assert!(network.log(1).contains(UNREADABLE));
+    let set_aside = fs::read_dir(network.data_path(1).join("votes-set-aside-1")).unwrap();
+    assert_eq!(set_aside.count(), 2, "a file of the journal is gone");
     network.kill(2);
     all_go_on(&network).await;
 }

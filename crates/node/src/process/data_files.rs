@@ -15,10 +15,11 @@ use commonware_runtime::Storage;
 use futures::{FutureExt, future::ready};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
+use super::durable;
 use crate::disk::{self, Cache, Disk, DiskError, Io, read_again_on_failure};
 
 /// The folders whose files have checksums of their own, and may be the only copy.
-const MENDED_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
+const MENDED_PARTITIONS: [&str; 3] = ["blocks", "headers", "snapshots"];
 
 /// The folders whose files can be large.
 const LARGE_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
@@ -62,6 +63,19 @@ pub async fn remove(
     let removed = storage.remove(partition, Some(name)).await;
     spawn_blocking(move || drop(kept_open)).await.map_err(|_| DiskError::Closed)?;
     removed
+}
+
+/// Durably gives a file another partition and name, without reading it.
+pub async fn rename(data: &Path, from: (&str, &[u8]), to: (&str, &[u8])) -> Result<(), DiskError> {
+    let [from, to] =
+        [from, to].map(|(partition, name)| data.join(partition).join(hex::encode(name)));
+    let rename = move || {
+        durable::create_folder(durable::folder_of(&to))?;
+        fs::rename(&from, &to)?;
+        durable::sync_name(&to)?;
+        durable::sync_name(&from)
+    };
+    Ok(spawn_blocking(rename).await.map_err(|_| DiskError::Closed)??)
 }
 
 /// Gives the file the header of a new one, which is the same for all. False if it could not.

@@ -161,6 +161,7 @@ fn run_until_stopped(
         let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
+        host.data_folder().set(Some(data.clone()));
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {

@@ -71,7 +71,10 @@ impl Syncer {
             if let Err(Missing) = self.advance(target).await {
                 tracing::warn!(after = %self.committer.height(), "no peer supplied blocks that follow");
                 host.sleep(limits::CATCH_UP_RETRY).await;
-                self.fetch_snapshot(self.committer.height()).await;
+                let height = self.committer.height();
+                if !self.fetch_snapshot(height).await && self.snapshots.take_back(height).await {
+                    self.restart_locally().await;
+                }
             }
         }
     }
@@ -250,26 +253,35 @@ impl Syncer {
     }
 
     async fn restart_locally(&mut self) {
-        self.note("loading the last snapshot".into());
-        self.source.conflicts.disown_foreign(&self.snapshots).await;
-        match self.snapshots.load().await {
-            Some((state, carrier)) => self.restart_from(state, Some(&carrier)).await,
-            None => match self.genesis().await {
-                Some(state) => self.restart_from(state, None).await,
-                None => self.restart_from_peers().await,
-            },
+        loop {
+            self.note("loading the last snapshot".into());
+            self.source.conflicts.disown_foreign(&self.snapshots).await;
+            if let Some((state, carrier)) = self.snapshots.load().await {
+                return self.restart_from(state, Some(&carrier)).await;
+            }
+            if let Some(state) = self.genesis().await {
+                return self.restart_from(state, None).await;
+            }
+            if self.restart_from_peers().await {
+                return;
+            }
         }
     }
 
-    /// For a node that has no state to start from. Peers may not have saved one yet.
-    async fn restart_from_peers(&mut self) {
+    /// For a node that has no state to start from. Peers may not have saved one yet. False if one of
+    /// its own snapshots becomes readable first.
+    async fn restart_from_peers(&mut self) -> bool {
         tracing::error!("{NO_STATE}");
         while !self.fetch_snapshot(Height::GENESIS).await {
+            if self.snapshots.take_back(Height::GENESIS).await {
+                return false;
+            }
             if self.fetch.is_none() {
                 self.note(NO_STATE.into());
             }
             self.source.host.sleep(limits::BACKFILL_PAUSE).await;
         }
+        true
     }
 
     /// Whether the chain now starts from a peer's snapshot. If that takes long, it may do so later.

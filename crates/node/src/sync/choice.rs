@@ -54,8 +54,20 @@ pub async fn stop_if_abandoned(
     let stored = store.header(top).await.map(|(header, _)| header);
     let carrier = snapshots.newest_finality().map(|proof| proof.header);
     // The log's newest files may be unreadable for now, or gone.
-    let noted = lineage::last_header(&*folder(lineage::PARTITION), host, spec).await;
-    let mut committed = [stored, carrier, noted, handover].into_iter().flatten();
+    let noted = match lineage::last_headers(&*folder(lineage::PARTITION), host, spec).await {
+        Ok(noted) => noted,
+        // It has passed the choice already.
+        Err(_) if stored.as_ref().is_some_and(|last| last.view >= choice.view()) => Vec::new(),
+        Err(error) => {
+            host.fail(format_args!(
+                "cannot tell whether `choice` gives up a committed block, since a file in data/headers \
+                 or data/headers-set-aside cannot be read: {error}. Try again. To do without it, move it \
+                 out of the data folder"
+            ));
+            return pending().await;
+        }
+    };
+    let mut committed = [stored, carrier].into_iter().flatten().chain(noted).chain(handover);
     if let Some(header) = committed.find(|header| choice.abandons(header)) {
         host.fail(format_args!(
             "`choice` gives up block {}, which this node has committed: name the last block of the \

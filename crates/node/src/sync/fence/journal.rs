@@ -26,6 +26,7 @@ use crate::{
     Host, Runtime,
     disk::{self, Cache, DiskError, File, is_damage, names, remove, stop},
     limits::JOURNAL_BUFFER_BYTES,
+    process::data_files,
     reclocked::Reclocked,
     vote_store::{self, VoteStore},
 };
@@ -83,7 +84,7 @@ impl Journal {
             Ok(marks) => marks.iter().any(|name| name == REMOVAL_MARK_NAME),
             Err(error) => stop(host, "read the vote journal", error).await,
         };
-        if is_half_moved && let Err(error) = Self::move_files(&context, spec).await {
+        if is_half_moved && let Err(error) = Self::move_files(&context, host, spec).await {
             return stop(host, "set the vote journal aside", error).await;
         }
         let flaw = match Self::read(&context, spec, me).await {
@@ -182,15 +183,20 @@ impl Journal {
                 None => UnusedKey::remove(context).await?,
             }
             context.open(REMOVAL_MARK, REMOVAL_MARK_NAME).await?;
-            Self::move_files(context, spec).await
+            Self::move_files(context, host, spec).await
         };
         if let Err(error) = moved.await {
             stop(host, "set the vote journal aside", error).await
         }
     }
 
-    /// The runtime cannot rename a file, so each is copied to a new folder before any is removed.
-    async fn move_files(context: &impl Runtime, spec: &ChainSpec) -> Result<(), DiskError> {
+    /// The runtime cannot rename a file, so each is copied to a new folder before any is removed. A real
+    /// file that cannot be read is renamed without the runtime.
+    async fn move_files(
+        context: &impl Runtime,
+        host: &Host,
+        spec: &ChainSpec,
+    ) -> Result<(), DiskError> {
         let partition = &Self::partition(spec);
         let mut number = 1;
         while !names(context, &set_aside_partition(number)).await?.is_empty() {
@@ -201,11 +207,12 @@ impl Journal {
                 let (file, length) = context.open(partition, &name).await?;
                 file.read(0, length as usize, Cache::Keep).await
             };
-            let bytes = match read.await {
-                // No engine could ever read it again, or none will need to.
-                Err(DiskError::ReadFailed | DiskError::Io(_)) => continue,
-                Err(error) if is_damage(&error) => continue,
-                read => read?,
+            let Ok(bytes) = read.await else {
+                if let Some(data) = host.data_folder().get() {
+                    let aside = set_aside_partition(number);
+                    data_files::rename(&data, (partition, &name), (&aside, &name)).await?;
+                }
+                continue;
             };
             let (copy, _) = context.open(&set_aside_partition(number), &name).await?;
             copy.write_durably(0, bytes).await?;

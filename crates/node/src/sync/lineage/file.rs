@@ -6,10 +6,11 @@ use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
 
 use crate::{
     Host, Priority,
-    disk::{Cache, Disk, DiskError, File, is_bad_header, stop},
+    disk::{Cache, Disk, DiskError, File, is_damage, stop},
+    limits::{STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE},
 };
 
-const NAME: &[u8] = b"headers";
+pub const NAME: &[u8] = b"headers";
 
 /// Genesis needs no slot. This one has a copy of a header below which no slot was left empty.
 const MARK: Height = Height::GENESIS;
@@ -25,20 +26,43 @@ pub struct HeaderFile {
 
 impl HeaderFile {
     pub async fn open(host: &Host, spec: &ChainSpec, disk: &dyn Disk) -> Self {
-        let open = async {
-            match disk.open(NAME).await {
-                Err(error) if is_bad_header(&error) => disk.remove(NAME).await?,
-                opened => return opened,
-            }
-            disk.open(NAME).await
-        };
-        let slot_bytes = slot(&spec.genesis_header()).len();
-        match open.await {
-            Ok((file, length)) => {
-                Self { host: host.clone(), file, slot_bytes, slots: length / slot_bytes as u64 }
-            }
+        Self::or_stop_opening(host, Self::try_open(host, spec, disk).await).await
+    }
+
+    pub async fn or_stop_opening(host: &Host, opened: Result<Self, DiskError>) -> Self {
+        match opened {
+            Ok(file) => file,
             Err(error) => stop(host, "open the file in data/headers", error).await,
         }
+    }
+
+    /// It gives a disk that does not answer a few seconds.
+    pub async fn try_open(
+        host: &Host,
+        spec: &ChainSpec,
+        disk: &dyn Disk,
+    ) -> Result<Self, DiskError> {
+        let mut opened = disk.open(NAME).await;
+        for _ in 1..STORE_OPEN_ATTEMPTS {
+            if opened.as_ref().is_err_and(|error| !is_damage(error)) {
+                host.sleep(STORE_OPEN_PAUSE).await;
+                opened = disk.open(NAME).await;
+            }
+        }
+        Ok(Self::of(host, spec, opened?))
+    }
+
+    pub fn of(host: &Host, spec: &ChainSpec, (file, length): (Arc<dyn File>, u64)) -> Self {
+        let slot_bytes = slot(&spec.genesis_header()).len();
+        Self { host: host.clone(), file, slot_bytes, slots: length / slot_bytes as u64 }
+    }
+
+    /// The header in the last slot when the file was opened, unless that is damaged.
+    pub async fn last(&self) -> Result<Option<Header>, DiskError> {
+        let height = self.highest();
+        let Some(offset) = self.offset(height).filter(|_| height != MARK) else { return Ok(None) };
+        let bytes = self.file.read(offset, self.slot_bytes, Cache::Keep).await?;
+        Ok(header_in(&bytes).filter(|header| header.height == height))
     }
 
     /// What the `count` slots from `top` down hold. It is empty if the file is too short or unreadable.

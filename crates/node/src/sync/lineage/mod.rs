@@ -6,6 +6,7 @@
 //! Nothing in the file is believed until hashes link it to the node's highest block. So a file that is
 //! lost, damaged or another chain's is written again, from the block log or from peers.
 
+mod aside;
 mod file;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,7 @@ use tollway_protocol::{ChainSpec, Hash, Header, Height};
 use self::file::HeaderFile;
 use crate::{
     Host, Priority, Watch,
-    disk::Disk,
+    disk::{Disk, DiskError},
     limits,
     p2p::{Peers, Request, Response, Urgency},
     store::Store,
@@ -68,10 +69,17 @@ pub async fn highest_header(
     HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest()
 }
 
-/// That header itself, if it can be read.
-pub async fn last_header(disk: &dyn Disk, host: &Host, spec: &ChainSpec) -> Option<Header> {
-    let file = HeaderFile::open(host, spec, disk).await;
-    file.read(file.highest(), 1).await.pop()?
+/// That header itself, and the last of each file that was set aside. Damaged ones are left out.
+pub async fn last_headers(
+    disk: &dyn Disk,
+    host: &Host,
+    spec: &ChainSpec,
+) -> Result<Vec<Header>, DiskError> {
+    let mut headers = Vec::from_iter(aside::open_or_replace(host, spec, disk).await?.last().await?);
+    for file in aside::files(host, spec).await {
+        headers.extend(file.last().await?);
+    }
+    Ok(headers)
 }
 
 impl Lineage {
@@ -95,12 +103,13 @@ impl Lineage {
         store: &Store,
         disk: Box<dyn Disk>,
     ) -> Self {
+        let opened = aside::open_or_replace(host, spec, &*disk).await;
         Self {
             host: host.clone(),
             spec: spec.clone(),
             peers: peers.clone(),
             store: store.clone(),
-            file: HeaderFile::open(host, spec, &*disk).await,
+            file: HeaderFile::or_stop_opening(host, opened).await,
             state: Watch::default(),
         }
     }
@@ -171,6 +180,13 @@ impl Lineage {
         }
         if let Some(headers) = prove(self.in_store(top, count).await).await {
             return Some(headers);
+        }
+        for file in aside::files(&self.host, &self.spec).await {
+            let slots = file.read(top, count).await;
+            let sound = slots.into_iter().map_while(|header| Some((header?, None))).collect();
+            if let Some(headers) = prove(sound).await {
+                return Some(headers);
+            }
         }
         let accept = async |response| match response {
             Response::Headers(headers) => prove(headers).await,

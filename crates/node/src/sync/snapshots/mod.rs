@@ -175,6 +175,25 @@ impl Snapshots {
         }
     }
 
+    /// Takes back the newest snapshot above this height that was passed over, and reads well after all.
+    pub async fn take_back(&self, above: Height) -> bool {
+        let heights = Vec::from_iter(self.passed_over.lock().range(above.next()..).copied());
+        // One that is being written may have one of their names.
+        let Ok(_no_writes) = self.writing.try_lock() else { return false };
+        for height in heights.into_iter().rev() {
+            if let Ok(Some(snapshot)) = Snapshot::open(&*self.disk, height).await
+                && snapshot.finality().verify(&self.restorer.spec).is_ok()
+                && self.restorer.read(&snapshot).await.is_some()
+            {
+                tracing::info!(%height, "a snapshot is readable again");
+                self.passed_over.lock().remove(&height);
+                self.kept.lock().insert(height, Arc::new(snapshot));
+                return true;
+            }
+        }
+        false
+    }
+
     /// The highest state whose snapshot is on the disk and could not be used.
     pub fn highest_passed_over(&self) -> Option<Height> {
         self.passed_over.lock().last().copied()
