@@ -138,10 +138,11 @@ async fn a_follower_says_that_it_has_a_gap_until_another_follower_fills_it() {
             code(away.block_transfers(position.height).await),
             code(away.feed(position, None).await),
             code(away.transfer(unsigned.from, unsigned.id, Some(unsigned.expires_at)).await),
+            code(away.transfer(unsigned.from, unsigned.id, None).await),
             code(away.statement(ACCOUNT, StatementQuery::default()).await),
             code(away.statement(ACCOUNT, newest_first).await),
         ];
-        assert_eq!(refusals, [Some(Code::NotReady); 6]);
+        assert_eq!(refusals, [Some(Code::NotReady); 7]);
         for wait in [Duration::ZERO, Duration::from_millis(300)] {
             assert_eq!(look_up_refusals(away, signed, wait).await, [Code::NotReady], "{wait:?}");
         }

@@ -4,6 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use tollway_protocol::Height;
 
+use super::Thresholds;
+
 type Run = RangeInclusive<Height>;
 
 /// The claims by which one gap is cut in one round of fetching.
@@ -61,6 +63,17 @@ impl Census {
         }
         turns.sort_by_key(|(turn, _)| *turn);
         turns.into_iter().map(|(_, run)| run).collect()
+    }
+
+    /// The parts of `heights` that have too few shares to be read, even if each of the `validators` that
+    /// gave no answer has one. Silence is no evidence, so a census of too few finds none.
+    pub fn unsealed(&self, heights: &Run, validators: usize) -> impl Iterator<Item = Run> + use<> {
+        let silent = validators.saturating_sub(self.validators.len());
+        let faults = Thresholds::among(validators).faults();
+        let stretches = self.stretches(heights).into_iter();
+        stretches
+            .filter(move |stretch| stretch.with_shares + silent <= faults)
+            .map(|stretch| stretch.heights)
     }
 
     pub fn at(&self, height: Height) -> Stretch {

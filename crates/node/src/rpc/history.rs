@@ -1,10 +1,11 @@
 //! Reads committed blocks for clients: the last few from the chain, older ones from [`crate::old_blocks`].
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
+use rangemap::RangeSet;
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, Rules, SignedTransfer, StateSummary,
-    Transfer, api::Gap,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, Position, Rules, SignedTransfer,
+    StateSummary, Timestamp, Transfer, api::Gap,
 };
 
 use super::Rejection;
@@ -20,6 +21,19 @@ pub struct History {
     pub node: Arc<Node>,
     /// Limits clients' reads of the disk, which votes have to wait for too.
     pub reads: Turns,
+}
+
+/// What a client may be told of a transfer's sender and id, in the blocks that could hold it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// See [`Search::Found`].
+    Found(Position),
+    /// Every one of those blocks was searched.
+    Absent,
+    /// Some could not be searched, and asking this node again may help.
+    NotYet,
+    /// The node lacks one of them, will not fetch it, and knows that shares cannot supply it.
+    Gone,
 }
 
 /// One entry of a committed block, with all that it takes to prove its transfers.
@@ -171,9 +185,61 @@ impl History {
         Ok(extract(numbers.into_iter().map(excerpt).collect()))
     }
 
-    /// What the store says of each transfer, or `None` where that may yet change.
-    pub async fn search(&self, transfers: &[Transfer]) -> Vec<Option<Search>> {
-        self.node.retention.search(&*self.node.old_blocks, transfers).await
+    /// A transfer that the chain's time has not passed is [`Finding::NotYet`].
+    pub async fn search(&self, transfers: &[Transfer]) -> Vec<Finding> {
+        let found = self.node.retention.search(&*self.node.old_blocks, transfers).await;
+        self.conclude(transfers, found).await
+    }
+
+    /// As [`Self::search`], but among the blocks that are committed so far.
+    pub async fn search_so_far(&self, transfer: Transfer) -> Finding {
+        let found = self.node.old_blocks.find(&[transfer]).await[0];
+        self.conclude(&[transfer], vec![Some(found)]).await[0]
+    }
+
+    async fn conclude(&self, transfers: &[Transfer], found: Vec<Option<Search>>) -> Vec<Finding> {
+        let is_incomplete = found.contains(&Some(Search::Pruned));
+        let gone = if is_incomplete { self.gone_times().await } else { Vec::new() };
+        let lifetime = self.node.spec.longest_lifetime();
+        let may_be_gone = |expiry: Timestamp| {
+            gone.iter().any(|gone| *gone.start() <= expiry && expiry.minus(lifetime) <= *gone.end())
+        };
+        let conclude = |(transfer, found): (&Transfer, _)| match found {
+            Some(Search::Found(position)) => Finding::Found(position),
+            Some(Search::Absent) => Finding::Absent,
+            Some(Search::Pruned) if may_be_gone(transfer.expires_at) => Finding::Gone,
+            Some(Search::Pruned) | None => Finding::NotYet,
+        };
+        transfers.iter().zip(found).map(conclude).collect()
+    }
+
+    /// The heights at which a block that the log lacks is `pruned`: those that the operator gave up, and
+    /// those that a follower deletes by age before the validators have sealed them.
+    fn gone(&self) -> RangeSet<u64> {
+        let Node { retention, history, peers, .. } = &*self.node;
+        let mut gone = RangeSet::new();
+        if retention.first_height() > Height(1) {
+            gone.insert(1..retention.first_height().0);
+        }
+        // The floor follows a new validator's seat only at the next poll.
+        if self.node.validator().is_none() || !history.shelves.has_disk() {
+            let expired = Height(1)..=retention.floor().minus(1);
+            let unsealed = history.poll.census.get().unsealed(&expired, peers.validators().count());
+            gone.extend(unsealed.map(|run| run.start().0..run.end().next().0));
+        }
+        gone
+    }
+
+    /// For each run of [`Self::gone`] whose ends have headers here, the times that its blocks may have.
+    async fn gone_times(&self) -> Vec<RangeInclusive<Timestamp>> {
+        let lineage = &self.node.history.lineage;
+        let time_of = async |height| Some(lineage.header(Height(height)).await?.time);
+        let mut times = Vec::new();
+        for run in self.gone() {
+            let start = if run.start == 1 { Some(Timestamp(0)) } else { time_of(run.start).await };
+            times.extend(start.zip(time_of(run.end).await).map(|(start, end)| start..=end));
+        }
+        times
     }
 
     /// The chain comes first: the store cannot prove a block that a descendant's finalization
@@ -186,12 +252,13 @@ impl History {
         Some(Commit { block, finality: self.node.store.finality(height).await? })
     }
 
-    /// A committed block that the node has to keep is damaged, or not fetched yet.
+    /// Unless a committed block is known to be gone, it is damaged, not fetched yet, or in shares that
+    /// are out of reach.
     fn why_missing(&self, height: Height) -> Rejection {
         let history = &self.node.history;
         let is_sealed =
             history.poll.census.get().at(height).with_shares > history.thresholds().faults();
-        let code = if height < self.node.retention.floor() && !is_sealed {
+        let code = if self.gone().contains(&height.0) && !is_sealed {
             Code::Pruned
         } else {
             Code::NotReady

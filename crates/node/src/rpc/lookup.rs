@@ -13,7 +13,11 @@ use tollway_protocol::{
     stream::{Event, Refusal, Row},
 };
 
-use super::{History, ReadLimiter, Rejections, history::Excerpt, tips};
+use super::{
+    History, ReadLimiter, Rejections,
+    history::{Excerpt, Finding},
+    tips,
+};
 use crate::{Node, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
 
 /// A transfer, and its row in the request.
@@ -203,12 +207,9 @@ impl Lookup {
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.
     async fn search(&self, expired: Vec<Asked>, findings: &mut Findings) {
-        let mut absent = self.search_before(expired, Duration::ZERO, findings).await;
-        // A transfer that was ordered up to one lifetime before those blocks may have held the id. A
-        // follower that prunes need not have that block, and signs no absence for a client to count.
-        if !self.node.retention.prunes() {
-            absent = self.search_before(absent, self.node.spec.longest_lifetime(), findings).await;
-        }
+        let absent = self.search_before(expired, Duration::ZERO, findings).await;
+        // A transfer that was ordered up to one lifetime before those blocks may have held the id.
+        let absent = self.search_before(absent, self.node.spec.longest_lifetime(), findings).await;
         findings.absent.extend(absent);
     }
 
@@ -227,10 +228,10 @@ impl Lookup {
         let mut absent = Vec::new();
         for (asked, found) in rows.into_iter().zip(self.history.search(&transfers).await) {
             match found {
-                Some(Search::Found(position)) => findings.locate(position, asked),
-                Some(Search::Absent) => absent.push(asked),
-                Some(Search::Pruned) => findings.refuse(asked, Code::Pruned),
-                None => findings.unreadable.push(asked),
+                Finding::Found(position) => findings.locate(position, asked),
+                Finding::Absent => absent.push(asked),
+                Finding::Gone => findings.refuse(asked, Code::Pruned),
+                Finding::NotYet => findings.unreadable.push(asked),
             }
         }
         absent

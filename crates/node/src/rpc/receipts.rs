@@ -6,8 +6,12 @@ use tollway_protocol::{
     api::{Hex, Stage, TransferReport},
 };
 
-use super::{History, Rejection, history::Execution, tips};
-use crate::{Tip, store::Search};
+use super::{
+    History, Rejection,
+    history::{Execution, Finding},
+    tips,
+};
+use crate::Tip;
 
 /// An id can be used again once it has expired. `expires_at` says which use is meant. `pending`
 /// finds the transfer among those that this gateway has accepted.
@@ -53,17 +57,18 @@ pub async fn report(
         fee_limit: Amount::ZERO,
     };
     let found = match expires_at {
-        Some(_) => history.search(&[sought]).await[0].ok_or(Code::NotReady)?,
-        None => node.old_blocks.find(&[sought]).await[0],
+        Some(_) => history.search(&[sought]).await[0],
+        None => history.search_so_far(sought).await,
     };
     match found {
-        Search::Found(position) => {
+        Finding::Found(position) => {
             let found = report_ordered(history, position, &tip).await?;
             let is_other_use = found.transfer.is_some_and(|found| !is_meant(found.expires_at));
             Ok(if is_other_use { report(Stage::Unknown) } else { found })
         }
-        Search::Pruned if expires_at.is_some() => Err(Code::Pruned.into()),
-        Search::Absent | Search::Pruned => Ok(report(Stage::Unknown)),
+        Finding::NotYet => Err(Code::NotReady.into()),
+        Finding::Gone if expires_at.is_some() => Err(Code::Pruned.into()),
+        Finding::Absent | Finding::Gone => Ok(report(Stage::Unknown)),
     }
 }
 

@@ -48,7 +48,7 @@ pub enum Search {
     Found(Position),
     /// It is in no block that could hold it, up to the highest one committed to the store.
     Absent,
-    /// Some block that could hold it is pruned, damaged or not yet fetched.
+    /// Some block that could hold it could not be searched. That says nothing of whether it ever can be.
     Pruned,
 }
 

@@ -79,6 +79,11 @@ impl Covered {
         self.0.contains(&height.0)
     }
 
+    pub fn first_gap(&self, within: Run) -> Option<Run> {
+        let (first, last) = within.into_inner();
+        self.0.gaps(&(first.0..last.next().0.max(first.0))).next().map(|gap| heights(&gap))
+    }
+
     /// Whether enough has expired to be worth a pass over every line.
     pub fn is_sweep_due(&self, first_unexpired: Height) -> bool {
         let first = self.0.first().map_or(first_unexpired, |run| Height(run.start));

@@ -120,10 +120,7 @@ impl Statements {
         match self.ask(gateway, move |index| index.read(account, query, extent)).await? {
             Ok(statement) => Ok(statement),
             Err(Hole::Unknown) => Err(not_ready()),
-            Err(Hole::Filling(run)) => {
-                let detail = format!("the statements lack {} for now", Gap::from(run));
-                Err(Rejection { detail: Some(detail), ..not_ready() })
-            }
+            Err(Hole::Filling(run)) => Err(still_filling(gateway, run)),
             Err(Hole::Pruned(run)) => {
                 let detail = format!("the node keeps no statements of {}", Gap::from(run));
                 Err(Rejection::because(Code::Pruned, detail))
@@ -131,14 +128,25 @@ impl Statements {
         }
     }
 
-    /// The last transfer with this sender and id that any statement has.
+    /// The last transfer with this sender and id that any statement has. It is for after a search of the
+    /// last lifetime's blocks, and fails while an earlier block that could change the answer is not entered.
     pub async fn find(
         &self,
         gateway: &Gateway,
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<Position>, Rejection> {
-        self.ask(gateway, move |index| index.find(from, id)).await
+        let Node { store, retention, spec, .. } = &*gateway.node;
+        let recent = store.history_reach().unwrap_or_default().minus(spec.longest_lifetime());
+        let last = store.height_at(recent).unwrap_or_default().minus(1);
+        // What is covered is read first, since the search may miss a block that is entered meanwhile.
+        let find = move |index: &Index| Ok((index.covered()?, index.find(from, id)?));
+        let (covered, found) = self.ask(gateway, find).await?;
+        let first = self.floor(retention).max(found.map_or(Height(1), |found| found.height));
+        match covered.first_gap(first..=last) {
+            Some(gap) => Err(still_filling(gateway, gap)),
+            None => Ok(found),
+        }
     }
 
     /// Fails unless the account's statement has a line there.
@@ -276,6 +284,11 @@ impl Statements {
         }
         Err(self.read_error.update(Option::take).unwrap_or_else(|| anyhow!("a read found damage")))
     }
+}
+
+fn still_filling(gateway: &Gateway, run: RangeInclusive<Height>) -> Rejection {
+    let detail = format!("the statements lack {} for now", Gap::from(run));
+    Rejection { detail: Some(detail), ..gateway.rejections.retry(Code::NotReady) }
 }
 
 /// The node may have lost the blocks that the statements came from, and be about to follow another chain. So

@@ -17,6 +17,7 @@ mod power_cut;
 mod restarts;
 mod scene;
 mod sealed_votes;
+mod searches;
 mod shares;
 mod slow_execution;
 mod slow_validators;

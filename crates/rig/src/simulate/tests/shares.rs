@@ -21,7 +21,7 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(90);
 
-fn plan(seed: u64) -> Plan {
+pub(super) fn plan(seed: u64) -> Plan {
     let rules = Rules { lifetime_max_ms: 6000, ..Rules::default() };
     let (retention, segment_heights) = (Some(Duration::ZERO), Some(8));
     let latency = Duration::from_millis(10);
@@ -65,7 +65,7 @@ impl Scene {
     }
 
     /// Makes the change as soon as a node says that history allows it. The leavers' disks are gone at once.
-    async fn change_validators(&self, leavers: &[usize], joiners: u16) {
+    pub(super) async fn change_validators(&self, leavers: &[usize], joiners: u16) {
         let Self(world) = self;
         let through = self.running().into_iter().find(|node| !leavers.contains(node)).unwrap();
         if world.spec.newest_epoch().number() == 0 {
@@ -103,7 +103,7 @@ impl Scene {
     }
 
     /// Waits until no running node's log has any block that is committed by now.
-    async fn until_pruned(&self) {
+    pub(super) async fn until_pruned(&self) {
         let running = self.running();
         let top = Height(self.height(running[0]));
         let is_pruned = || running.iter().all(|&node| self.lowest_block(node) > top);
