@@ -116,7 +116,7 @@ impl Reserve {
     /// `spent_earlier` in the same block. The signature is not checked.
     ///
     /// [`Code::NotReady`] is no verdict. It means that the chain is committed so far past `time`
-    /// that ids which were live then have been forgotten.
+    /// that ids which were live then have been forgotten, or that a block which is gone may hold the id.
     pub fn judge(
         &self,
         transfer: &Transfer,
@@ -296,7 +296,12 @@ impl Reserve {
         if !self.live.remembers(time.minus(self.rules.lifetime_max())) {
             return Err(Code::NotReady);
         }
-        decide(&self.rules, time, transfer, facts)
+        let debit = decide(&self.rules, time, transfer, facts)?;
+        // Refusing it would be a verdict, which a node that has those blocks may not share.
+        if self.live.may_have_lost(transfer.expires_at.minus(self.rules.lifetime_max())) {
+            return Err(Code::NotReady);
+        }
+        Ok(debit)
     }
 
     /// From this height up, ids come from the ancestors, since `live` may hold a rival chain's.

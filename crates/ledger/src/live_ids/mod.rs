@@ -43,6 +43,8 @@ pub struct LiveIds {
     blocks: RwLock<Blocks>,
     /// Every id that has been dropped or skipped expired before this time.
     complete_from: AtomicU64,
+    /// Every id in a block that is gone for good expired before this time.
+    lost_until: AtomicU64,
     commits: AtomicUsize,
 }
 
@@ -92,6 +94,17 @@ impl LiveIds {
     /// Notes that some blocks will never be added, and that their ids all expire before `time`.
     pub fn skip_until(&self, time: Timestamp) {
         self.complete_from.fetch_max(time.0, Ordering::SeqCst);
+    }
+
+    /// Notes that some blocks are gone for good, and that their ids all expire before `time`.
+    pub fn lose_until(&self, time: Timestamp) {
+        self.lost_until.fetch_max(time.0, Ordering::SeqCst);
+    }
+
+    /// Whether such a block may hold an id that was live at `time`.
+    #[inline]
+    pub fn may_have_lost(&self, time: Timestamp) -> bool {
+        time.0 < self.lost_until.load(Ordering::SeqCst)
     }
 
     /// The latest committed transfer with this sender and id. It is always found if [`Self::remembers`]
@@ -183,6 +196,7 @@ impl Default for LiveIds {
             index: (0..LIVE_SHARDS).map(|_| RwLock::new(Table::with_room_for(0))).collect(),
             blocks: RwLock::default(),
             complete_from: AtomicU64::new(0),
+            lost_until: AtomicU64::new(0),
             commits: AtomicUsize::new(0),
         }
     }

@@ -111,6 +111,9 @@ impl Committer {
         if height > self.ids_height.next() {
             let header = valid.block.header();
             self.live_ids.skip_until(skipped_expire_before(header, lifetime, self.first_height));
+            if height <= self.first_height {
+                self.live_ids.lose_until(time.plus(lifetime));
+            }
         }
         let add_ids = async {
             if height > self.ids_height {
@@ -142,8 +145,8 @@ impl Committer {
 
 /// A time before which every transfer below `header` expires.
 ///
-/// Blocks that are gone for good count as a lifetime older, so they hold their ids only until they expire.
-/// Otherwise a network that has kept just one lifetime of blocks could never start.
+/// Blocks that are gone for good count as a lifetime older, or a network that has kept just one lifetime of
+/// blocks could never start. [`LiveIds::lose_until`] holds back the transfers whose ids they may have.
 fn skipped_expire_before(header: &Header, lifetime: Duration, first_height: Height) -> Timestamp {
     if header.height <= first_height { header.time } else { header.time.plus(lifetime) }
 }

@@ -45,6 +45,8 @@ pub struct Machine {
     pub room_wanted_bytes: Arc<Mutex<u64>>,
     /// Whether it next starts without the plan's retention.
     pub keeps_all: Mutex<bool>,
+    /// Its operator's word, at its next start, that nobody has the blocks below.
+    pub first_height: Mutex<tollway_protocol::Height>,
     /// A note of its last vote that outlasts restarts and other disks. Without one, each start has none.
     pub last_vote: Mutex<Option<Watch<Option<Signed>>>>,
     /// If the process that runs was given a journal that lacks votes, how many had been set aside before.
@@ -80,6 +82,7 @@ impl Machine {
             ailments: Arc::default(),
             liar: Mutex::default(),
             room_wanted_bytes: Arc::default(),
+            first_height: Mutex::new(tollway_protocol::Height(1)),
             keeps_all: Mutex::default(),
             last_vote: Mutex::default(),
             journals_set_aside: Mutex::default(),
@@ -197,7 +200,7 @@ async fn run_node(
         shares: world.plan.segment_heights.map(|_| partition(context.child("shares"), "shares")),
         segment_heights: world.plan.segment_heights.unwrap_or(SEGMENT_HEIGHTS),
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
-        first_height: tollway_protocol::Height(1),
+        first_height: *machine.first_height.lock(),
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
