@@ -87,7 +87,7 @@ enum Command {
     Migrate(migrate::Options),
     /// Copy a node's blocks, snapshots and shares to a folder or to S3, while it runs.
     #[command(after_help = backup::HELP)]
-    Backup(backup::Options),
+    Backup(backup::SaveOptions),
     /// Fetch from a backup whatever a node lacks. A node that is running takes it at its next start.
     #[command(after_help = backup::HELP)]
     Restore(backup::Options),

@@ -1,26 +1,35 @@
 //! `tollway backup` and `tollway restore`.
 //!
-//! A backup is an index, and the files' parts, each named by its hash. The index is written last, so a run
-//! that is cut short leaves the last backup whole, and the next sends only the parts that are missing.
+//! A backup is an index, and the files' parts, each named by its hash. The index is written last, and only
+//! if no other run has written it meanwhile. So a run that is cut short or overtaken leaves the last backup
+//! whole, and the next sends only the parts that are missing.
 
+mod bucket;
+mod index;
+mod parts;
 mod restore;
 mod save;
 mod store;
 
-use std::{collections::BTreeMap, fs::File, path::PathBuf, time::SystemTime};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    task::spawn_blocking,
+};
 use tollway_node::process::{
-    Config, Folder,
-    backup::{NodeFiles, Section},
+    Config,
+    backup::{Examiner, NodeFiles},
     secret_file,
 };
-use tollway_protocol::{ChainSpec, Hash, PublicKey, ValidatorSecret};
+use tollway_protocol::{PublicKey, ValidatorSecret};
 
-use self::store::Store;
-pub use self::{restore::restore, save::save};
+pub use self::{
+    restore::restore,
+    save::{SaveOptions, save},
+};
 
 pub const HELP: &str = "\
 For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_SESSION_TOKEN if the keys are
@@ -28,9 +37,11 @@ temporary. No other source of credentials is tried.
 
 A backup has no key, no votes and no settings. It has the ledger, and is not encrypted.";
 
-const FORMAT: u32 = 1;
-const PART_BYTES: u64 = 16 << 20;
+const ENDPOINT_VARIABLE: &str = "AWS_ENDPOINT_URL";
+
+/// A file is checked in memory, so that the bytes that are checked are the ones that are copied.
 const FILES_AT_ONCE: usize = 8;
+const MEBIBYTES_AT_ONCE: u64 = 128;
 
 #[derive(Args)]
 pub struct Options {
@@ -40,68 +51,50 @@ pub struct Options {
     #[arg(long)]
     dir: PathBuf,
     /// The S3 server, if it is not Amazon's.
-    #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
+    #[arg(long, env = ENDPOINT_VARIABLE, value_name = "URL")]
     endpoint: Option<String>,
     /// The bucket's region.
     #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
     region: String,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Index {
-    format: u32,
-    network: Hash,
-    node: PublicKey,
-    sections: BTreeMap<Section, BTreeMap<String, Saved>>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Saved {
-    bytes: u64,
-    modified: SystemTime,
-    parts: Vec<Hash>,
-}
-
-/// A node and its backup. Only one command at a time has them.
-struct Job {
+/// A node's files. Only one command at a time has them.
+struct Node {
     config: Config,
-    spec: ChainSpec,
     identity: PublicKey,
     files: NodeFiles,
-    store: Store,
+    examiner: Arc<Examiner>,
+    memory: Semaphore,
     _lock: File,
 }
 
-impl Job {
-    fn begin(options: &Options, open: fn(&Options) -> Result<Store>) -> Result<Self> {
-        let dir = &options.dir;
+impl Node {
+    fn open(Options { dir, .. }: &Options) -> Result<Self> {
         let config = Config::read(dir)?;
-        let spec = Folder::new(dir.join(&config.network)).spec()?;
         let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
         let lock = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
         ensure!(lock.try_lock().is_ok(), "another backup or restore of this node is running");
-        let (identity, files) = (secret.identity.public(), NodeFiles::of(dir));
-        Ok(Self { config, spec, identity, files, store: open(options)?, _lock: lock })
+        Ok(Self {
+            config,
+            identity: secret.identity.public(),
+            files: NodeFiles::of(dir),
+            examiner: Arc::new(Examiner::of(dir)?),
+            memory: Semaphore::new(MEBIBYTES_AT_ONCE as usize),
+            _lock: lock,
+        })
     }
 
-    async fn index(&self) -> Result<Option<Index>> {
-        #[derive(Deserialize)]
-        struct Versioned {
-            format: u32,
-        }
-        const DAMAGED: &str = "the backup's index is damaged";
-        let Some(bytes) = self.store.get_index().await? else { return Ok(None) };
-        let Versioned { format } = serde_json::from_slice(&bytes).context(DAMAGED)?;
-        ensure!(
-            format == FORMAT,
-            "the backup is in format {format}, and this program reads {FORMAT}"
-        );
-        let index: Index = serde_json::from_slice(&bytes).context(DAMAGED)?;
-        ensure!(
-            index.network == self.spec.id(),
-            "that is a backup of another network, {}",
-            index.network
-        );
-        Ok(Some(index))
+    /// Waits for room to hold a file of this length. A longer one than all the room is held alone.
+    async fn room_for(&self, bytes: u64) -> Result<SemaphorePermit<'_>> {
+        Ok(self.memory.acquire_many(MEBIBYTES_AT_ONCE.min(bytes >> 20) as u32).await?)
+    }
+
+    /// On another thread, so that requests go on meanwhile.
+    async fn check<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Examiner) -> T + Send + 'static,
+    ) -> Result<T> {
+        let examiner = self.examiner.clone();
+        Ok(spawn_blocking(move || work(&examiner)).await?)
     }
 }

@@ -1,92 +1,261 @@
-//! Fetches the files that a node lacks, and checks each against the backup's index.
+//! Fetches what a node lacks or has damaged, and checks it against the backup's index.
 
-use std::{fmt, io::Write, path::Path};
+use std::{collections::BTreeSet, fmt, fs, io::Write, path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tollway_node::process::{
-    backup::Section,
+    backup::{HeaderFile, Merger, Section, ShareListing, TwoChains},
     durable::{self, NewFile, Readers},
 };
 
-use super::{FILES_AT_ONCE, Job, Options, Saved, Store};
+use super::{
+    FILES_AT_ONCE, Node, Options,
+    index::{Index, Saved},
+    parts::{Fetched, SavedHeaders, fetch},
+    store::Store,
+};
 use crate::output::{note, progress};
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct Restored {
     files: usize,
     bytes: u64,
     needs_restart: bool,
 }
 
+struct Run {
+    node: Node,
+    store: Store,
+    shares: Arc<ShareListing>,
+}
+
+/// What became of one file of the backup.
+#[derive(Clone, Copy)]
+struct Outcome {
+    /// Whether it had anything that the node lacks.
+    is_fetched: bool,
+    /// Whether every part that was needed could be read.
+    is_whole: bool,
+    /// Whether the headers show that it is of another chain.
+    is_foreign: bool,
+}
+
+const NEEDLESS: Outcome = Outcome { is_fetched: false, is_whole: true, is_foreign: false };
+
+#[derive(Default)]
+struct Tally {
+    fetched: BTreeSet<PathBuf>,
+    bytes: u64,
+    damaged: Vec<String>,
+    foreign: Vec<String>,
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore(options: Options) -> Result<Restored> {
-    let job = Job::begin(&options, Store::open)?;
-    let index = job.index().await?.filter(|index| !index.sections.is_empty());
+    let (node, store) = (Node::open(&options)?, Store::at(&options)?);
+    let index = store.get_index().await?.map(|it| Index::parse(&it, node.examiner.spec.id()));
+    let index = index.transpose()?.filter(|index| !index.sections.is_empty());
     let mut index = index.with_context(|| format!("there is no backup at {}", options.location))?;
+    node.files.ensure_owned_by(node.identity)?;
     ensure!(
-        job.files.install_unless_running()?,
+        node.files.install_unless_running(&node.examiner)?,
         "restart the node first, to take the last restore"
     );
-    if index.node == job.identity {
-        job.files.note_key_has_run().context("cannot write in the node's `data`")?;
-    } else if !job.files.names(Section::Blocks)?.is_empty() {
+    let run = Run { shares: Arc::new(node.files.share_listing()?), node, store };
+    let Node { files, examiner, identity, .. } = &run.node;
+    let own_headers = files.headers(examiner)?;
+    let saved_headers = index.section(Section::Headers).remove(HeaderFile::NAME);
+    let mut header_bytes_max = u64::MAX;
+    if index.node == *identity {
+        files.note_key_has_run().context("cannot write in the node's `data`")?;
+    } else if run.has_other_blocks(&index)? {
         note(
-            "note: that is another node's backup and this one has blocks, so it takes only shares",
+            "note: that is another node's backup and this one has blocks, so it takes only shares and headers",
         );
         index.sections.retain(|section, _| *section == Section::Shares);
+        // A header above a node's last commit would tell it that its log has lost some.
+        header_bytes_max = own_headers.length;
     }
 
-    let (mut result, mut damaged) = (Restored::default(), Vec::new());
-    for (section, mut files) in index.sections {
-        let is_plain = |name: &String| Path::new(name).file_name() == Some(name.as_ref());
-        ensure!(files.keys().all(is_plain), "the backup's index is damaged");
-        files.retain(|name, _| !job.files.folder(section).join(name).exists());
-        let (folder, bar) =
-            (job.files.arriving(section), progress(section.name(), files.len() as u64));
-        let fetch = async |(name, saved): (&String, &Saved)| {
-            let path = folder.join(name);
-            let fetched = fetch(&job.store, &path, saved).await;
-            let is_sound = fetched.with_context(|| format!("cannot restore {}", path.display()))?;
-            anyhow::Ok((format!("{}/{name}", section.name()), saved.bytes, is_sound))
-        };
-        let mut fetches = stream::iter(&files).map(fetch).buffer_unordered(FILES_AT_ONCE);
-        while let Some(fetched) = fetches.next().await {
-            let (name, bytes, is_sound) = fetched?;
-            if is_sound {
-                result.files += 1;
-                result.bytes += bytes;
-            } else {
-                damaged.push(name);
+    let (mut tally, mut two_chains) = (Tally::default(), None);
+    if let Some(saved) = &saved_headers {
+        match run.fetch_headers(saved, &own_headers, header_bytes_max).await {
+            Ok(outcome) => tally.add(&run, (Section::Headers, HeaderFile::NAME, saved), outcome),
+            Err(error) => {
+                two_chains = Some(error.downcast::<TwoChains>()?);
+                index.sections.retain(|section, _| *section == Section::Shares);
             }
-            bar.inc(1);
         }
     }
-    result.needs_restart = !job.files.finish_restore()?;
-    ensure!(
-        damaged.is_empty(),
-        "{} file(s) are damaged in the backup, such as {}, and are left to the node's peers. {result}",
-        damaged.len(),
-        damaged[0]
-    );
+    let mut headers = vec![own_headers];
+    if !tally.fetched.is_empty() {
+        headers.push(HeaderFile::open(&files.arriving(Section::Headers), examiner.slots())?);
+    }
+    let bar = progress("restoring", index.files().count() as u64);
+    let fetch = async |file @ (section, name, saved)| {
+        let outcome = run.fetch_file(section, name, saved, &headers).await;
+        let context = || format!("cannot restore {}/{name}", Section::name(section));
+        outcome.with_context(context).map(|outcome| (file, outcome))
+    };
+    let mut fetches = stream::iter(index.files()).map(fetch).buffer_unordered(FILES_AT_ONCE);
+    while let Some((file, outcome)) = fetches.try_next().await? {
+        tally.add(&run, file, outcome);
+        bar.inc(1);
+    }
+
+    let Tally { fetched, bytes, damaged, foreign } = tally;
+    let needs_restart = !files.finish_restore(&fetched, examiner)?;
+    let result = Restored { files: fetched.len(), bytes, needs_restart };
+    if let Some(two_chains) = two_chains {
+        bail!(
+            "{two_chains}, so the node takes only shares. If the backup's chain is the right one, \
+             stop the node, move its `data` aside and restore again. {result}"
+        );
+    }
+    if let Some(first) = damaged.first() {
+        bail!(
+            "{} file(s) are damaged in the backup, such as {first}, and what is lost of them is left to the node's peers. {result}",
+            damaged.len()
+        );
+    }
+    if let Some(first) = foreign.first() {
+        bail!(
+            "{} file(s) in the backup are of another chain, such as {first}, and are left out. {result}",
+            foreign.len()
+        );
+    }
     Ok(result)
 }
 
-/// False if the backup's copy is damaged. A file that an earlier run fetched is kept.
-async fn fetch(store: &Store, path: &Path, saved: &Saved) -> Result<bool> {
-    if path.metadata().is_ok_and(|fetched| fetched.len() == saved.bytes) {
-        return Ok(true);
+impl Run {
+    /// Blocks that an earlier restore of this backup gave it do not count.
+    fn has_other_blocks(&self, index: &Index) -> Result<bool> {
+        let Node { files, examiner, .. } = &self.node;
+        let is_from_backup = |name: &String| {
+            examiner.is_of_records(Section::Blocks, name)
+                && index.file(Section::Blocks, name).is_some()
+        };
+        Ok(files.has_blocks()? && !files.names(Section::Blocks)?.iter().any(is_from_backup))
     }
-    durable::create_folder(durable::folder_of(path))?;
-    let mut file = NewFile::begin(path, Readers::Anyone)?;
-    for &hash in &saved.parts {
-        let Some(part) = store.get_part(hash).await? else { return Ok(false) };
-        file = spawn_blocking(move || file.write_all(&part).map(|()| file)).await??;
+
+    /// Writes only the windows in which the node lacks something, and the first, which makes it a file of headers.
+    async fn fetch_headers(
+        &self,
+        saved: &Saved,
+        own: &HeaderFile,
+        bytes_max: u64,
+    ) -> Result<Outcome> {
+        let (slots, folder) =
+            (self.node.examiner.slots(), self.node.files.arriving(Section::Headers));
+        let cannot_write = || format!("cannot write in {}", folder.display());
+        let arriving = HeaderFile::create(&folder, slots).with_context(cannot_write)?;
+        let mut source = SavedHeaders::new(&self.store, Some(saved), own);
+        let (mut merger, mut has_gained) = (Merger::new(slots), false);
+        for window in slots.windows(saved.bytes.min(bytes_max)) {
+            let mut merged = own.read(&window)?;
+            let is_gain = merger.fill(window.start, &mut merged, &source.read(&window).await?)?;
+            if is_gain || window.start == 0 {
+                arriving.write(window.start, &merged).with_context(cannot_write)?;
+            }
+            has_gained |= is_gain;
+        }
+        if !source.is_whole {
+            arriving.clear_mark().with_context(cannot_write)?;
+        }
+        arriving.sync().with_context(cannot_write)?;
+        Ok(Outcome { is_fetched: has_gained, is_whole: source.is_whole, ..NEEDLESS })
     }
-    spawn_blocking(|| file.replace()).await??;
-    Ok(true)
+
+    async fn fetch_file(
+        &self,
+        section: Section,
+        name: &str,
+        saved: &Saved,
+        headers: &[HeaderFile],
+    ) -> Result<Outcome> {
+        let Self { node, store, shares } = self;
+        let _room = node.room_for(saved.bytes).await?;
+        let [own, arriving] =
+            [node.files.folder(section), node.files.arriving(section)].map(|it| it.join(name));
+        let (shares, share) = (shares.clone(), name.to_owned());
+        let is_needless = match section {
+            Section::Shares => node.check(move |examiner| shares.has(&share, examiner)).await?,
+            // Only a file of blocks may grow.
+            _ if !node.examiner.is_of_records(section, name)
+                && own.metadata().is_ok_and(|own| own.len() != saved.bytes) =>
+            {
+                false
+            }
+            _ => read_copy(own.clone(), saved).await?.is_some(),
+        };
+        if is_needless {
+            return Ok(NEEDLESS);
+        }
+        let Fetched { bytes, is_whole } = match read_copy(arriving.clone(), saved).await? {
+            Some(bytes) => Fetched { bytes, is_whole: true },
+            None => fetch(store, saved).await?,
+        };
+        let name = name.to_owned();
+        let check = node.check(move |examiner| {
+            // A share never takes another file's name.
+            let is_absent = section == Section::Shares || !own.exists();
+            let gain = if is_absent && is_whole {
+                bytes
+            } else {
+                examiner.mend(section, &name, &fs::read(own).unwrap_or_default(), &bytes)?
+            };
+            Some((examiner.examine(section, &name, &gain), gain))
+        });
+        let Some((contents, gain)) = check.await? else {
+            return Ok(Outcome { is_whole, ..NEEDLESS });
+        };
+        for headers in headers {
+            if headers.rules_out(&contents)? {
+                return Ok(Outcome { is_foreign: true, ..NEEDLESS });
+            }
+        }
+        let write = move || {
+            durable::create_folder(durable::folder_of(&arriving))?;
+            let mut file = NewFile::begin(&arriving, Readers::Anyone)?;
+            file.write_all(&gain).and_then(|()| file.replace())
+        };
+        spawn_blocking(write).await??;
+        Ok(Outcome { is_fetched: true, is_whole, ..NEEDLESS })
+    }
+}
+
+/// The saved file's bytes, if the file at `path` begins with them.
+async fn read_copy(path: PathBuf, saved: &Saved) -> Result<Option<Bytes>> {
+    let saved = saved.clone();
+    let read = move || {
+        let file = fs::read(path).ok().filter(|file| saved.is_start_of(file))?;
+        Some(Bytes::from(file).slice(..saved.bytes as usize))
+    };
+    Ok(spawn_blocking(read).await?)
+}
+
+impl Tally {
+    fn add(
+        &mut self,
+        run: &Run,
+        (section, name, saved): (Section, &str, &Saved),
+        outcome: Outcome,
+    ) {
+        if outcome.is_fetched {
+            self.fetched.insert(run.node.files.arriving(section).join(name));
+            self.bytes += saved.bytes;
+        }
+        let name = format!("{}/{name}", section.name());
+        if outcome.is_foreign {
+            self.foreign.push(name);
+        } else if !outcome.is_whole {
+            self.damaged.push(name);
+        }
+    }
 }
 
 impl fmt::Display for Restored {

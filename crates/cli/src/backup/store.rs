@@ -1,156 +1,162 @@
 //! The objects of one backup, in a folder or a bucket.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     env,
-    fs::DirBuilder,
+    fs::{DirBuilder, File, TryLockError},
     io::{ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
-    path::PathBuf,
-    time::Duration,
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ok, stream};
-use object_store::{
-    ClientOptions, ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, path::Path,
-    prefix::PrefixStore,
-};
+use object_store::{PutMode, UpdateVersion};
 use tokio::{fs, task::spawn_blocking};
 use tollway_node::process::durable::{self, NewFile, Readers};
 use tollway_protocol::Hash;
 
-use super::Options;
+use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket};
 
 const INDEX: &str = "tollway-backup.json";
 const PARTS: &str = "tollway-parts";
+const LOCK: &str = "tollway-backup.lock";
 
-/// With every part that is under way, this allows for a link of 2 Mbit/s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const OVERTAKEN: &str =
+    "another run has written this backup meanwhile, and it is left as that run made it";
 
 pub enum Store {
     Folder(PathBuf),
-    Bucket(Box<dyn ObjectStore>),
+    Bucket(Bucket),
 }
 
 impl Store {
-    /// A folder is made if need be, for its owner alone.
-    pub fn create(options: &Options) -> Result<Self> {
-        let location = &options.location;
-        if !location.contains("://") {
-            let parts = PathBuf::from(location).join(PARTS);
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(&parts);
-            made.and_then(|()| durable::sync_folder_names(&parts.join(INDEX)))
-                .with_context(|| format!("cannot create {location}"))?;
+    /// It refuses what was meant for a server and would name a folder, or the backup would stay on the machine.
+    pub fn at(Options { location, endpoint, region, .. }: &Options) -> Result<Self> {
+        if let Some(place) = location.strip_prefix("s3://") {
+            return Bucket::open(place, endpoint.as_deref(), region).map(Self::Bucket);
         }
-        Self::open(options)
+        let first = location.split('/').next().unwrap_or_default().trim().to_ascii_lowercase();
+        let is_address = location.contains("://")
+            || first.ends_with(':')
+            || first.starts_with("s3:")
+            || location.starts_with("s3//");
+        ensure!(
+            !is_address,
+            "give a folder, or s3://BUCKET/PREFIX. If {location} is meant as a folder, put ./ before it"
+        );
+        // The variable may be set for other programs.
+        ensure!(
+            *endpoint == env::var(ENDPOINT_VARIABLE).ok(),
+            "--endpoint is for s3://BUCKET/PREFIX, and {location} is a folder on this machine"
+        );
+        Ok(Self::Folder(location.into()))
     }
 
-    pub fn open(Options { location, endpoint, region, .. }: &Options) -> Result<Self> {
-        let Some((scheme, rest)) = location.split_once("://") else {
-            ensure!(std::path::Path::new(location).is_dir(), "there is no backup at {location}");
-            return Ok(Self::Folder(location.into()));
+    /// Makes a folder if need be, for its owner alone, and keeps other runs from writing there. A bucket has
+    /// conditional writes instead.
+    pub fn lock(&self) -> Result<Option<File>> {
+        let Self::Folder(folder) = self else { return Ok(None) };
+        let parts = folder.join(PARTS);
+        let create = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(&parts)?;
+            durable::sync_folder_names(&parts.join(INDEX))?;
+            File::create(folder.join(LOCK))
         };
-        let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        ensure!(scheme == "s3" && !bucket.is_empty(), "give a folder, or s3://BUCKET/PREFIX");
-        let client =
-            ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(endpoint.is_some());
-        let mut builder = with_keys(|name| env::var(name).ok())?.with_client_options(client);
-        if let Some(endpoint) = endpoint {
-            let is_web = |url: url::Url| matches!(url.scheme(), "http" | "https");
-            ensure!(
-                endpoint.parse().is_ok_and(is_web),
-                "the endpoint must be an http or https address"
-            );
-            builder = builder.with_endpoint(endpoint);
+        let lock = create().with_context(|| format!("cannot create {}", folder.display()))?;
+        // Where a volume has no locks, there is still the comparison before the index is replaced.
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+            bail!("another backup to {} is running", folder.display());
         }
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
-        ensure!(
-            bucket.chars().chain(region.chars()).all(is_plain),
-            "that is no name of a bucket or region"
-        );
-        let bucket = builder.with_region(region).with_bucket_name(bucket).build()?;
-        Ok(Self::Bucket(Box::new(PrefixStore::new(bucket, Path::parse(prefix)?))))
+        Ok(Some(lock))
     }
 
     pub async fn get_index(&self) -> Result<Option<Bytes>> {
-        self.get(INDEX).await.context("cannot read the backup's index")
+        self.get(INDEX, None).await.context("cannot read the backup's index")
     }
 
-    pub async fn put_index(&self, bytes: Vec<u8>) -> Result<()> {
-        self.put(INDEX, bytes).await.context("cannot write to the backup")
+    /// Fails unless the index is still `old`. A write that is delayed on its way cannot land later.
+    pub async fn replace_index(&self, old: Option<&Bytes>, new: &Bytes) -> Result<()> {
+        let Err(error) = self.try_replace_index(old, new.clone()).await else { return Ok(()) };
+        match self.get_index().await {
+            // Only the answer was lost.
+            Ok(Some(found)) if found == new => Ok(()),
+            Ok(Some(found)) if Some(&found) != old => bail!(OVERTAKEN),
+            _ => Err(error.context("cannot write to the backup")),
+        }
+    }
+
+    async fn try_replace_index(&self, old: Option<&Bytes>, new: Bytes) -> Result<()> {
+        const CHANGED: &str = "its index is not as it was";
+        match self {
+            Self::Folder(folder) => {
+                ensure!(self.get_index().await?.as_ref() == old, CHANGED);
+                replace(&folder.join(INDEX), new).await
+            }
+            Self::Bucket(bucket) => {
+                let (found, tag) = bucket.get(INDEX, None).await?.unzip();
+                ensure!(found.as_ref() == old, CHANGED);
+                let mode = match tag {
+                    None => PutMode::Create,
+                    Some(None) => PutMode::Overwrite,
+                    Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
+                };
+                bucket.put(INDEX, new, mode).await
+            }
+        }
     }
 
     /// `None` if it is missing or damaged.
-    pub async fn get_part(&self, hash: Hash) -> Result<Option<Bytes>> {
-        let bytes = self.get(&name_of(hash)).await.context("cannot read the backup")?;
-        Ok(bytes.filter(|bytes| Hash::of(&[bytes]) == hash))
+    pub async fn get_part(&self, hash: Hash, length: u64) -> Result<Option<Bytes>> {
+        let bytes =
+            self.get(&name_of(hash), Some(length)).await.context("cannot read the backup")?;
+        Ok(spawn_blocking(move || bytes.filter(|bytes| Hash::of(&[bytes]) == hash)).await?)
     }
 
-    pub async fn put_part(&self, hash: Hash, bytes: Vec<u8>) -> Result<()> {
-        self.put(&name_of(hash), bytes).await.context("cannot write to the backup")
+    pub async fn put_part(&self, hash: Hash, bytes: Bytes) -> Result<()> {
+        let written = match self {
+            Self::Folder(folder) => replace(&folder.join(name_of(hash)), bytes).await,
+            Self::Bucket(bucket) => bucket.put(&name_of(hash), bytes, PutMode::Overwrite).await,
+        };
+        written.context("cannot write to the backup")
     }
 
-    pub async fn parts(&self) -> Result<BTreeSet<Hash>> {
-        let mut hashes = BTreeSet::new();
-        let mut add =
-            |name: Option<&str>| hashes.extend(name.and_then(|it| it.parse::<Hash>().ok()));
-        match self {
-            Self::Folder(folder) => {
-                let mut entries = fs::read_dir(folder.join(PARTS)).await?;
-                while let Some(entry) = entries.next_entry().await? {
-                    add(entry.file_name().to_str());
-                }
-            }
-            Self::Bucket(bucket) => {
-                let mut objects = bucket.list(Some(&PARTS.into()));
-                while let Some(object) = objects.try_next().await? {
-                    add(object.location.filename());
-                }
+    /// With their lengths.
+    pub async fn parts(&self) -> Result<BTreeMap<Hash, u64>> {
+        let objects = match self {
+            Self::Folder(folder) => list(&folder.join(PARTS)).await,
+            Self::Bucket(bucket) => bucket.list(PARTS).await,
+        };
+        let objects = objects.context("cannot list the backup")?.into_iter();
+        Ok(objects.filter_map(|(name, length)| Some((name.parse().ok()?, length))).collect())
+    }
+
+    /// In a folder, the drafts of runs that were killed go too.
+    pub async fn remove_parts(&self, hashes: Vec<Hash>) -> Result<()> {
+        let mut names = Vec::from_iter(hashes.into_iter().map(name_of));
+        let folder = match self {
+            Self::Folder(folder) => folder,
+            Self::Bucket(bucket) => return bucket.remove(names).await,
+        };
+        for (name, _) in list(&folder.join(PARTS)).await? {
+            if name.starts_with('.') && name.ends_with(".partial") {
+                names.push(format!("{PARTS}/{name}"));
             }
         }
-        Ok(hashes)
-    }
-
-    pub async fn remove_parts(&self, hashes: BTreeSet<Hash>) -> Result<()> {
-        let names = stream::iter(hashes).map(name_of);
-        match self {
-            Self::Folder(folder) => {
-                names.map(Ok).try_for_each(|it| fs::remove_file(folder.join(it))).await?
-            }
-            Self::Bucket(bucket) => {
-                let removed = bucket.delete_stream(names.map(|name| Ok(name.into())).boxed());
-                removed.try_for_each(|_| ok(())).await?;
-            }
+        for name in names {
+            fs::remove_file(folder.join(name)).await?;
         }
         Ok(())
     }
 
-    async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(Some(match self {
+    async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Bytes>> {
+        match self {
             Self::Folder(folder) => match fs::read(folder.join(name)).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-                read => read?.into(),
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+                read => Ok(Some(read?.into())),
             },
-            Self::Bucket(bucket) => match bucket.get(&name.into()).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                found => found?.bytes().await?,
-            },
-        }))
-    }
-
-    /// A crash leaves the old object or the new.
-    async fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        match self {
-            Self::Folder(folder) => {
-                let mut file = NewFile::begin(&folder.join(name), Readers::Owner)?;
-                spawn_blocking(move || file.write_all(&bytes).and_then(|()| file.replace()))
-                    .await??;
-            }
-            Self::Bucket(bucket) => drop(bucket.put(&name.into(), bytes.into()).await?),
+            Self::Bucket(bucket) => Ok(bucket.get(name, length).await?.map(|(bytes, _)| bytes)),
         }
-        Ok(())
     }
 }
 
@@ -158,32 +164,16 @@ fn name_of(hash: Hash) -> String {
     format!("{PARTS}/{hash}")
 }
 
-/// Without keys, the library would ask a cloud's metadata address for some.
-fn with_keys(variable: impl Fn(&str) -> Option<String>) -> Result<AmazonS3Builder> {
-    let read = |name| variable(name).filter(|value| !value.is_empty());
-    let require = |name| read(name).with_context(|| format!("S3 needs credentials: set {name}"));
-    let builder = AmazonS3Builder::new()
-        .with_access_key_id(require("AWS_ACCESS_KEY_ID")?)
-        .with_secret_access_key(require("AWS_SECRET_ACCESS_KEY")?);
-    Ok(match read("AWS_SESSION_TOKEN") {
-        Some(token) => builder.with_token(token),
-        None => builder,
-    })
+async fn list(folder: &Path) -> Result<Vec<(String, u64)>> {
+    let (mut entries, mut files) = (fs::read_dir(folder).await?, Vec::new());
+    while let Some(entry) = entries.next_entry().await? {
+        files.push((entry.file_name().to_string_lossy().into(), entry.metadata().await?.len()));
+    }
+    Ok(files)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_client_is_made_unless_both_keys_are_given() {
-        for lacking in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
-            for value in [None, Some(String::new())] {
-                let variable =
-                    |name: &str| if name == lacking { value.clone() } else { Some("key".into()) };
-                let refusal = with_keys(variable).unwrap_err().to_string();
-                assert_eq!(refusal, format!("S3 needs credentials: set {lacking}"));
-            }
-        }
-    }
+/// A crash leaves the old file or the new.
+async fn replace(path: &Path, bytes: Bytes) -> Result<()> {
+    let mut file = NewFile::begin(path, Readers::Owner)?;
+    Ok(spawn_blocking(move || file.write_all(&bytes).and_then(|()| file.replace())).await??)
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod backup_faults;
 mod bad_sectors;
 mod bulk;
 mod ceremony;

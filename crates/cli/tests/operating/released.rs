@@ -21,6 +21,27 @@ async fn a_network_that_0_1_0_wrote_opens_whole_and_goes_on() {
     opens_whole_and_goes_on(root.path(), unpack(root.path(), "0.1.0")).await;
 }
 
+/// The archive has what `tollway backup backup-N` of 0.2.0 made of each node that 0.1.0 wrote.
+#[tokio::test]
+async fn backups_that_0_2_0_made_restore_whole_and_can_be_brought_up_to_date() {
+    let root = tempdir().unwrap();
+    let (root, network) = (root.path(), unpack(root.path(), "0.1.0"));
+    extract(root, "backups-0.2.0");
+    for node in 0..=FOLLOWER {
+        let arguments = format!("backup-{node} --dir network/node-{node}");
+        if node % 2 == 1 {
+            succeed(root, &format!("backup {arguments}"));
+        }
+        fs::remove_dir_all(network.data_path(node).join("blocks")).unwrap();
+        fs::remove_dir_all(network.data_path(node).join("snapshots")).unwrap();
+        if node == FOLLOWER {
+            network.erase(node).unwrap();
+        }
+        succeed(root, &format!("restore {arguments}"));
+    }
+    opens_whole_and_goes_on(root, network).await;
+}
+
 #[tokio::test]
 async fn a_network_of_format_3_is_migrated_with_its_chain() {
     let root = tempdir().unwrap();
@@ -126,14 +147,18 @@ async fn opens_whole_and_goes_on(root: &Path, mut network: LocalNetwork) {
     succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
 }
 
+fn extract(root: &Path, name: &str) {
+    let archive = format!("{}/tests/released/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--no-same-owner", "--file", &archive]).current_dir(root);
+    assert!(tar.status().unwrap().success());
+}
+
 /// The archived network, on the free ports of a new one that it replaces.
 fn unpack(root: &Path, release: &str) -> LocalNetwork {
     let network = network(root, "--followers 1");
     fs::remove_dir_all(network.folder().path()).unwrap();
-    let archive = format!("{}/tests/released/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    let mut tar = Command::new("tar");
-    tar.args(["--extract", "--no-same-owner", "--file", &archive]).current_dir(root);
-    assert!(tar.status().unwrap().success());
+    extract(root, release);
 
     let (_, first_api_port) = network.folder().api(0).rsplit_once(':').unwrap();
     let first_port = first_api_port.parse::<u16>().unwrap() - 1;

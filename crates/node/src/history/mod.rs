@@ -4,7 +4,7 @@
 //! | Part | Job |
 //! |---|---|
 //! | `format` | The bytes of a segment, and its code |
-//! | `shelves`, `shelf`, `share_file` | This validator's shares on disk |
+//! | `shelves`, `shelf`, `share_file`, `share_check` | This validator's shares on disk |
 //! | `poll` | Who holds what, and so `spare` |
 //! | `sealer` | Makes the shares that the validator lacks |
 //! | `remake` | Has a peer compute them, and does so for peers |
@@ -21,6 +21,7 @@ mod remake;
 mod sealer;
 mod search;
 mod serve;
+mod share_check;
 mod share_file;
 mod shelf;
 mod shelves;
@@ -34,6 +35,7 @@ use tollway_protocol::Height;
 use self::{keeper::Keeper, poll::Poll, sealer::Sealer, shelf::Shelf};
 pub use self::{
     reader::{Reader, groups},
+    share_check::is_sound_share,
     shelf::Name as ShareName,
     shelves::Shelves,
 };

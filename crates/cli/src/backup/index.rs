@@ -1,0 +1,103 @@
+//! The list of a backup's files.
+
+use std::{collections::BTreeMap, path::Path, time::SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tollway_node::process::backup::{Contents, Section};
+use tollway_protocol::{Hash, PublicKey};
+
+/// Format 1 lacks `writes` and `contents`.
+const FORMAT: u32 = 2;
+pub const PART_BYTES: u64 = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    format: u32,
+    network: Hash,
+    pub node: PublicKey,
+    /// So that no index has the bytes of an earlier one, on which a delayed write may be conditional.
+    #[serde(default)]
+    writes: u64,
+    pub sections: BTreeMap<Section, BTreeMap<String, Saved>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    pub bytes: u64,
+    /// Of the node's file. It only spares reading that again.
+    pub modified: SystemTime,
+    pub parts: Vec<Hash>,
+    /// What the parts were found to hold.
+    pub contents: Option<Contents>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Part {
+    pub hash: Hash,
+    pub length: u64,
+}
+
+impl Index {
+    pub fn empty(network: Hash, node: PublicKey) -> Self {
+        Self { format: FORMAT, network, node, writes: 0, sections: BTreeMap::new() }
+    }
+
+    pub fn parse(bytes: &[u8], network: Hash) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u32,
+        }
+        const DAMAGED: &str = "the backup's index is damaged";
+        let Versioned { format } = serde_json::from_slice(bytes).context(DAMAGED)?;
+        ensure!(
+            (1..=FORMAT).contains(&format),
+            "the backup is in format {format}, and this program reads 1 to {FORMAT}"
+        );
+        let index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
+        ensure!(index.network == network, "that is a backup of another network, {}", index.network);
+        let is_well_formed = |(_, name, file): (_, &str, &Saved)| {
+            Path::new(name).file_name() == Some(name.as_ref())
+                && file.bytes.div_ceil(PART_BYTES) == file.parts.len() as u64
+        };
+        ensure!(index.files().all(is_well_formed), DAMAGED);
+        Ok(index)
+    }
+
+    /// The bytes to write in place of those that it was read from.
+    pub fn next_version(&mut self) -> Result<Bytes> {
+        (self.format, self.writes) = (FORMAT, self.writes.wrapping_add(1));
+        Ok(serde_json::to_vec(self)?.into())
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = (Section, &str, &Saved)> {
+        self.sections.iter().flat_map(|(&section, files)| {
+            files.iter().map(move |(name, file)| (section, name.as_str(), file))
+        })
+    }
+
+    pub fn file(&self, section: Section, name: &str) -> Option<&Saved> {
+        self.sections.get(&section)?.get(name)
+    }
+
+    pub fn section(&mut self, section: Section) -> &mut BTreeMap<String, Saved> {
+        self.sections.entry(section).or_default()
+    }
+}
+
+impl Saved {
+    pub fn each_part(&self) -> impl Iterator<Item = Part> {
+        let offsets = (0..self.bytes).step_by(PART_BYTES as usize);
+        let part = |(&hash, offset)| Part { hash, length: PART_BYTES.min(self.bytes - offset) };
+        self.parts.iter().zip(offsets).map(part)
+    }
+
+    /// Whether `file` begins with every byte of this copy.
+    pub fn is_start_of(&self, file: &[u8]) -> bool {
+        file.get(..self.bytes as usize).is_some_and(|start| {
+            let hashes = start.chunks(PART_BYTES as usize).map(|part| Hash::of(&[part]));
+            hashes.eq(self.parts.iter().copied())
+        })
+    }
+}

@@ -1,0 +1,269 @@
+//! Brings a backup up to date. It only gains: a file leaves it once the node has given that up, and never
+//! because the node has lost it.
+
+mod copy;
+
+use std::{collections::BTreeSet, fmt, fs, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tollway_node::process::backup::{
+    BlockId, Contents, Entry, Inventory, Release, Section, TwoChains,
+};
+
+use self::copy::Copier;
+use super::{
+    FILES_AT_ONCE, Node, Options,
+    index::{Index, Saved},
+    parts::{Parts, Trust, fetch},
+    store::Store,
+};
+use crate::output::{note, progress};
+
+/// A running node may prune what links one section to the next. Each further pass copies only what has
+/// changed, and so is quicker.
+const PASSES_MAX: usize = 6;
+const PASS_PAUSE: Duration = Duration::from_secs(1);
+
+const OTHER_CHAIN: &str =
+    "the backup is left as it is. After a choice of chains, back up to a new place";
+
+#[derive(Args)]
+pub struct SaveOptions {
+    #[command(flatten)]
+    common: Options,
+    /// Trust the backup's parts by their lengths. It saves reading them all, and misses damage within one.
+    #[arg(long)]
+    no_read_back: bool,
+}
+
+#[derive(Serialize)]
+pub struct BackedUp {
+    location: String,
+    files: usize,
+    bytes: u64,
+    sent_bytes: u64,
+}
+
+struct Run {
+    node: Node,
+    parts: Parts,
+    index: Index,
+    /// The index as the store has it.
+    stored_index: Bytes,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) -> Result<BackedUp> {
+    let (node, store) = (Node::open(&options)?, Store::at(&options)?);
+    let _lock = store.lock()?;
+    let trust = if no_read_back { Trust::ByLength } else { Trust::ReadBack };
+    let mut run = Run::begin(node, store, trust).await?;
+    run.read_back().await?;
+    let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
+
+    let (mut flaw, mut unread) = (None, Vec::new());
+    for pass in 0..PASSES_MAX {
+        if pass > 1 {
+            tokio::time::sleep(PASS_PAUSE).await;
+        }
+        unread = Copier { node: &run.node, parts: &run.parts }.copy_all(&mut run.index).await?;
+        run.ensure_one_chain()?;
+        flaw = run.inventory().flaw(earlier_tip);
+        if flaw.is_none() {
+            break;
+        }
+    }
+    unread.iter().for_each(|error| note(format_args!("warning: {error:#}")));
+    match &flaw {
+        None => run.forget_spent()?,
+        Some(flaw) if earlier_tip.is_some() => bail!(
+            "the backup is left as it is, since a copy of the node would not restore: {flaw}. Let \
+             the node catch up, or back it up to a new place"
+        ),
+        // It may be all that is left of the node, and it takes no other backup's place.
+        Some(_) => {}
+    }
+    run.commit().await?;
+
+    let files = || run.index.files().map(|(_, _, file)| file);
+    let result = BackedUp {
+        location: options.location,
+        files: files().count(),
+        bytes: files().map(|file| file.bytes).sum(),
+        sent_bytes: run.parts.sent_bytes.get(),
+    };
+    let damaged = Vec::from_iter(run.index.files().filter(|(_, _, file)| !run.parts.hold(file)));
+    if let Some((section, name, _)) = damaged.first() {
+        bail!(
+            "{} file(s) are damaged in the backup, such as {}/{name}, and the node has no sound copy. \
+             The rest is up to date. {result}",
+            damaged.len(),
+            section.name()
+        );
+    }
+    if let Some(flaw) = flaw {
+        bail!(
+            "the backup has all that the node has, but would need peers to restore: {flaw}. {result}"
+        );
+    }
+    ensure!(
+        unread.is_empty(),
+        "{} of the node's files cannot be read. The rest is up to date. {result}",
+        unread.len()
+    );
+    Ok(result)
+}
+
+impl Run {
+    async fn begin(node: Node, store: Store, trust: Trust) -> Result<Self> {
+        let (network, found) = (node.examiner.spec.id(), store.get_index().await?);
+        let parts = Parts::list(store, trust).await?;
+        let stored_index = match found {
+            Some(found) => found,
+            None => {
+                // An index is written before any part, so this answer is wrong or the index is lost.
+                ensure!(
+                    parts.is_empty(),
+                    "that place has the parts of a backup, and its index cannot be found. Try again, \
+                     or back up to a new place"
+                );
+                // So that no other node takes the place meanwhile.
+                let claim = Index::empty(network, node.identity).next_version()?;
+                parts.store.replace_index(None, &claim).await?;
+                claim
+            }
+        };
+        let index = Index::parse(&stored_index, network)?;
+        ensure!(
+            index.node == node.identity,
+            "that is the backup of node {}: give each its own",
+            index.node
+        );
+        Ok(Self { node, parts, index, stored_index })
+    }
+
+    /// Checks every part, and examines the files of which the index does not say what they hold.
+    async fn read_back(&mut self) -> Result<()> {
+        let Self { node, parts, index, .. } = self;
+        let all = BTreeSet::from_iter(index.files().flat_map(|(_, _, file)| file.each_part()));
+        let bar = progress("checking", all.len() as u64);
+        let mut checks =
+            stream::iter(all).map(|part| parts.check(part)).buffer_unordered(FILES_AT_ONCE);
+        while checks.try_next().await?.is_some() {
+            bar.inc(1);
+        }
+        for (&section, files) in index.sections.iter_mut().filter(|it| *it.0 != Section::Headers) {
+            for (name, file) in files.iter_mut().filter(|(_, file)| file.contents.is_none()) {
+                let fetched = fetch(&parts.store, file).await?;
+                if fetched.is_whole {
+                    file.contents = Some(node.examiner.examine(section, name, &fetched.bytes));
+                }
+                ensure!(
+                    fetched.is_whole || !parts.hold(file),
+                    "cannot read {}/{name} in the backup. Try again, with every part read back",
+                    section.name()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the backup's last block, which the node must know as its own.
+    fn ensure_node_extends_backup(&mut self) -> Result<Option<BlockId>> {
+        self.ensure_one_chain()?;
+        let blocks = self.index.files().filter(|(section, ..)| *section == Section::Blocks);
+        let tips = blocks
+            .filter_map(|(_, name, file)| Some((file.contents.as_ref()?.last_block()?, name)));
+        let Some((tip, name)) = tips.max() else { return Ok(None) };
+        let Node { files, examiner, .. } = &self.node;
+        // A commit reaches the log before the headers.
+        let is_in_log = || {
+            let own = fs::read(files.folder(Section::Blocks).join(name)).unwrap_or_default();
+            examiner.examine(Section::Blocks, name, &own).last_block() >= Some(tip)
+        };
+        ensure!(
+            files.headers(examiner)?.has(tip)? == Some(true) || is_in_log(),
+            "the node is behind its backup, which is left as it is: it lacks the header of block {}. \
+             Restore it, or let it catch up. After a choice of chains, back up to a new place",
+            tip.height
+        );
+        Ok(Some(tip))
+    }
+
+    /// A node keeps the snapshots of a chain that it has left. They are of no use to a backup.
+    fn ensure_one_chain(&mut self) -> Result<()> {
+        let (headers, mut foreign) = (self.node.files.headers(&self.node.examiner)?, Vec::new());
+        for (section, name, file) in self.index.files() {
+            let Some(block) = file.contents.as_ref().and_then(Contents::last_block) else {
+                continue;
+            };
+            match headers.has(block)? {
+                Some(false) if section == Section::Snapshots => foreign.push(name.to_owned()),
+                Some(false) => bail!("{}, so {OTHER_CHAIN}", TwoChains(block.height)),
+                _ => {}
+            }
+        }
+        self.index.section(Section::Snapshots).retain(|name, _| !foreign.contains(name));
+        Ok(())
+    }
+
+    fn inventory(&self) -> Inventory {
+        Inventory::of(self.index.files().map(|(_, name, file)| entry(&self.parts, name, file)))
+    }
+
+    fn forget_spent(&mut self) -> Result<()> {
+        let inventory = self.inventory();
+        let Self { node, parts, index, .. } = self;
+        for section in Section::ALL {
+            let release = Release {
+                spec: &node.examiner.spec,
+                node: node.identity,
+                retention: node.config.history.retention.period(),
+                present: &node.files.names(section)?,
+            };
+            let files = index.section(section);
+            let entries = Vec::from_iter(files.iter().map(|(name, file)| entry(parts, name, file)));
+            let spent = inventory.spent(section, &entries, &release);
+            files.retain(|name, _| !spent.contains(name));
+        }
+        Ok(())
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let store = &self.parts.store;
+        let (listed, mut used) = (store.parts().await?, BTreeSet::new());
+        for (_, _, file) in self.index.files() {
+            ensure!(
+                !self.parts.hold(file) || file.parts.iter().all(|hash| listed.contains_key(hash)),
+                "parts have left the backup during this run, as when another run overtakes it. Try again"
+            );
+            used.extend(&file.parts);
+        }
+        store.replace_index(Some(&self.stored_index), &self.index.next_version()?).await?;
+        if let Err(error) = self.parts.remove_all_but(&used).await {
+            note(format_args!(
+                "warning: the backup is written, but its unused parts remain: {error:#}"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn entry<'a>(parts: &Parts, name: &'a str, file: &'a Saved) -> Entry<'a> {
+    Entry { name, contents: file.contents.as_ref(), is_whole: parts.hold(file) }
+}
+
+impl fmt::Display for BackedUp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [bytes, sent] = [self.bytes, self.sent_bytes].map(indicatif::DecimalBytes);
+        let Self { location, files, .. } = self;
+        write!(
+            formatter,
+            "The backup has {files} files of {bytes}, at {location}. This run sent {sent}."
+        )
+    }
+}

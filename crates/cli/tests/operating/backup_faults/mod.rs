@@ -1,0 +1,274 @@
+//! A backup only gains, and a restore gives back all that is sound, whatever befalls the node or the store.
+
+mod past;
+mod series;
+mod server;
+
+use std::{
+    fs,
+    future::ready,
+    mem,
+    process::Output,
+    sync::{Arc, Mutex},
+};
+
+use axum::http::{Method, StatusCode};
+use serde_json::Value;
+use tokio::{sync::Barrier, task::JoinHandle};
+
+use self::{
+    past::{DIR, Past, copy, cut, flip},
+    server::{INDEX, Request, Server},
+};
+use crate::program::{fail, succeed};
+
+const PARTS: &str = "tollway-parts";
+
+fn back_up(past: &Past) -> Value {
+    succeed(past.root(), &format!("backup saved {DIR}"))
+}
+
+fn restore(past: &Past) -> Value {
+    succeed(past.root(), &format!("restore saved {DIR}"))
+}
+
+async fn assert_restores(past: &mut Past, moment: usize) {
+    past.lose(&["data", "shares"]);
+    restore(past);
+    past.assert_proves(moment).await;
+}
+
+async fn assert_restores_from(server: &Server, past: &mut Past, moment: usize) {
+    past.lose(&["data", "shares"]);
+    assert!(server.run(past.root(), "restore", DIR).await);
+    past.assert_proves(moment).await;
+}
+
+/// Starts a backup, and returns once its first such request is held up. The barrier lets that go on.
+async fn held_backup(
+    server: &Server,
+    past: &Past,
+    is_held: impl Fn(&Request) -> bool + Send + 'static,
+) -> (JoinHandle<Output>, Arc<Barrier>) {
+    let barrier = Arc::new(Barrier::new(2));
+    let mut once = Some(barrier.clone());
+    server.hook(move |request| {
+        let held = once.take_if(|_| is_held(&request));
+        async move {
+            held.as_ref()?.wait().await;
+            held?.wait().await;
+            None
+        }
+    });
+    let mut backup = server.spawn(past.root(), "backup", DIR);
+    tokio::select! {
+        _ = barrier.wait() => (backup, barrier),
+        output = &mut backup => panic!("it was never held up: {output:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_started_on_an_empty_disk_is_refused_a_backup_and_gets_its_headers_back() {
+    let mut past = Past::of(1, "12s").await;
+    past.go_on_until_pruned().await;
+    back_up(&past);
+    past.lose(&["data"]);
+    past.start().await;
+    fail(past.root(), &format!("backup saved {DIR}"), "behind its backup");
+    assert_eq!(restore(&past)["needs_restart"], true);
+    past.network.kill(0);
+    past.assert_proves(1).await;
+    back_up(&past);
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn blocks_that_a_node_has_lost_stay_in_its_backup_until_they_expire() {
+    let mut past = Past::of(2, "7years").await;
+    back_up(&past);
+    fs::remove_file(&past.files("data/blocks")[0]).unwrap();
+    back_up(&past);
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn damage_to_a_nodes_files_stays_out_of_its_backup_and_a_restore_mends_it() {
+    let mut past = Past::of(1, "forever").await;
+    past.go_on(|past| !past.files("shares").is_empty()).await;
+    past.go_on(|_| true).await;
+    back_up(&past);
+    let folders = ["data/blocks", "data/headers", "data/snapshots", "shares"];
+    let sound = folders.map(|folder| fs::read(&past.files(folder)[0]).unwrap());
+    for harm in [|file: &_, _| cut(file, 0), cut, flip] {
+        past.return_to(2);
+        folders.iter().for_each(|folder| harm(&past.files(folder)[0], 4500));
+        back_up(&past);
+        assert_eq!(restore(&past)["files"], folders.len());
+        assert_eq!(restore(&past)["files"], 0);
+        for (folder, sound) in folders.iter().zip(&sound) {
+            let is_it = |file| fs::read(file).unwrap() == *sound;
+            assert!(past.files(folder).into_iter().any(is_it), "{folder}");
+        }
+        past.assert_proves(2).await;
+    }
+}
+
+#[tokio::test]
+async fn a_backup_mends_its_own_damaged_parts_and_fails_where_it_cannot() {
+    let mut past = Past::of(2, "forever").await;
+    let parts = past.root().join("saved").join(PARTS);
+    let each_part = || fs::read_dir(&parts).unwrap().map(|entry| entry.unwrap().path());
+    back_up(&past);
+    each_part().for_each(|part| cut(&part, 7));
+    succeed(past.root(), &format!("backup saved --no-read-back {DIR}"));
+    assert_restores(&mut past, 1).await;
+
+    past.return_to(1);
+    each_part().for_each(|part| flip(&part, 7));
+    back_up(&past);
+    assert_restores(&mut past, 1).await;
+
+    past.return_to(1);
+    each_part().for_each(|part| flip(&part, 7));
+    fs::remove_file(&past.files("data/blocks")[0]).unwrap();
+    fail(past.root(), &format!("backup saved {DIR}"), "1 file(s) are damaged in the backup");
+}
+
+#[tokio::test]
+async fn a_stray_404_for_the_index_erases_nothing() {
+    let (mut past, server) = (Past::of(1, "forever").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    past.lose(&["data"]);
+    server.hook(|request| ready(request.is(Method::GET, INDEX).then_some(StatusCode::NOT_FOUND)));
+    assert!(!server.run(past.root(), "backup", DIR).await);
+    server.heal();
+    assert_restores_from(&server, &mut past, 0).await;
+}
+
+#[tokio::test]
+async fn a_write_of_the_index_that_lands_late_undoes_nothing() {
+    let (mut past, server) = (Past::of(2, "forever").await, Server::start().await);
+    let delayed = Arc::new(Mutex::new(Vec::new()));
+    let (writes, mut is_retry) = (delayed.clone(), true);
+    server.hook(move |request| {
+        if !request.is(Method::PUT, INDEX) {
+            return ready(None);
+        }
+        writes.lock().unwrap().push(request);
+        is_retry = !is_retry;
+        ready((!is_retry).then_some(StatusCode::GATEWAY_TIMEOUT))
+    });
+    for moment in 0..2 {
+        past.return_to(moment);
+        assert!(server.run(past.root(), "backup", DIR).await);
+    }
+    for write in mem::take(&mut *delayed.lock().unwrap()).into_iter().rev() {
+        server.apply(write);
+    }
+    assert_restores_from(&server, &mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_another_overtakes_fails_and_leaves_that_one_whole() {
+    let (mut past, server) = (Past::of(3, "forever").await, Server::start().await);
+    past.return_to(0);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    past.return_to(2);
+    copy(&past.path(""), &past.root().join("network/container"));
+    past.return_to(1);
+    let (first, barrier) = held_backup(&server, &past, |it| it.is(Method::PUT, INDEX)).await;
+    assert!(server.run(past.root(), "backup", "--dir network/container").await);
+    barrier.wait().await;
+    let first = first.await.unwrap();
+    assert!(String::from_utf8_lossy(&first.stderr).contains("another run"), "{first:?}");
+    assert_restores_from(&server, &mut past, 2).await;
+
+    back_up(&past);
+    let lock = fs::File::open(past.root().join("saved/tollway-backup.lock")).unwrap();
+    lock.lock().unwrap();
+    fail(past.root(), &format!("backup saved {DIR}"), "another backup to saved is running");
+}
+
+#[tokio::test]
+async fn a_backup_that_is_held_up_while_the_node_prunes_still_restores() {
+    let (mut past, server) = (Past::of(1, "12s").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    let pruned = server.first_part("blocks");
+    past.go_on(|_| true).await;
+    let headers = fs::read(&past.files("data/headers")[0]).unwrap();
+    let (slow, barrier) = held_backup(&server, &past, move |it| it.body == headers).await;
+    past.go_on(|_| true).await;
+    past.go_on_until_pruned().await;
+    barrier.wait().await;
+    assert!(slow.await.unwrap().status.success());
+    assert!(!server.objects.lock().unwrap().contains_key(&pruned), "expired blocks leave");
+    assert_restores_from(&server, &mut past, 3).await;
+}
+
+#[tokio::test]
+async fn an_address_is_never_taken_for_a_folder() {
+    let past = Past::of(0, "forever").await;
+    for location in
+        ["s3:/bucket/node", "s3:bucket/node", "S3://bucket", "s3//bucket", "host:/backups"]
+    {
+        fail(past.root(), &format!("backup {location} {DIR}"), "give a folder, or s3://");
+    }
+    let arguments = format!("backup bucket/node --endpoint http://127.0.0.1:1 {DIR}");
+    fail(past.root(), &arguments, "is a folder on this machine");
+    assert!(!past.root().join("bucket").exists() && !past.root().join("s3:").exists());
+}
+
+/// Moments 1 and 2 both follow moment 0. The backup has the first, and the node the second, which is longer.
+async fn forked() -> Past {
+    let mut past = Past::of(2, "forever").await;
+    back_up(&past);
+    let length = |past: &Past| past.files("data/headers")[0].metadata().unwrap().len();
+    let abandoned = length(&past);
+    past.return_to(0);
+    past.go_on(|past| length(past) > abandoned).await;
+    past
+}
+
+#[tokio::test]
+async fn neither_a_backup_nor_a_restore_mixes_two_chains() {
+    let mut past = forked().await;
+    fail(past.root(), &format!("backup saved {DIR}"), "are of two chains");
+    fail(past.root(), &format!("restore saved {DIR}"), "are of two chains");
+    past.assert_proves(2).await;
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_restore_installs_nothing_that_an_interrupted_one_of_another_backup_left() {
+    let mut past = forked().await;
+    fs::remove_dir_all(past.root().join("saved")).unwrap();
+    back_up(&past);
+    past.lose(&["data"]);
+    fs::create_dir_all(past.path("data/restoring")).unwrap();
+    copy(&past.root().join("moment-1/data/blocks"), &past.path("data/restoring/blocks"));
+    restore(&past);
+    past.assert_proves(2).await;
+}
+
+#[tokio::test]
+async fn a_part_that_the_server_cannot_read_costs_a_restore_no_other_file() {
+    let (mut past, server) = (Past::of(1, "forever").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    let archived = server.first_part("snapshots");
+    server.hook(move |request| ready((request.key == archived).then_some(StatusCode::FORBIDDEN)));
+    past.lose(&["data"]);
+    assert!(!server.run(past.root(), "restore", DIR).await);
+    assert!(!past.files("data/blocks").is_empty());
+    past.assert_proves(0).await;
+}
+
+#[tokio::test]
+async fn a_backup_waits_for_a_busy_server_and_needs_no_authorities_for_plain_http() {
+    let (past, server) = (Past::of(0, "forever").await, Server::start().await);
+    // One more than the library's own attempts.
+    let mut refusals = std::iter::repeat_n(StatusCode::SERVICE_UNAVAILABLE, 12);
+    server.hook(move |_| ready(refusals.next()));
+    assert!(server.run(past.root(), "backup", DIR).await);
+    fs::create_dir(past.root().join("no-authorities")).unwrap();
+    assert!(server.run(past.root(), "backup", DIR).await);
+}

@@ -1,0 +1,195 @@
+//! What a file holds, as its own checksums, hashes and signatures show.
+
+use std::{fs, ops::Range, path::Path};
+
+use anyhow::Result;
+use bytes::Bytes;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tollway_ledger::{GenesisKeys, Restore};
+use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
+
+use super::{
+    HEADER_BYTES, NodeFiles, Section,
+    blocks::{self, Blocks},
+    headers::Slots,
+};
+use crate::{
+    history::{ShareName, is_sound_share},
+    process::{Config, Folder},
+    store::{name::SegmentName, open::Label},
+};
+
+/// Runs of heights, ascending.
+pub(super) type Heights = Vec<Range<u64>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockId {
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl BlockId {
+    pub(super) fn of(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Contents {
+    /// It fails its check, or is unfinished.
+    Unsound,
+    /// A share, a file of epochs or the block log's label, which passes its check.
+    Sound,
+    Snapshot {
+        state: Height,
+        carrier: BlockId,
+    },
+    Headers(Heights),
+    Blocks(Blocks),
+}
+
+impl Contents {
+    /// The highest committed block that it names, which tells its chain.
+    pub fn last_block(&self) -> Option<BlockId> {
+        match self {
+            Self::Snapshot { carrier, .. } => Some(*carrier),
+            Self::Blocks(blocks) => blocks.last,
+            _ => None,
+        }
+    }
+
+    /// Whether it has every header or block that an earlier copy of the file had.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let has_all = |own: &Heights, wanted| includes(&RangeSet::from_iter(own.clone()), wanted);
+        match (self, earlier) {
+            (Self::Headers(own), Self::Headers(earlier)) => has_all(own, earlier),
+            (Self::Blocks(own), Self::Blocks(earlier)) => {
+                has_all(&own.committed, &earlier.committed) && has_all(&own.stored, &earlier.stored)
+            }
+            _ => *earlier == Self::Unsound,
+        }
+    }
+}
+
+pub(super) fn includes(heights: &RangeSet<u64>, wanted: &[Range<u64>]) -> bool {
+    wanted.iter().all(|run| heights.gaps(run).next().is_none())
+}
+
+/// Checks the files of one network.
+pub struct Examiner {
+    pub spec: ChainSpec,
+    pub(super) genesis_keys: GenesisKeys,
+}
+
+impl Examiner {
+    /// For the node in `dir`, with the epochs that it has saved.
+    pub fn of(dir: &Path) -> Result<Self> {
+        let folder = Folder::new(dir.join(Config::read(dir)?.network));
+        let (spec, files) = (folder.spec()?, NodeFiles::of(dir));
+        let read = |name: String| {
+            let file = fs::read(files.folder(Section::Epochs).join(name)).ok()?;
+            decode::<Boundary>(body_of(&file)).ok()
+        };
+        let mut boundaries =
+            Vec::from_iter(files.names(Section::Epochs)?.into_iter().filter_map(read));
+        boundaries.sort_by_key(|boundary| boundary.signed.change.epoch);
+        for boundary in boundaries {
+            // One that fails is found unsound when it is examined.
+            let _ = spec.extend(boundary);
+        }
+        Ok(Self { genesis_keys: folder.account_keys(spec.genesis())?, spec })
+    }
+
+    pub fn slots(&self) -> Slots {
+        Slots::of(&self.spec)
+    }
+
+    /// The file of headers is too long to hold in memory, and goes through a [`super::Merger`] instead.
+    pub fn examine(&self, section: Section, name: &str, file: &[u8]) -> Contents {
+        let body = body_of(file);
+        let contents = match (section, self.segment(section, name)) {
+            (_, Some(segment)) => Blocks::of(segment, body).map(Contents::Blocks),
+            (Section::Blocks, _) => Label::from_bytes(body).map(|_| Contents::Sound),
+            (Section::Snapshots, _) => self.snapshot(name, body),
+            (Section::Epochs, _) => self.is_sound_epoch(file).then_some(Contents::Sound),
+            (Section::Shares, _) => ShareName::parse(name.as_bytes())
+                .filter(|&name| is_sound_share(&self.spec, name, file))
+                .map(|_| Contents::Sound),
+            (Section::Headers, _) => None,
+        };
+        contents.unwrap_or(Contents::Unsound)
+    }
+
+    /// Whether it is a file of the block log, of which two copies can be [united](Self::unite).
+    pub fn is_of_records(&self, section: Section, name: &str) -> bool {
+        self.segment(section, name).is_some()
+    }
+
+    /// A file of the block log with every sound record of both copies. `None` if `kept` has them all.
+    pub fn unite(&self, name: &str, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
+        blocks::unite(self.segment(Section::Blocks, name)?, kept, offered)
+    }
+
+    /// What should take the place of a node's `own` file, if the backup's copy has more.
+    pub fn mend(&self, section: Section, name: &str, own: &[u8], saved: &Bytes) -> Option<Bytes> {
+        if self.is_of_records(section, name) {
+            return self.unite(name, own, saved);
+        }
+        let is_sound = |file| self.examine(section, name, file) != Contents::Unsound;
+        (!is_sound(own) && is_sound(saved)).then(|| saved.clone())
+    }
+
+    fn segment(&self, section: Section, name: &str) -> Option<SegmentName> {
+        let name = SegmentName::from_bytes(&hex::decode(name).ok()?, self.spec.id());
+        name.filter(|_| section == Section::Blocks)
+    }
+
+    /// Checks each chunk against the root in the manifest.
+    fn snapshot(&self, name: &str, body: &[u8]) -> Option<Contents> {
+        let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
+        let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
+        let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
+        if Hash::of(&[manifest]) != hash {
+            return None;
+        }
+        let (Finality { header, .. }, ends): (Finality, Vec<u64>) = decode(manifest).ok()?;
+        let state = header.carried.height;
+        let restore =
+            Restore::new(header.carried, self.spec.version_at(state), self.genesis_keys.clone());
+        let mut start = 0;
+        for (number, &end) in (0..).zip(&ends) {
+            let chunk = body.get(start..end as usize)?;
+            restore.check(number, Bytes::copy_from_slice(chunk)).ok()?;
+            start = end as usize;
+        }
+        let is_whole = ends.len() == restore.chunks() as usize;
+        (is_whole && name == format!("{:016x}", state.0))
+            .then(|| Contents::Snapshot { state, carrier: BlockId::of(&header) })
+    }
+
+    fn is_sound_epoch(&self, file: &[u8]) -> bool {
+        let Some(body) = file.strip_prefix(&runtime_header()[..]) else { return false };
+        decode::<Boundary>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
+            || decode::<Finality>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
+            || decode::<SignedChange>(body).is_ok_and(|it| {
+                self.spec
+                    .ended_by(&it.change)
+                    .is_ok_and(|ended| it.verify(&self.spec, ended).is_ok())
+            })
+    }
+}
+
+/// What follows the runtime's header in a file of `data`.
+pub(super) fn body_of(file: &[u8]) -> &[u8] {
+    file.get(HEADER_BYTES as usize..).unwrap_or_default()
+}
+
+/// The runtime begins every file of `data` with these bytes: a magic word, two versions and a checksum.
+pub(super) fn runtime_header() -> Vec<u8> {
+    let mut header = b"CWIK\0\x01\0\0".to_vec();
+    header.extend(commonware_cryptography::Crc32::checksum(&header).to_be_bytes());
+    header.resize(HEADER_BYTES as usize, 0);
+    header
+}

@@ -1,0 +1,191 @@
+//! The file of headers, which a backup and a restore fill slot by slot. Its length says nothing: a node
+//! that has lost it writes the newest slots first.
+
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use rangemap::RangeSet;
+use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
+
+use super::{BlockId, Contents, HEADER_BYTES, contents::runtime_header};
+use crate::process::durable;
+
+const WINDOW_SLOTS: u64 = 1 << 14;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the node and the backup are of two chains, which differ at block {0}")]
+pub struct TwoChains(pub Height);
+
+/// Where the slots are in the file. That of genesis has the mark: a header below which none is missing.
+#[derive(Clone, Copy)]
+pub struct Slots {
+    bytes: u64,
+}
+
+impl Slots {
+    pub(super) fn of(spec: &ChainSpec) -> Self {
+        Self { bytes: encode(&(spec.genesis_header(), Hash::ZERO)).len() as u64 }
+    }
+
+    /// Cuts a file of this length between slots. The first window has the runtime's header too.
+    pub fn windows(self, length: u64) -> impl Iterator<Item = Range<u64>> {
+        let count = self.count(length);
+        (0..count).step_by(WINDOW_SLOTS as usize).map(move |first| {
+            let start = if first == 0 { 0 } else { self.offset(first) };
+            start..self.offset(count.min(first + WINDOW_SLOTS))
+        })
+    }
+
+    /// The most that a file of this length can hold.
+    pub fn capacity(self, length: u64) -> Contents {
+        Contents::Headers(Vec::from_iter(Some(1..self.count(length)).filter(|it| !it.is_empty())))
+    }
+
+    fn count(self, length: u64) -> u64 {
+        length.saturating_sub(HEADER_BYTES) / self.bytes
+    }
+
+    fn offset(self, height: u64) -> u64 {
+        height.saturating_mul(self.bytes).saturating_add(HEADER_BYTES)
+    }
+}
+
+/// Fills one copy of the file from another, a window at a time.
+pub struct Merger {
+    slots: Slots,
+    heights: RangeSet<u64>,
+}
+
+impl Merger {
+    pub fn new(slots: Slots) -> Self {
+        Self { slots, heights: RangeSet::new() }
+    }
+
+    /// Copies the sound slots that `kept` lacks, in the window at `start`. False if it lacks none.
+    pub fn fill(&mut self, start: u64, kept: &mut [u8], offered: &[u8]) -> Result<bool, TwoChains> {
+        let prefix = if start == 0 { runtime_header() } else { Vec::new() };
+        let mut has_gained = !kept.starts_with(&prefix);
+        kept[..prefix.len()].copy_from_slice(&prefix);
+        let slot_bytes = self.slots.bytes as usize;
+        let kept = kept[prefix.len()..].chunks_exact_mut(slot_bytes);
+        let pairs = kept.zip(offered[prefix.len()..].chunks_exact(slot_bytes));
+        for (height, (kept, offered)) in (self.slots.count(start)..).map(Height).zip(pairs) {
+            let is_mark = height == Height::GENESIS;
+            let read = |slot: &[u8]| block_in(slot).filter(|it| is_mark || it.height == height);
+            let own = read(kept);
+            let other = if kept == offered { own } else { read(offered) };
+            match (own, other) {
+                _ if is_mark && other > own => kept.copy_from_slice(offered),
+                _ if is_mark => {}
+                (Some(own), Some(other)) if own != other => return Err(TwoChains(height)),
+                (None, Some(_)) => {
+                    kept.copy_from_slice(offered);
+                    has_gained = true;
+                }
+                _ => {}
+            }
+            if !is_mark && own.or(other).is_some() {
+                self.heights.insert(height.0..height.next().0);
+            }
+        }
+        Ok(has_gained)
+    }
+
+    /// Of the windows that were filled.
+    pub fn contents(self) -> Contents {
+        Contents::Headers(self.heights.into_iter().collect())
+    }
+}
+
+/// As long as it was when it was opened. One that is not there is empty.
+pub struct HeaderFile {
+    file: Option<File>,
+    pub length: u64,
+    slots: Slots,
+}
+
+impl HeaderFile {
+    /// The runtime names files in hexadecimal.
+    pub const NAME: &str = "68656164657273";
+
+    pub fn open(folder: &Path, slots: Slots) -> Result<Self> {
+        let path = folder.join(Self::NAME);
+        match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Ok(Self { file: None, length: 0, slots })
+            }
+            opened => opened
+                .and_then(|file| Self::with(file, slots))
+                .with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    /// Makes the file if need be.
+    pub(super) fn open_to_fill(folder: &Path, slots: Slots) -> io::Result<Self> {
+        durable::create_folder(folder)?;
+        let path = folder.join(Self::NAME);
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        durable::sync_name(&path)?;
+        Self::with(file, slots)
+    }
+
+    /// An empty one, in place of any that is there.
+    pub fn create(folder: &Path, slots: Slots) -> io::Result<Self> {
+        let Self { file, .. } = Self::open_to_fill(folder, slots)?;
+        file.iter().try_for_each(|file| file.set_len(0))?;
+        Ok(Self { file, length: 0, slots })
+    }
+
+    fn with(file: File, slots: Slots) -> io::Result<Self> {
+        Ok(Self { length: file.metadata()?.len(), file: Some(file), slots })
+    }
+
+    /// With zeros for what is past the end.
+    pub fn read(&self, range: &Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let present = self.length.min(range.end).saturating_sub(range.start) as usize;
+        if let Some(file) = &self.file {
+            let read = file.read_exact_at(&mut bytes[..present], range.start);
+            read.context("cannot read the file in data/headers")?;
+        }
+        Ok(bytes)
+    }
+
+    pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.as_ref().ok_or(ErrorKind::NotFound)?.write_all_at(bytes, offset)
+    }
+
+    /// For a copy that lacks headers which the mark vouches for.
+    pub fn clear_mark(&self) -> io::Result<()> {
+        self.write(self.slots.offset(0), &vec![0; self.slots.bytes as usize])
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.iter().try_for_each(File::sync_all)
+    }
+
+    /// Whether this is the file's block at its height. `None` if that slot is empty or damaged.
+    pub fn has(&self, block: BlockId) -> Result<Option<bool>> {
+        let start = self.slots.offset(block.height.0);
+        let own = block_in(&self.read(&(start..start.saturating_add(self.slots.bytes)))?);
+        Ok(own.filter(|own| own.height == block.height).map(|own| own == block))
+    }
+
+    /// Whether these headers show that the contents are of another chain.
+    pub fn rules_out(&self, contents: &Contents) -> Result<bool> {
+        let Some(block) = contents.last_block() else { return Ok(false) };
+        Ok(self.has(block)? == Some(false))
+    }
+}
+
+fn block_in(slot: &[u8]) -> Option<BlockId> {
+    let (header, hash) = decode::<(Header, Hash)>(slot).ok()?;
+    Some(BlockId::of(&header)).filter(|block| block.hash == hash)
+}

@@ -1,0 +1,11 @@
+# `restore` gave no headers to a node that had started
+
+Found by the independent test of history and backups. Sealed payments could not be proved, and the next `backup` destroyed the only copy of the headers. Every command exited with 0.
+
+**Cause.** A start makes an empty file of headers, and `restore` went by the name. `backup` took the length of that sparse file for its content.
+
+**Fix.** Both commands merge the file slot by slot, so no sound header is replaced by an empty slot. `backup` requires that the node knows the backup's last block by its hash.
+
+**Test.** `a_node_that_started_on_an_empty_disk_is_refused_a_backup_and_gets_its_headers_back`, and the seeded series `no_series_of_faults_loses_a_payment_that_was_backed_up` and `…_and_pruned`.
+
+**Cost.** Each run hashes every header.
