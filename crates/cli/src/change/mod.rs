@@ -3,6 +3,7 @@
 mod describe;
 mod draft;
 mod network;
+mod risks;
 
 use std::{
     io::Write,

@@ -2,12 +2,8 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::{
-    StreamExt,
-    future::{join_all, ready},
-    stream::FuturesUnordered,
-};
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tollway_client::{Client, Node};
 use tollway_protocol::{ChainSpec, Change, ChangeError, Header, SignedChange, api};
@@ -16,13 +12,11 @@ use super::{
     describe::{Described, History},
     draft::{self, Wanted},
     replace_json,
+    risks::ensure_no_risk,
 };
 use crate::{exit::Exit, output::note, payments::Connection};
 
 const TEST_NETWORK_NOTICE: Duration = Duration::from_secs(5);
-
-/// How long a node has to say what a change would put at risk.
-const RISK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Caution {
@@ -101,58 +95,40 @@ async fn record(
     signed.verify(spec, ended).context("the change cannot be submitted")?;
     let interval = ended.rules().block_interval();
     let recorded = || spec.boundaries().find(|it| it.signed.change.epoch == change.epoch);
-    if !caution.force && recorded().is_none() {
-        ensure_no_risk(client, signed, ended.faults()).await?;
+    let is_recorded = async || {
+        let latest = catch_up(client, limit).await.context(Exit::Unknown)?;
+        match recorded() {
+            Some(boundary) if boundary.signed.change == *change => Ok(true),
+            Some(_) => {
+                let rival = anyhow!("another change has begun epoch {}", change.epoch);
+                Err(rival.context(Exit::Refused))
+            }
+            None if latest.time > change.expires_at => {
+                Err(anyhow!("{}, and no node shows it as recorded", ChangeError::Expired))
+            }
+            None => Ok(false),
+        }
+    };
+    // It is asked again after a refusal, since a rival may have been recorded meanwhile.
+    if !caution.force
+        && !is_recorded().await?
+        && let Err(refusal) = ensure_no_risk(client, signed, ended).await
+        && !is_recorded().await?
+    {
+        return Err(refusal);
     }
     let send = async {
-        loop {
-            let latest = catch_up(client, limit).await.context(Exit::Unknown)?;
-            match recorded() {
-                Some(boundary) if boundary.signed.change == *change => return Ok(()),
-                Some(_) => {
-                    let rival = anyhow!("another change has begun epoch {}", change.epoch);
-                    return Err(rival.context(Exit::Refused));
-                }
-                None if latest.time > change.expires_at => {
-                    let expired =
-                        anyhow!("{}, and no node shows it as recorded", ChangeError::Expired);
-                    return Err(expired);
-                }
-                None => {}
-            }
+        while !is_recorded().await? {
             let sending = join_all(client.nodes().iter().map(|node| node.submit_change(signed)));
             let _ = tokio::join!(timeout(4 * interval, sending), sleep(interval));
         }
+        anyhow::Ok(())
     };
     let sent = timeout(limit, send).await;
     let advice = "the chain has not recorded it yet, and still may. Run the same command again";
     sent.map_err(|_| anyhow!(advice).context(Exit::Unknown))??;
     save_epochs(spec, connection);
     Ok(())
-}
-
-/// Up to `faults` nodes may invent a risk, so it takes more than that, or all that answer.
-async fn ensure_no_risk(client: &Client, signed: &SignedChange, faults: usize) -> Result<()> {
-    let ask =
-        async |node: &Node| timeout(RISK_TIMEOUT, node.risk_of_change(signed)).await.ok()?.ok();
-    let asked = FuturesUnordered::from_iter(client.nodes().iter().map(ask));
-    let answers: Vec<_> = asked.filter_map(ready).take(2 * faults + 1).collect().await;
-    if answers.is_empty() {
-        return Err(
-            anyhow!("no node says what the change would put at risk").context(Exit::Unknown)
-        );
-    }
-    let risks = Vec::from_iter(answers.iter().flatten());
-    let commonest = risks.iter().max_by_key(|&risk| risks.iter().filter(|&it| it == risk).count());
-    match commonest {
-        Some(risk) if risks.len() > faults || risks.len() == answers.len() => {
-            bail!(
-                "the change is not submitted: {}. To go ahead all the same, give --force",
-                risk.replace(char::is_control, " ")
-            )
-        }
-        _ => Ok(()),
-    }
 }
 
 /// The time limit is for each block, since the notice may be longer.

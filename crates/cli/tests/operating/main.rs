@@ -6,6 +6,7 @@ mod backup_faults;
 mod bad_sectors;
 mod bulk;
 mod ceremony;
+mod change_risks;
 mod changes;
 mod data_folder;
 mod deploy;

@@ -15,6 +15,7 @@ mod history;
 mod join;
 pub mod limits;
 mod promise;
+pub mod voters;
 mod votes;
 
 pub use self::{

@@ -7,6 +7,7 @@
 
 pub mod files;
 pub mod handover;
+pub mod inquiries;
 
 use std::{collections::BTreeMap, future::pending, sync::Arc};
 

@@ -1,51 +1,90 @@
 //! What a valid change would put at risk, as far as this node can see. It is advice for the operators.
 
-use tollway_protocol::{Edit, PublicKey, SignedChange, Version};
+use std::sync::Arc;
+
+use futures::future::{join, join_all};
+use tollway_core::sync::voters::{Absence, Answer, missing_voters, validators_after};
+use tollway_protocol::{Change, ChangeError, Edit, Height, PublicKey, SignedChange, Version};
 
 use super::Node;
 use crate::{
+    Priority,
+    epochs::inquiries::{Inquiries, RollCall, Verdict},
     limits::{COMPARISON_INTERVAL, HANDOVER_RETRY, POLL_INTERVAL},
-    p2p::Request,
+    p2p::{PeerId, Request, Response},
 };
 
 impl Node {
-    /// Only an approved change is looked at, since the answer tells which nodes are down.
-    pub async fn risk_of_change(&self, signed: SignedChange) -> Option<String> {
-        let change = match self.epochs.verify(signed).await {
-            Ok(signed) => signed?.change,
-            Err(error) => return Some(error.to_string()),
+    /// The change needs no approvals, since whoever is shown those could submit it. Any that it has must
+    /// be genuine.
+    pub(crate) async fn judge_change(
+        &self,
+        signed: SignedChange,
+        inquiries: &Inquiries,
+    ) -> Verdict {
+        if self.spec.boundaries().any(|boundary| boundary.signed.change == signed.change) {
+            return Verdict::Safe;
+        }
+        let ended = self.spec.newest_epoch().clone();
+        if signed.change.epoch.saturating_sub(1) > ended.number()
+            || self.certified_bound().await.is_none()
+        {
+            return Verdict::CannotTell;
+        }
+        let before = Vec::from_iter(ended.validators().iter().map(|it| it.identity));
+        let (spec, committee) = (self.spec.clone(), ended.committee());
+        let time = self.blocks().ordered().map(|header| header.time);
+        let check = move || {
+            if time > Some(signed.change.expires_at) {
+                return Err(ChangeError::Expired);
+            }
+            signed.check_approvals(&spec, &ended, &signed.approvals)?;
+            signed.change.check(&spec, &ended).map(|()| signed.change)
         };
-        let ended = self.spec.ended_by(&change).ok()?;
-        let mut validators = Vec::from_iter(ended.validators().iter().map(|it| it.identity));
-        let mut version = None;
+        let turn = inquiries.checking.lock().await;
+        let checked = self.host.compute(Priority::Background, check).await;
+        drop(turn);
+        let risk = match checked {
+            Ok(change) => self.risk_of(&change, &before, committee, inquiries).await,
+            Err(error) => Some(error.to_string()),
+        };
+        risk.map_or(Verdict::Safe, Verdict::Risk)
+    }
+
+    /// `before` and `committee` are of the epoch that the change ends.
+    async fn risk_of(
+        &self,
+        change: &Change,
+        before: &[PublicKey],
+        committee: u64,
+        inquiries: &Inquiries,
+    ) -> Option<String> {
+        let after = validators_after(before, &change.edits);
         for edit in &change.edits {
-            match edit {
-                Edit::Join(joiner) => validators.push(joiner.keys.identity),
-                Edit::Leave(identity) => validators.retain(|it| it != identity),
-                Edit::Version(new) => version = Some(*new),
-                _ => {}
+            if let Edit::Version(version) = edit
+                && let Some(risk) = self.risk_of_version(*version, &after)
+            {
+                return Some(risk);
             }
         }
-        if let Some(risk) = version.and_then(|version| self.risk_of_version(version, &validators)) {
-            return Some(risk);
-        }
-        if !change.is_handover() {
+        let moves = change.edits.iter().any(|edit| matches!(edit, Edit::Address { .. }));
+        if !change.is_handover() && !moves {
             return None;
         }
-        if ended.committee() != self.seat().epoch().committee() {
+        if committee != self.seat().epoch().committee() {
             return Some("the last change of validators is not in force yet".into());
         }
-        if let Some(risk) = self.risk_to_quorum(&validators).await {
-            return Some(risk);
-        }
         // Just after a start or a handover, the validators have yet to say what they hold.
-        let polled = async {
-            while self.history.poll.spare().is_none() {
+        let polled = self.host.timeout(3 * POLL_INTERVAL, async {
+            while change.is_handover() && self.history.poll.spare().is_none() {
                 self.host.sleep(HANDOVER_RETRY).await;
             }
-        };
-        self.host.timeout(3 * POLL_INTERVAL, polled).await;
-        self.history.check_change(&validators).err().map(|risk| risk.to_string())
+        });
+        let (risk, _) = join(self.risk_to_quorum(before, &change.edits, inquiries), polled).await;
+        if risk.is_some() || !change.is_handover() {
+            return risk;
+        }
+        self.history.check_change(&after).err().map(|risk| risk.to_string())
     }
 
     fn risk_of_version(&self, version: Version, validators: &[PublicKey]) -> Option<String> {
@@ -61,26 +100,81 @@ impl Node {
                 self.name(identity)
             ));
         }
-        let lacks =
-            |&peer: &_| directory.newest_version(peer).is_some_and(|newest| newest < version);
+        // Every follower calls the validators, but it may have no way to reach another follower.
+        let lacks = |&peer: &_| match directory.newest_version(peer) {
+            Some(newest) => newest < version,
+            None => self.validator().is_some(),
+        };
         let follower = directory.identity_of(self.peers.others().find(lacks)?);
-        Some(format!("the follower {follower} lacks protocol version {version}"))
+        Some(format!("the follower {follower} is not known to have protocol version {version}"))
     }
 
-    async fn risk_to_quorum(&self, validators: &[PublicKey]) -> Option<String> {
-        let is_up = async |identity| match self.peers.directory().peer_with_identity(identity) {
-            Some(peer) if peer == self.peers.me() => true,
-            Some(peer) => {
-                self.peers.ask(peer, Request::Progress, COMPARISON_INTERVAL).await.is_some()
+    /// It calls more than once, since a busy validator may be not voting for a moment.
+    async fn risk_to_quorum(
+        &self,
+        sitting: &[PublicKey],
+        edits: &[Edit],
+        inquiries: &Inquiries,
+    ) -> Option<String> {
+        let began = self.host.clock();
+        let missing = loop {
+            let missing = missing_voters(sitting, edits, &self.call_roll(inquiries).await.answers);
+            if missing.is_empty() {
+                return None;
             }
-            None => false,
+            if self.host.since(began) >= POLL_INTERVAL {
+                break missing;
+            }
         };
-        let answers = futures::future::join_all(validators.iter().map(is_up)).await;
-        let silent = validators.iter().zip(answers).filter(|(_, is_up)| !is_up);
-        let silent = Vec::from_iter(silent.map(|(identity, _)| self.name(identity)));
-        let faults = (validators.len() - 1) / 3;
-        (silent.len() > faults).then(|| {
-            format!("the chain would stop, since there is no answer from {}", silent.join(", "))
+        let reasons = Vec::from_iter(missing.iter().map(|(identity, absence)| {
+            let name = self.name(identity);
+            match absence {
+                Absence::Silent => format!("there is no answer from {name}"),
+                Absence::NotVoting => format!("{name} is not voting"),
+                Absence::NotCaughtUp => format!("{name} has not caught up"),
+                Absence::Moving => format!("{name} is out of reach until it has moved"),
+            }
+        }));
+        Some(format!("the chain would stop, since {}", reasons.join(", and ")))
+    }
+
+    /// Answers that were asked for after this call began. Callers that wait together share them.
+    async fn call_roll(&self, inquiries: &Inquiries) -> Arc<RollCall> {
+        let asked = self.host.clock();
+        let mut last = inquiries.last_call.lock().await;
+        if let Some(call) = last.as_ref().filter(|call| call.began > asked) {
+            return call.clone();
+        }
+        // Read before the pause, in which a healthy follower gets this block too.
+        let top = self.store.next_height().minus(1);
+        self.host.sleep(COMPARISON_INTERVAL / 2).await;
+        let (began, directory) = (self.host.clock(), self.peers.directory());
+        let call = async |peer| {
+            let answer = if self.is_able(peer, top).await? { Answer::Able } else { Answer::Unable };
+            Some((directory.identity_of(peer), answer))
+        };
+        let answers = join_all(directory.peers().into_iter().map(call)).await;
+        last.insert(Arc::new(RollCall { began, answers: answers.into_iter().flatten().collect() }))
+            .clone()
+    }
+
+    /// Whether a validator is voting, or a follower has the block at `top`. `None` if it does not answer.
+    async fn is_able(&self, peer: PeerId, top: Height) -> Option<bool> {
+        let (seat, is_me) = (self.seat(), peer == self.peers.me());
+        let response = match (seat.peers.index_of(peer), is_me) {
+            (Some(_), true) => {
+                seat.freshness.answer().map_or(Response::Nothing, Response::Progress)
+            }
+            (Some(_), false) => {
+                self.peers.ask(peer, Request::Progress, COMPARISON_INTERVAL).await?
+            }
+            (None, true) => Response::Holdings(self.history.claim()),
+            (None, false) => self.peers.ask(peer, Request::Holdings, COMPARISON_INTERVAL).await?,
+        };
+        Some(match response {
+            Response::Progress(progress) => progress.is_voting,
+            Response::Holdings(claim) => claim.blocks.iter().any(|&(_, last)| last >= top),
+            _ => false,
         })
     }
 

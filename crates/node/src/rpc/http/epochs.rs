@@ -1,23 +1,30 @@
 //! The changes that the network has made, and new ones. Both prove themselves, so neither needs a token.
 
+use std::sync::Arc;
+
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Request, State},
     http::StatusCode,
     response::Response,
 };
 use tollway_protocol::{
     Code,
+    access::Scope,
     api::{EPOCH_HEADER, EPOCHS_MAX, Epochs, EpochsQuery, Hex, NEWEST_EPOCH_HEADER, NewChange},
     limits::CHANGE_BYTES_MAX,
 };
 
 use super::{
     Api, Parameters,
+    access::Reader,
     problem::{NoParameters, Problems, malformed},
     transfers::{in_time, receive},
 };
-use crate::rpc::{Rejection, quota::Holder};
+use crate::{
+    epochs::inquiries::{Inquiries, Verdict},
+    rpc::{Rejection, quota::Holder},
+};
 
 /// The epochs: each change of rules, validators or operators, with its proof
 ///
@@ -43,6 +50,9 @@ pub(super) async fn epochs(
 /// Submit a change that a quorum of operators has approved
 ///
 /// The node passes it to each leader until one records it. `/v1/epochs` shows when that has happened.
+///
+/// Leave the approvals out of a `dry_run`, or the node could submit the change. A private node then needs a
+/// token with the scope `metrics`, or one approval.
 #[utoipa::path(
     post, path = "/v1/changes", request_body = NewChange,
     responses((status = 202, description = "The change is valid"), Problems),
@@ -51,6 +61,8 @@ pub(super) async fn change(
     State(api): State<Api>,
     _: NoParameters,
     holder: Holder,
+    reader: Result<Reader, Rejection>,
+    Extension(inquiries): Extension<Arc<Inquiries>>,
     request: Request,
 ) -> Result<StatusCode, Rejection> {
     let (mut head, body) = request.into_parts();
@@ -59,9 +71,14 @@ pub(super) async fn change(
     let bytes = in_time(receive(&api, &holder, body, 3 * CHANGE_BYTES_MAX), throttle).await??;
     let NewChange { change, dry_run } = serde_json::from_slice(&bytes).map_err(malformed)?;
     if dry_run {
-        return match api.gateway.node.risk_of_change(change.0).await {
-            Some(risk) => Err(Rejection::because(Code::BadChange, risk)),
-            None => Ok(StatusCode::ACCEPTED),
+        // The answer tells which validators are down. One approval shows that an operator is asking.
+        if change.0.approvals.is_empty() && api.gateway.node.spec.newest_epoch().quorum() > 1 {
+            reader?.require(Scope::Metrics)?;
+        }
+        return match api.gateway.node.judge_change(change.0, &inquiries).await {
+            Verdict::Safe => Ok(StatusCode::ACCEPTED),
+            Verdict::Risk(risk) => Err(Rejection::because(Code::BadChange, risk)),
+            Verdict::CannotTell => Err(api.gateway.rejections.retry(Code::NotReady)),
         };
     }
     let offered = api.gateway.node.offer_change(change.0).await;

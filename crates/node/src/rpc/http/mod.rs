@@ -25,7 +25,7 @@ mod transfers;
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     body::Bytes,
     extract::State,
     http::{StatusCode, header::CONTENT_TYPE},
@@ -34,7 +34,10 @@ use axum::{
 };
 use tollway_protocol::Code;
 use utoipa::OpenApi;
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::{
+    router::{OpenApiRouter, UtoipaMethodRouterExt},
+    routes,
+};
 
 use self::{
     access::Tokens,
@@ -49,6 +52,7 @@ pub use self::{
     tls::Tls,
 };
 use super::{Gateway, Rejection};
+use crate::epochs::inquiries::Inquiries;
 
 #[derive(Clone)]
 struct Api {
@@ -71,7 +75,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(blocks::statement))
         .routes(routes!(blocks::statement_line))
         .routes(routes!(epochs::epochs))
-        .routes(routes!(epochs::change))
+        .routes(routes!(epochs::change).layer(Extension(Arc::<Inquiries>::default())))
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
         .routes(routes!(blocks::feed))
         .routes(routes!(blocks::entries))

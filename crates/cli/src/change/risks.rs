@@ -1,0 +1,81 @@
+//! Asks the nodes what a change would put at risk, without giving any of them the means to submit it.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+use tollway_client::{Client, Error, Node};
+use tollway_protocol::{ChangeError, Code, Edit, Epoch, SignedChange};
+
+use crate::exit::Exit;
+
+/// How long a node has to answer.
+const RISK_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Answers {
+    safe: usize,
+    risks: Vec<String>,
+    /// Whether some node tells only an operator.
+    wants_approval: bool,
+}
+
+/// Up to f nodes may invent a risk or hide one. So it takes f + 1 that see none, or all that are listed.
+pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoch) -> Result<()> {
+    let is_harmless =
+        |edit: &Edit| matches!(edit, Edit::Operator(_) | Edit::Fee(_) | Edit::OpeningFee(_));
+    if signed.change.edits.iter().all(is_harmless) {
+        return Ok(());
+    }
+    let enough = client.nodes().len().min(ended.faults() + 1);
+    let mut question = SignedChange { change: signed.change.clone(), approvals: Vec::new() };
+    let mut answers = ask(client, &question, ended).await;
+    if answers.wants_approval
+        && answers.safe.max(answers.risks.len()) < enough
+        && ended.quorum() > 1
+    {
+        // With those of f lying operators, it is still short of a quorum.
+        question.approvals.extend(signed.approvals.first().cloned());
+        answers = ask(client, &question, ended).await;
+    }
+    let Answers { safe, risks, .. } = answers;
+    if safe >= enough && risks.len() < enough {
+        return Ok(());
+    }
+    match risks.iter().max_by_key(|&risk| risks.iter().filter(|&it| it == risk).count()) {
+        Some(risk) => bail!(
+            "the change is not submitted: {}. To go ahead all the same, give --force",
+            risk.replace(char::is_control, " ")
+        ),
+        None => Err(anyhow!(
+            "the change is not submitted: only {safe} of the {enough} nodes that it takes say what it \
+             would put at risk. The others are down, behind, or of 0.2.0 or earlier"
+        )
+        .context(Exit::Unknown)),
+    }
+}
+
+async fn ask(client: &Client, question: &SignedChange, ended: &Epoch) -> Answers {
+    // A node of 0.2.0 judges only a change that it could submit.
+    let unjudged =
+        ChangeError::TooFew { approvals: question.approvals.len(), needed: ended.quorum() };
+    let ask = |node| timeout(RISK_TIMEOUT, Node::risk_of_change(node, question));
+    let (mut asked, mut answers) =
+        (FuturesUnordered::from_iter(client.nodes().iter().map(ask)), Answers::default());
+    while answers.safe + answers.risks.len() <= 2 * ended.faults()
+        && let Some(answer) = asked.next().await
+    {
+        match answer {
+            Ok(Ok(None)) => answers.safe += 1,
+            Ok(Ok(Some(risk))) if risk != unjudged.to_string() => answers.risks.push(risk),
+            Ok(Err(Error::Refused(problem)))
+                if matches!(problem.code, Code::Unauthorized | Code::Forbidden) =>
+            {
+                answers.wants_approval = true;
+            }
+            _ => {}
+        }
+    }
+    answers
+}

@@ -1,0 +1,133 @@
+//! `change submit` lets through only what the chain survives.
+
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, Mutex},
+};
+
+use axum::{Json, Router, http::StatusCode, routing::post};
+use tempfile::tempdir;
+use tokio::net::TcpListener;
+use tollway_client::Error;
+use tollway_protocol::{Code, api::NewChange};
+use tollway_rig::local::LocalNetwork;
+
+use crate::{
+    program::{REFUSED, exit_with, fail, running_network, succeed},
+    traffic,
+};
+
+/// Options for a machine that has genesis, and neither the test seed nor a credential.
+fn from_outside(root: &Path, network: &LocalNetwork) -> String {
+    fs::create_dir_all(root.join("outside")).unwrap();
+    fs::copy(root.join("network/genesis.json"), root.join("outside/genesis.json")).unwrap();
+    let nodes = [0, 1, 2, 3].map(|node| network.folder().api(node)).join(",");
+    format!("--genesis outside/genesis.json --node {nodes}")
+}
+
+/// `key` names the file of each approver's key, with `N` for its node.
+fn approve(root: &Path, file: &str, edits: &str, key: &str) {
+    let proposed = succeed(root, &format!("change propose {file} {edits} --dir network"));
+    for key in ["0", "1", "2"].map(|node| key.replace('N', node)) {
+        let id = proposed["id"].as_str().unwrap();
+        succeed(root, &format!("change approve {file} --id {id} --key {key} --dir network"));
+    }
+}
+
+fn appoint_operators(root: &Path) {
+    for node in 0..3 {
+        succeed(
+            root,
+            &format!("change keygen --dir network/node-{node} --key {node}.key --card {node}.json"),
+        );
+    }
+    let cards = "--operator 0.json --operator 1.json --operator 2.json";
+    approve(root, "first.json", cards, "network/node-N/node.key");
+    succeed(root, "change submit first.json --dir network");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_is_refused_while_another_validator_is_down() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    let unused = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    network.kill(3);
+    let arguments = format!("change --dir network --move 0={}", unused.local_addr().unwrap());
+    fail(root.path(), &arguments, "validator 0 is out of reach until it has moved");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_is_refused_while_another_validator_answers_and_cannot_vote() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    network.kill(3);
+    let mut slow = network.command(3);
+    slow.env("LD_PRELOAD", crate::program::preload(root.path(), "wrong_clock"));
+    slow.env("WRONG_CLOCK", root.path().join("wrong")).env("WRONG_CLOCK_SECONDS", "-3600");
+    fs::write(root.path().join("wrong"), "").unwrap();
+    network.start_as(3, slow).unwrap();
+    crate::program::eventually("it waits for its clock", async || {
+        network.probe(3).full_status().await.ok().filter(|it| it.activity.contains("clock"))
+    })
+    .await;
+    fail(root.path(), "change --dir network --remove 0", "validator 3 is not voting");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_node_is_given_the_means_to_submit_a_change_that_is_refused() {
+    for (privacy, approvals_max) in [("", 0), ("--private", 1)] {
+        let folder = tempdir().unwrap();
+        let (root, mut network) = (folder.path(), running_network(folder.path(), privacy).await);
+        appoint_operators(root);
+        approve(root, "remove.json", "--remove 0", "N.key");
+        network.kill(3);
+
+        let seen = Arc::new(Mutex::new(Vec::new()));
+        let kept = seen.clone();
+        let keep = async move |Json(asked): Json<NewChange>| {
+            kept.lock().unwrap().push(asked.change.0);
+            StatusCode::ACCEPTED
+        };
+        let liar = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let nodes =
+            format!("{},http://{}", from_outside(root, &network), liar.local_addr().unwrap());
+        tokio::spawn(
+            axum::serve(liar, Router::new().route("/v1/changes", post(keep))).into_future(),
+        );
+        fail(root, &format!("change submit remove.json {nodes}"), "no answer from validator 3");
+        let seen = seen.lock().unwrap().clone();
+        assert_eq!(seen.iter().map(|signed| signed.approvals.len()).max(), Some(approvals_max));
+
+        // A private node does not tell a stranger which validators are down.
+        let told = traffic::client(network.folder(), [0]).nodes()[0].risk_of_change(&seen[0]).await;
+        let is_withheld = matches!(&told, Err(Error::Refused(it)) if it.code == Code::Unauthorized);
+        assert_eq!(is_withheld, !privacy.is_empty(), "{told:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_that_has_not_heard_of_a_rival_is_told_that_it_came_first() {
+    let folder = tempdir().unwrap();
+    let (root, network) = (folder.path(), running_network(folder.path(), "").await);
+    appoint_operators(root);
+    approve(root, "fee.json", "--fee 0", "N.key");
+    approve(root, "late.json", "--remove 0", "N.key");
+    succeed(root, "change submit fee.json --dir network");
+    let late = format!("change submit late.json {}", from_outside(root, &network));
+    exit_with(root, &late, REFUSED, "another change has begun");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_missed_a_change_gives_no_verdict_on_the_next() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let client = traffic::client(network.folder(), [0]);
+    let expiry = tollway_protocol::Timestamp(u64::MAX);
+    let first =
+        tollway_protocol::Change::ending(client.spec().newest_epoch(), 1, expiry, Vec::new());
+    let change = tollway_protocol::Change { epoch: 2, ..first };
+    let second = tollway_protocol::SignedChange { change, approvals: Vec::new() };
+    let told = client.nodes()[0].risk_of_change(&second).await;
+    assert!(matches!(&told, Err(Error::Refused(it)) if it.code == Code::NotReady), "{told:?}");
+}

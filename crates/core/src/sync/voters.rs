@@ -1,0 +1,99 @@
+//! Whether enough validators could vote after a change. Only those that are known to be able are counted.
+
+use std::collections::BTreeMap;
+
+use tollway_protocol::{Edit, PublicKey};
+
+use crate::history::Thresholds;
+
+/// What a node answered when it was called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// A validator that says that it is voting, or a follower that has caught up.
+    Able,
+    Unable,
+}
+
+/// Why a validator is not counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    Silent,
+    NotVoting,
+    NotCaughtUp,
+    /// Peers drop its old address as soon as the change is recorded.
+    Moving,
+}
+
+pub fn validators_after(sitting: &[PublicKey], edits: &[Edit]) -> Vec<PublicKey> {
+    let mut validators = sitting.to_vec();
+    for edit in edits {
+        match edit {
+            Edit::Join(joiner) => validators.push(joiner.keys.identity),
+            Edit::Leave(identity) => validators.retain(|it| it != identity),
+            _ => {}
+        }
+    }
+    validators
+}
+
+/// Those for want of whom the chain would stop, during the change's notice or after it. Empty if it goes on.
+pub fn missing_voters(
+    sitting: &[PublicKey],
+    edits: &[Edit],
+    answers: &BTreeMap<PublicKey, Answer>,
+) -> Vec<(PublicKey, Absence)> {
+    for committee in [&validators_after(sitting, edits)[..], sitting] {
+        let absence = |validator: &PublicKey| {
+            let moves = |edit: &Edit| matches!(edit, Edit::Address { identity, .. } if identity == validator);
+            match answers.get(validator) {
+                None => Some(Absence::Silent),
+                // A sole validator needs nobody to call it.
+                Some(_) if committee.len() > 1 && edits.iter().any(moves) => Some(Absence::Moving),
+                Some(Answer::Able) => None,
+                Some(Answer::Unable) if sitting.contains(validator) => Some(Absence::NotVoting),
+                Some(Answer::Unable) => Some(Absence::NotCaughtUp),
+            }
+        };
+        let absent = Vec::from_iter(committee.iter().filter_map(|it| Some((*it, absence(it)?))));
+        if absent.len() > Thresholds::among(committee.len()).faults() {
+            return absent;
+        }
+    }
+    Vec::new()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Absence::*, *};
+
+    #[test]
+    fn a_change_needs_a_quorum_that_is_voting_and_stays_where_it_is() {
+        let key = |number: u8| PublicKey([number; 32]);
+        let leave = |number| Edit::Leave(key(number));
+        let moved = |number| Edit::Address { identity: key(number), address: String::new() };
+        // Each validator is voting, unable to, or silent.
+        for (states, edits, expected) in [
+            ("vvvv", vec![leave(0)], vec![]),
+            ("vvvu", vec![leave(0)], vec![(3, NotVoting)]),
+            ("vvvs", vec![leave(0)], vec![(3, Silent)]),
+            ("vvvs", vec![leave(3)], vec![]),
+            ("vvvv", vec![moved(0)], vec![]),
+            ("vvvs", vec![moved(3)], vec![]),
+            ("vvvs", vec![moved(0)], vec![(0, Moving), (3, Silent)]),
+            ("vvvv", vec![moved(0), moved(1)], vec![(0, Moving), (1, Moving)]),
+            ("vvvvs", vec![moved(0), leave(4)], vec![(0, Moving), (4, Silent)]),
+            ("v", vec![moved(0)], vec![]),
+        ] {
+            let sitting = Vec::from_iter((0..states.len() as u8).map(key));
+            let answers =
+                sitting.iter().zip(states.chars()).filter_map(|(&key, state)| match state {
+                    'v' => Some((key, Answer::Able)),
+                    'u' => Some((key, Answer::Unable)),
+                    _ => None,
+                });
+            let expected =
+                Vec::from_iter(expected.into_iter().map(|(number, why)| (key(number), why)));
+            assert_eq!(missing_voters(&sitting, &edits, &answers.collect()), expected, "{states}");
+        }
+    }
+}
