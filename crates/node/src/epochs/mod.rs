@@ -220,7 +220,7 @@ impl Epochs {
         }
     }
 
-    fn newest(&self) -> &Arc<Epoch> {
+    pub(crate) fn newest(&self) -> &Arc<Epoch> {
         self.0.spec.recorded_by(Height(u64::MAX))
     }
 

@@ -25,7 +25,7 @@ impl Node {
         if self.spec.boundaries().any(|boundary| boundary.signed.change == signed.change) {
             return Verdict::Safe;
         }
-        let ended = self.spec.newest_epoch().clone();
+        let ended = self.epochs.newest().clone();
         if signed.change.epoch.saturating_sub(1) > ended.number()
             || self.certified_bound().await.is_none()
         {

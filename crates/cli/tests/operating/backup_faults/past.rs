@@ -80,7 +80,9 @@ impl Past {
         .await;
         eventually("a later state is saved", async || {
             let later = self.path(&format!("data/snapshots/{:016x}", position.height.0));
-            (*self.files("data/snapshots").first()? > later && is_over(self)).then_some(())
+            // The newest may be unfinished.
+            let snapshots = self.files("data/snapshots");
+            (snapshots.len() > 1 && snapshots[0] > later && is_over(self)).then_some(())
         })
         .await;
         self.network.terminate(0).await.unwrap();

@@ -251,18 +251,14 @@ impl ShareListing {
         Ok(())
     }
 
-    /// The name under which a node would use the share. It reads only a seat's highest generation, so a
-    /// share joins that one. If that is marked or damaged, the sound shares begin the next.
+    /// The name under which a node would use the share. It reads a seat's shares in one generation, so a
+    /// share joins the highest. If that has a damaged file, the sound shares begin the next.
     fn place_of(&self, share: ShareName, examiner: &Examiner) -> ShareName {
-        let Some(names) = self.segments.get(&share.segment) else { return share };
         let own = self.of_seat(share, examiner);
         let highest = own.iter().map(|own| own.generation).max().unwrap_or(share.generation);
-        let is_usable = |place: &ShareName| {
-            let mut beside = own.iter().filter(|own| own.generation == place.generation);
-            place.is_sound(names) && beside.all(|&own| is_sound_in(&self.folder, own, examiner))
-        };
-        let mut places = (highest..=u32::MAX).map(|generation| ShareName { generation, ..share });
-        places.find(is_usable).unwrap_or(share)
+        let mut beside = own.iter().filter(|own| own.generation == highest);
+        let is_usable = beside.all(|&own| is_sound_in(&self.folder, own, examiner));
+        ShareName { generation: if is_usable { highest } else { highest.wrapping_add(1) }, ..share }
     }
 
     /// The node's shares of the same segment, code and seat.

@@ -60,7 +60,7 @@ fn a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_fil
         ],
         [&[("1.share-2", cut)], &[("0.share-2", first)], &[("2.share-2", first)]],
         [&[("0.share-2", b"")], &[("0.share-2", first)], &[("1.share-2", first)]],
-        [&[("0.damaged", b"")], &[("0.share-2", first)], &[("1.share-2", first)]],
+        [&[("0.damaged", b"")], &[("0.share-2", first)], &[("0.share-2", first)]],
         [&[("0.share-2", first)], &[("1.share-2", cut), ("1.share-6", first)], &[]],
     ];
     for [own, restored, added] in cases {

@@ -72,7 +72,7 @@ pub(super) async fn change(
     let NewChange { change, dry_run } = serde_json::from_slice(&bytes).map_err(malformed)?;
     if dry_run {
         // The answer tells which validators are down. One approval shows that an operator is asking.
-        if change.0.approvals.is_empty() && api.gateway.node.spec.newest_epoch().quorum() > 1 {
+        if change.0.approvals.is_empty() && api.gateway.node.epoch().quorum() > 1 {
             reader?.require(Scope::Metrics)?;
         }
         return match api.gateway.node.judge_change(change.0, &inquiries).await {
