@@ -94,7 +94,8 @@ async fn blocks_that_a_node_has_lost_stay_in_its_backup_until_they_expire() {
 #[tokio::test]
 async fn damage_to_a_nodes_files_stays_out_of_its_backup_and_a_restore_mends_it() {
     let mut past = Past::of(1, "forever").await;
-    past.go_on(|past| !past.files("shares").is_empty()).await;
+    let is_finished = |share: &std::path::PathBuf| !share.with_extension("unfinished").exists();
+    past.go_on(|past| past.files("shares").first().is_some_and(is_finished)).await;
     past.go_on(|_| true).await;
     back_up(&past);
     let folders = ["data/blocks", "data/headers", "data/snapshots", "shares"];
