@@ -276,16 +276,18 @@ impl Lanes {
         if headers.len() as u64 > self.limits.batches_kept {
             return false;
         }
+        let gateway = self.epoch.validators()[id.index()].identity;
         let fork =
             if lane.is_closed_at(self.time) { None } else { lane.find_fork(&self.spec, headers) };
+        // This node's own batch may be unchecked, and so name any gateway.
+        let fork = fork.filter(|proof| proof.0[0].header.gateway == gateway);
         let version = lane.unfound().map_or(&[][..], |sought| leading_to(sought, headers));
         let version = lane.log.rival_part(version);
         // Each header names the one before, so the last signature covers them all.
-        let gateway = self.epoch.validators()[id.index()].identity;
         let is_genuine = version.last().is_some_and(|last| {
             last.header.gateway == gateway && SignedBatchHeader::are_signed(&self.spec, [last])
         });
-        fork.inspect(|&proof| self.close(proof));
+        fork.inspect(|&proof| self.close(id, proof));
         if is_genuine {
             let Lane { log, claims, .. } = &mut self.lanes[id.index()];
             let end = log.end();
@@ -301,21 +303,21 @@ impl Lanes {
     }
 
     fn on_fork(&mut self, from: PeerId, proof: ForkProof) {
-        let lane = self.epoch.index_of(&proof.0[0].header.gateway);
-        let known = lane.map(|lane| self.lanes[lane.index()].closed_until).unwrap_or_default();
-        if self.closed_until(&proof) <= known.max(self.time) {
+        // A proof may be true of a validator that has left or has yet to join. No honest node passes that on.
+        let Some(lane) = self.epoch.index_of(&proof.0[0].header.gateway) else {
+            return self.actions.push(Action::Disconnect(from, "a proof of a fork in no lane"));
+        };
+        if self.closed_until(&proof) <= self.lanes[lane.index()].closed_until.max(self.time) {
             return;
         }
         match proof.verify(&self.spec) {
-            Ok(_) => self.close(proof),
+            Ok(_) => self.close(lane, proof),
             Err(_) => self.actions.push(Action::Disconnect(from, "a false proof of a fork")),
         }
     }
 
-    /// `proof` has been verified.
-    fn close(&mut self, proof: ForkProof) {
-        let gateway = self.epoch.index_of(&proof.0[0].header.gateway);
-        let gateway = gateway.expect("the proof convicts a validator");
+    /// `proof` has been verified, and convicts `gateway`.
+    fn close(&mut self, gateway: ValidatorIndex, proof: ForkProof) {
         let until = self.closed_until(&proof);
         let closed_until = &mut self.lanes[gateway.index()].closed_until;
         *closed_until = until.max(*closed_until);
