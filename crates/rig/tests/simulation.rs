@@ -144,8 +144,7 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
 
 /// `journal/bug-long-bound-after-slow-links.md`
 #[test]
-#[should_panic(expected = "did not vouch for a new block")]
-fn known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links() {
+fn the_chain_goes_on_soon_after_a_spell_of_slow_links() {
     run_known_bug("long-bound-after-slow-links", std::iter::once(7_601_286));
 }
 

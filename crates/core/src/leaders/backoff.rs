@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime};
 use tollway_protocol::Rules;
 
 use super::limits::{
-    ALLOWANCE, GROWTH_MAX, GROWTH_SHORT, OVERRUNS_ALLOWED, ROUND_TRIPS_ALLOWED, STRIKE_FACTOR,
-    STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE, STRIKES_QUICK,
+    ALLOWANCE, GROWTH_MAX, GROWTH_SHORT, MULTIPLIED_ROUND_TRIP_MAX, OVERRUNS_ALLOWED,
+    ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE,
+    STRIKES_QUICK,
 };
 
 /// How a term failed.
@@ -54,12 +55,19 @@ impl Backoff {
 
     /// The bound at so many `strikes`, where a quorum answers within `round_trip`.
     pub fn bound(&self, strikes: u32, round_trip: Duration) -> Duration {
-        (self.allowance + round_trip * ROUND_TRIPS_ALLOWED).mul_f64(self.growth(strikes))
+        self.grown(self.growth(strikes), round_trip)
     }
 
     /// About two seconds. Only late terms on a slow chain raise the bound further.
     pub fn short_bound(&self, round_trip: Duration) -> Duration {
-        self.bound(0, round_trip).mul_f64(GROWTH_SHORT)
+        self.grown(GROWTH_SHORT, round_trip)
+    }
+
+    /// Slow links both fail terms and lengthen the round trip. Multiplying the two would count them twice.
+    fn grown(&self, growth: f64, round_trip: Duration) -> Duration {
+        let multiplied = round_trip.min(MULTIPLIED_ROUND_TRIP_MAX);
+        (self.allowance + multiplied * ROUND_TRIPS_ALLOWED).mul_f64(growth)
+            + (round_trip - multiplied) * ROUND_TRIPS_ALLOWED
     }
 
     pub fn strikes(&self, now: SystemTime) -> u32 {
@@ -212,6 +220,19 @@ mod tests {
             let bound = backoff.bound(backoff.strikes(START), ROUND_TRIP);
             assert_eq!(bound.as_millis(), bound_ms, "{failure:?}, f = {faults}");
         }
+    }
+
+    #[test]
+    fn strikes_do_not_multiply_a_long_round_trip() {
+        let mut backoff = Backoff::new(&Rules::default(), 1, START);
+        (0..1000).for_each(|_| backoff.strike(LATE, ROUND_TRIP, START));
+        let slow = Duration::from_millis(2800);
+        let bounds = [
+            backoff.bound(0, slow),
+            backoff.short_bound(slow),
+            backoff.bound(backoff.strikes(START), slow),
+        ];
+        assert_eq!(bounds.map(|bound| (bound - 3 * slow).as_millis()), [150, 2643, 43_110]);
     }
 
     #[test]

@@ -13,6 +13,9 @@ pub const HEAD_START: Duration = Duration::from_millis(75);
 /// A commit takes two round trips. The rest is for their variation, and for repair.
 pub const ROUND_TRIPS_ALLOWED: u32 = 3;
 
+/// Strikes multiply a round trip only up to this length. The rest is added to the bound as it is.
+pub const MULTIPLIED_ROUND_TRIP_MAX: Duration = Duration::from_millis(30);
+
 /// Each block may take the interval over this longer than the interval, so that rare delays are forgiven.
 pub const SLIP_DIVISOR: u32 = 20;
 
