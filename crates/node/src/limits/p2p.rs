@@ -23,6 +23,10 @@ pub const LANES_MESSAGES_A_TICK_MAX: u64 = 6;
 /// Messages that wait for the engine on each of its channels, for each peer.
 pub const VOTES_QUEUED_A_PEER: usize = 64;
 
+/// What one peer may have waiting for the reader of one channel, in messages and in bytes.
+pub const UNREAD_A_PEER: usize = 1024;
+pub const UNREAD_BYTES_A_PEER: usize = UNASKED_BURST_BYTES;
+
 /// What peers may send besides the lanes' messages and answers that were asked for. It is
 /// shared equally among the validators, who may each go over by the burst.
 pub const UNASKED_BYTES_A_SECOND: u32 = 100_000_000;

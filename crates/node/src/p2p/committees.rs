@@ -21,6 +21,7 @@ use crate::Watch;
 /// A later committee's messages end with its number and this. The first's are left as they are. None of
 /// those ends so, since a valid signature's last byte is small.
 const TRAILER: [u8; 8] = *b"tollway\xff";
+pub(super) const LABEL_BYTES: usize = size_of::<u64>() + TRAILER.len();
 
 /// The committee whose messages a node sends and takes.
 #[derive(Clone, Default)]

@@ -6,13 +6,12 @@
 
 use std::{future::ready, sync::Arc, time::SystemTime};
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, mpsc};
 use tollway_core::lanes::LaneLimits;
 use tollway_protocol::limits::TRANSFER_BYTES_MAX;
 
-use super::{Channel, Inbox, Outbox, PeerId, RateLimit};
+use super::{Channel, Inbox, Outbox, PeerId, RateLimit, unread};
 use crate::{Host, limits};
 
 #[derive(Clone)]
@@ -128,26 +127,15 @@ impl Inbound {
 
     /// Reads a channel of the engine, which on a follower never runs, into a queue of short
     /// messages. Each peer has its own places there, and what does not fit in them is dropped.
-    fn queue(&self, mut inbox: Inbox) -> Inbox {
-        let places = |_| Arc::new(Semaphore::new(limits::VOTES_QUEUED_A_PEER));
-        let places: Vec<_> = self.peers.iter().map(places).collect();
-        let (sender, mut queue) = mpsc::unbounded_channel();
-        self.host.spawn("inbound", async move {
-            while let Some((peer, bytes)) = inbox.next().await {
-                if let Ok(place) = places[peer.index()].clone().try_acquire_owned() {
-                    let _ = sender.send(((peer, bytes), place));
-                }
-            }
-        });
-        let this = self.clone();
-        let queued = stream::poll_fn(move |context| queue.poll_recv(context));
-        let queued = queued.map(|(message, _place)| message);
+    fn queue(&self, inbox: Inbox) -> Inbox {
+        let (this, places) = (self.clone(), limits::VOTES_QUEUED_A_PEER);
+        let queued = unread::queue(&self.host, inbox, self.peers.len(), places, |_| 1);
         queued.filter(move |(peer, _)| ready(!this.is_blocked(*peer))).boxed()
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::time::Duration;
 
     use bytes::Bytes;
@@ -157,7 +145,7 @@ mod tests {
     use crate::{p2p::To, testbed::Testbed};
 
     #[derive(Default)]
-    struct Blocked(Mutex<Vec<PeerId>>);
+    pub struct Blocked(pub Mutex<Vec<PeerId>>);
 
     impl Outbox for Blocked {
         fn send(&self, _: To, _: Channel, _: Bytes) {}

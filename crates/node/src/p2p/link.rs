@@ -161,18 +161,25 @@ where
     let mut senders = Vec::new();
     let inboxes = channels.map(|(sender, receiver)| {
         senders.push(Mutex::new(sender));
-        let directory = directory.clone();
-        let messages = futures::stream::unfold(receiver, async |mut receiver| {
-            Some((receiver.recv().await.ok()?, receiver))
-        });
-        let known = messages.filter_map(move |(key, bytes)| {
-            std::future::ready(directory.peer(&key).map(|peer| (peer, Bytes::from(bytes))))
-        });
-        known.fuse().boxed()
+        inbox_of(directory.clone(), receiver)
     });
     let outbox = Transport { directory: directory.clone(), senders, blocker: Mutex::new(blocker) };
     let outbox = BoundedOutbox::new(outbox, directory.keys().len()).growing_with(&directory);
     Link { directory, outbox: Arc::new(outbox), inboxes }
+}
+
+/// What listed peers send on one of a Commonware network's channels.
+pub fn inbox_of(
+    directory: Directory,
+    receiver: impl Receiver<PublicKey = ed25519::PublicKey>,
+) -> Inbox {
+    let messages = futures::stream::unfold(receiver, async |mut receiver| {
+        Some((receiver.recv().await.ok()?, receiver))
+    });
+    let known = messages.filter_map(move |(key, bytes)| {
+        std::future::ready(directory.peer(&key).map(|peer| (peer, Bytes::from(bytes))))
+    });
+    known.fuse().boxed()
 }
 
 struct Transport<S, B> {

@@ -9,6 +9,7 @@ mod link;
 mod message;
 mod rate_limit;
 mod unanswered;
+mod unread;
 mod unsent;
 
 use std::{
@@ -31,9 +32,10 @@ pub use self::{
     committees::CommitteeLabel,
     directory::Directory,
     fetch::Urgency,
-    link::{Channel, Inbox, Link, Outbox, PeerId, To, bridge},
+    link::{Channel, Inbox, Link, Outbox, PeerId, To, bridge, inbox_of},
     message::{Numbered, Request, Response, SnapshotRequest, VoteReport},
     rate_limit::RateLimit,
+    unread::{limit_rate, read_at_once},
 };
 use self::{
     download::Downloads,

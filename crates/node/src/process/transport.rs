@@ -1,6 +1,7 @@
 //! Authenticated, encrypted connections to the peers in the configuration and on the chain.
 
 use std::{
+    future::ready,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::{NonZeroU32, NonZeroUsize},
     sync::Arc,
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{ChaCha20Poly1305, ed25519};
 use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, Ingress, Receiver, Recipients, Sender,
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, Recipients, Sender,
     authenticated::lookup,
 };
 use commonware_runtime::Quota;
@@ -21,6 +22,7 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use commonware_utils::{NZUsize, ordered::Map};
+use futures::{StreamExt, stream};
 use tollway_protocol::{ChainSpec, SecretKey, Version, encode};
 
 use super::{
@@ -31,7 +33,7 @@ use super::{
 };
 use crate::{
     Host, Setup, Watch, limits,
-    p2p::{Channel, Directory, Link, bridge},
+    p2p::{Channel, Directory, Inbox, Link, bridge, inbox_of, limit_rate, read_at_once},
     reclocked::Reclocked,
 };
 
@@ -93,15 +95,19 @@ pub fn connect(
     // The transport closes a connection that uses a channel which it does not know. A later release may have more.
     let rarely =
         Quota::per_second(const { NonZeroU32::new(4096).unwrap() }).allow_burst(NonZeroU32::MIN);
-    for spare in Channel::ALL.len() as u64..VERSIONS_CHANNEL {
-        drop(transport.register(spare, rarely));
-    }
+    let spares = (Channel::ALL.len() as u64..VERSIONS_CHANNEL)
+        .map(|spare| inbox_of(directory.clone(), transport.register(spare, rarely).1));
+    let spares = stream::select_all(spares).boxed();
     let (sender, receiver) = transport
         .register(VERSIONS_CHANNEL, Quota::per_second(const { NonZeroU32::new(8).unwrap() }));
+    let link = read_at_once(host, bridge(directory.clone(), channels, oracle));
+    let [spares, versions] = [spares, inbox_of(directory.clone(), receiver)]
+        .map(|inbox| limit_rate(host, inbox, directory.capacity(), link.outbox.clone()));
+    host.spawn("drop_spares", spares.for_each(|_| ready(())));
     host.spawn("say_version", say_version(host.clone(), sender));
-    host.spawn("hear_versions", hear_versions(directory.clone(), receiver));
+    host.spawn("hear_versions", hear_versions(directory, versions));
     transport.start();
-    Ok(bridge(directory, channels, oracle))
+    Ok(link)
 }
 
 async fn say_version(host: Host, mut sender: impl Sender<PublicKey = ed25519::PublicKey>) {
@@ -112,14 +118,10 @@ async fn say_version(host: Host, mut sender: impl Sender<PublicKey = ed25519::Pu
 }
 
 /// A later release may say more after its version.
-async fn hear_versions(
-    directory: Directory,
-    mut receiver: impl Receiver<PublicKey = ed25519::PublicKey>,
-) {
-    while let Ok((key, bytes)) = receiver.recv().await {
-        let version = Bytes::from(bytes).first_chunk().copied().map(u16::from_le_bytes);
-        if let Some((peer, version)) = directory.peer(&key).zip(version) {
-            directory.note_version(peer, Version(version));
+async fn hear_versions(directory: Directory, mut inbox: Inbox) {
+    while let Some((peer, bytes)) = inbox.next().await {
+        if let Some(&version) = bytes.first_chunk() {
+            directory.note_version(peer, Version(u16::from_le_bytes(version)));
         }
     }
 }
