@@ -99,25 +99,32 @@ impl Code {
         !matches!(self, Self::Duplicate | Self::Pruned | Self::Unconfirmed)
     }
 
-    /// Whether it tells of the sender's balance or other transfers, and so is for signed bytes only
-    /// on a private network.
+    /// Whether it may tell of an account, and so is for signed bytes only on a private network. That includes
+    /// every refusal that admission reaches after one that does, since it shows that the earlier did not apply.
     pub fn is_about_sender(self) -> bool {
-        matches!(
+        !matches!(
             self,
-            Self::Duplicate
-                | Self::InsufficientReserve
-                | Self::IdPending
-                | Self::SenderThrottled
-                | Self::WrongKey
-                | Self::Frozen
-                | Self::TooManyHolds
-                | Self::UnknownHold
-                | Self::OverHold
-                | Self::NotController
-                | Self::ControlPending
-                | Self::TapUsed
-                | Self::TapTooEarly
-                | Self::TapExpired
+            // These follow from the bytes, the rules and the public headers.
+            Self::Malformed
+                | Self::Oversized
+                | Self::WrongNetwork
+                | Self::SelfTransfer
+                | Self::ZeroAmount
+                | Self::WeakKey
+                | Self::FeeLimitTooLow
+                | Self::Overflow
+                | Self::BadTerms
+                | Self::Expired
+                | Self::ExpiryTooFar
+                | Self::ExpiryTooNear
+                | Self::NotEnabled
+                | Self::UnknownAccount
+                | Self::AccountsFull
+                | Self::BadSignature
+                // These tell only of the node.
+                | Self::Overloaded
+                | Self::NotReady
+                | Self::Unconfirmed
         )
     }
 
