@@ -95,13 +95,14 @@ fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
     }
 }
 
-/// Whether `key` is the account's. Only a fresh state can show that it is not.
+/// Whether `key` is the account's, as far as any block that this node could tell of. Only a fresh state can show
+/// that it is not.
 pub async fn has_key(node: &Node, account: AccountId, key: PublicKey) -> Result<bool, Code> {
     let key_in = |tip: Arc<Tip>| {
         let found = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
         found.map_err(|()| Code::NotReady)
     };
-    if key_in(tips::current(node)?)? == Some(key) {
+    if key_in(tips::caught_up_with_itself(node).await?)? == Some(key) {
         return Ok(true);
     }
     Ok(key_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)? == key)

@@ -32,6 +32,13 @@ pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
     fresh(node, Height::GENESIS, |tip| Some(tip.executed.height())).await
 }
 
+/// A tip that has executed all but the last k of the blocks that this node holds. It needs no quorum.
+pub async fn caught_up_with_itself(node: &Node) -> Result<Arc<Tip>, Code> {
+    let stored = node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
+    let floor = current(node)?.ordered.height.max(stored).minus(node.spec.k());
+    wait_for(node, |tip| tip.executed.height() >= floor).await
+}
+
 /// A fresh block, proved so to the client that drew `nonce`. Its carried state can be read here.
 pub async fn prove_fresh(node: &Node, nonce: Nonce) -> Result<FreshnessProof, Code> {
     current(node)?;

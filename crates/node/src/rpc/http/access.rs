@@ -104,8 +104,29 @@ impl Reader {
         }
     }
 
+    /// Gives the result of `read`, even a refusal, only to someone who may know of all these accounts.
+    ///
+    /// A node may catch up while it reads, past a block that replaced the key. So the key is judged afterwards too.
+    pub async fn read_accounts<T>(
+        &self,
+        gateway: &Gateway,
+        accounts: &[AccountId],
+        read: impl Future<Output = Result<T, Rejection>>,
+    ) -> Result<T, Rejection> {
+        let require_all = || async {
+            for &account in accounts {
+                self.require_account(gateway, account).await?;
+            }
+            Ok::<_, Rejection>(())
+        };
+        require_all().await?;
+        let answer = read.await;
+        require_all().await?;
+        answer
+    }
+
     /// An account that the node does not know is `unknown_account`. Every header shows how many exist.
-    pub async fn require_account(
+    async fn require_account(
         &self,
         gateway: &Gateway,
         account: AccountId,

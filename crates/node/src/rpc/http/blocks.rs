@@ -194,8 +194,8 @@ pub(super) async fn statement(
     Segments(account): Segments<AccountId>,
     Parameters(query): Parameters<StatementQuery>,
 ) -> Result<Json<Statement>, Rejection> {
-    reader.require_account(&api.gateway, account).await?;
-    statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await.map(Json)
+    let read = async { statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await };
+    reader.read_accounts(&api.gateway, &[account], read).await.map(Json)
 }
 
 /// The transfer behind one line of a statement, with its certificate and receipt
@@ -214,14 +214,17 @@ pub(super) async fn statement_line(
     Segments((account, height, index)): Segments<(AccountId, Height, u32)>,
     _: NoParameters,
 ) -> Result<Json<TransferReport>, Rejection> {
-    reader.require_account(&api.gateway, account).await?;
-    let (statements, position) = (statements.ok_or_else(elsewhere)?, Position { height, index });
-    if height == Height::GENESIS {
-        return Err(Rejection::because(Code::NotFound, "genesis holds no transfers"));
-    }
-    api.gateway.await_commit(height).await?;
-    statements.require_line(&api.gateway, account, position).await?;
-    api.gateway.transfer_at(position).await.map(Json)
+    let read = async {
+        let (statements, position) =
+            (statements.ok_or_else(elsewhere)?, Position { height, index });
+        if height == Height::GENESIS {
+            return Err(Rejection::because(Code::NotFound, "genesis holds no transfers"));
+        }
+        api.gateway.await_commit(height).await?;
+        statements.require_line(&api.gateway, account, position).await?;
+        api.gateway.transfer_at(position).await
+    };
+    reader.read_accounts(&api.gateway, &[account], read).await.map(Json)
 }
 
 fn elsewhere() -> Rejection {

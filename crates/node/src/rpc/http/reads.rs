@@ -50,8 +50,8 @@ pub(super) async fn account(
     if query.proof {
         reader.require(Scope::Ledger)?;
     }
-    reader.require_account(&api.gateway, number).await?;
-    api.gateway.account(number, query).await.map(Json)
+    let read = api.gateway.account(number, query);
+    reader.read_accounts(&api.gateway, &[number], read).await.map(Json)
 }
 
 /// Many accounts' balances, after one block
@@ -71,10 +71,8 @@ pub(super) async fn accounts(
     if query.proof {
         reader.require(Scope::Ledger)?;
     }
-    for &number in &query.numbers.0 {
-        reader.require_account(&api.gateway, number).await?;
-    }
-    api.gateway.balances(query).await.map(Json)
+    let numbers = query.numbers.0.clone();
+    reader.read_accounts(&api.gateway, &numbers, api.gateway.balances(query)).await.map(Json)
 }
 
 /// A validator's signed word of an account's latest balances
@@ -92,8 +90,8 @@ pub(super) async fn attestation(
     Segments(number): Segments<AccountId>,
     Parameters(query): Parameters<AttestationQuery>,
 ) -> Result<Json<AttestedAccount>, Rejection> {
-    reader.require_account(&api.gateway, number).await?;
-    api.gateway.attested_account(number, query).await.map(Json)
+    let read = api.gateway.attested_account(number, query);
+    reader.read_accounts(&api.gateway, &[number], read).await.map(Json)
 }
 
 /// Proof of how far the chain has got
@@ -137,15 +135,17 @@ pub(super) async fn transfer(
         }
         return api.gateway.shown_transfer(signed).await.map(Json);
     }
-    reader?.require_account(&api.gateway, from).await?;
-    let report = api.gateway.transfer(from, id, query.expires_at).await?;
-    if (report.status, query.expires_at) == (Stage::Unknown, None)
-        && let Some(statements) = statements
-        && let Some(position) = statements.find(&api.gateway, from, id).await?
-    {
-        return api.gateway.transfer_at(position).await.map(Json);
-    }
-    Ok(Json(report))
+    let read = async {
+        let report = api.gateway.transfer(from, id, query.expires_at).await?;
+        if (report.status, query.expires_at) == (Stage::Unknown, None)
+            && let Some(statements) = statements
+            && let Some(position) = statements.find(&api.gateway, from, id).await?
+        {
+            return api.gateway.transfer_at(position).await;
+        }
+        Ok(report)
+    };
+    reader?.read_accounts(&api.gateway, &[from], read).await.map(Json)
 }
 
 /// Every balance after one executed block
