@@ -11,7 +11,7 @@ use tollway_protocol::{
 use super::Rejection;
 use crate::{
     Commit, Node, Priority, Tip,
-    limits::HISTORY_READS_MAX,
+    limits::{HISTORY_READS_MAX, READ_WAIT_MAX},
     old_blocks::{BlockPart, entries_holding},
     store::Search,
     turns::Turns,
@@ -60,6 +60,7 @@ impl History {
     }
 
     pub async fn finality(&self, height: Height) -> Result<Finality, Rejection> {
+        self.require_proved(height).await?;
         if let Some(commit) = self.in_memory(height).await {
             return Ok(commit.finality);
         }
@@ -77,6 +78,7 @@ impl History {
         height: Height,
         part: fn(Arc<Block>) -> T,
     ) -> Result<T, Rejection> {
+        self.require_proved(height).await?;
         if let Some(block) = self.node.store.cached_block_at(height) {
             return Ok(part(block));
         }
@@ -170,6 +172,7 @@ impl History {
         indexes: &[u32],
         extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
     ) -> Result<T, Rejection> {
+        self.require_proved(height).await?;
         let Some(Commit { block, finality }) = self.in_memory(height).await else {
             let indexes = indexes.to_vec();
             let read = self.read(height, async move |node| {
@@ -242,8 +245,15 @@ impl History {
         times
     }
 
-    /// The chain comes first: the store cannot prove a block that a descendant's finalization
-    /// commits until it has that descendant too.
+    /// A node that is catching up has commits that a power cut would take back.
+    async fn require_proved(&self, height: Height) -> Result<(), Code> {
+        let Node { host, store, .. } = &*self.node;
+        if height <= store.proved() {
+            return Ok(());
+        }
+        host.timeout(READ_WAIT_MAX, store.until_proved(height)).await.ok_or(Code::NotReady)
+    }
+
     async fn in_memory(&self, height: Height) -> Option<Commit> {
         if let Some(commit) = self.node.chain().snapshot().commit_at(height) {
             return Some(commit);
