@@ -77,6 +77,9 @@ TOTAL = re.compile(r"(.*\s)?((sub-?)?totals?|sum):?(\s.*)?", re.IGNORECASE)
 #: How a spreadsheet shortens a long number. Without a point or a plus it may be hexadecimal.
 EXPONENT = re.compile(r"[0-9]+([.,][0-9]*e[+-]?|e\+)[0-9]+", re.IGNORECASE)
 
+#: What it saves in place of a value whose formula has failed.
+SHEET_ERRORS = ("#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!")
+
 #: A spreadsheet keeps so many digits of a number, and writes zeros for the rest.
 SHEET_DIGITS = 15
 
@@ -115,8 +118,10 @@ def parse(line: bytes, header: Header) -> tuple[str, int, int]:
         raise ValueError("it is a row of totals")
     if not tap.strip():
         raise ValueError("`tap` is empty")
-    if EXPONENT.fullmatch(tap.strip()):
-        raise ValueError(f"`tap` is {tap!r}, which a spreadsheet has shortened. Keep it as text")
+    if "\0" in tap or "\ufeff" in tap:
+        raise ValueError(f"`tap` is {tap!r}, with an unseen character that makes it another")
+    if EXPONENT.fullmatch(tap.strip()) or tap.strip() in SHEET_ERRORS:
+        raise ValueError(f"`tap` is {tap!r}, which a spreadsheet has changed. Keep it as text")
     return tap, number("rider", rider, range(2**32)), number("amount", amount, range(1, 2**63))
 
 

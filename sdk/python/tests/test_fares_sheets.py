@@ -30,10 +30,17 @@ def test_nor_is_the_subtotal_of_one_fare(tmp_path: Path) -> None:
         ("2027010906450001", '"2,02701E+15"'),
         ("2027010906450001", "2027010906450000"),
         ("000123", "123"),
+        ("a", "#REF!"),
         ("12e45", "1.20E+46"),
     ],
 )
-def test_a_tap_that_became_a_number_is_not_another(tmp_path: Path, tap: str, saved: str) -> None:
+def test_a_tap_that_a_sheet_changed_is_not_another(tmp_path: Path, tap: str, saved: str) -> None:
     fares, faults = stored(tmp_path, *(HEADER + f"{it},20,250\n".encode() for it in (tap, saved)))
     assert fares == [(tap, 20, 250)]
     assert faults.startswith("line 2 is not charged") and "spreadsheet" in faults
+
+
+@pytest.mark.parametrize("saved", ["a\0", "\ufeffa"])
+def test_nor_is_one_with_an_unseen_character(tmp_path: Path, saved: str) -> None:
+    fares, faults = stored(tmp_path, HEADER + f"a,20,250\n{saved},20,250\n".encode())
+    assert fares == [("a", 20, 250)] and "unseen character" in faults

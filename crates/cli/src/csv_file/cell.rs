@@ -7,6 +7,10 @@ use anyhow::{Result, anyhow, ensure};
 /// How much of a cell a message repeats.
 const SHOWN_CHARACTERS_MAX: usize = 80;
 
+/// What a spreadsheet saves in place of a value whose formula has failed.
+const SHEET_ERRORS: [&str; 7] =
+    ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
+
 #[derive(Clone, Copy)]
 pub struct Cell<'a> {
     pub(super) column: &'static str,
@@ -51,8 +55,8 @@ impl Cell<'_> {
             shown(self.bytes)
         );
         ensure!(
-            !has_exponent(&id),
-            "`{column}` is {id:?}, which is how a spreadsheet shortens a long number. Take the \
+            !has_exponent(&id) && !SHEET_ERRORS.contains(&id.as_str()),
+            "`{column}` is {id:?}, which a spreadsheet has put in place of the id. Take the \
              ids from their source again, and keep that column as text"
         );
         Ok(id)
