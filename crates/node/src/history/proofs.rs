@@ -20,6 +20,9 @@ impl Reader {
             return Some(finality);
         }
         let mut found = self.own_finalizations(&(height..=height)).await;
+        if found.is_empty() {
+            found = self.copied_finalization(height).await;
+        }
         if found.is_empty() && self.poll.census.get().at(height).with_shares > 0 {
             found = self.finalizations(&(height..=height), Urgency::Recent).await?;
         }
@@ -47,6 +50,18 @@ impl Reader {
             }
         }
         found
+    }
+
+    /// The nearest that proves the block, from the shares on this disk that the node does not hold.
+    async fn copied_finalization(&self, height: Height) -> Finalizations {
+        let found = Mutex::default();
+        for code in self.codes_at(height) {
+            for file in self.local_files(height, code).await {
+                let nearest = file.trailer.finalizations.iter().find(|(at, _)| *at >= height);
+                self.add_proven(&found, Vec::from_iter(nearest.cloned()), &(height..=height)).await;
+            }
+        }
+        found.into_inner()
     }
 
     async fn any_own_file(&self, height: Height) -> Option<Arc<ShareFile>> {

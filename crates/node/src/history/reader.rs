@@ -192,6 +192,9 @@ impl Reader {
         if let Some(manifest) = self.recent.lock().manifests.iter().find(covers) {
             return Offered::Trusted(manifest.clone());
         }
+        if let Some(manifest) = self.local_manifest(height, code).await {
+            return Offered::Trusted(manifest);
+        }
         if self.poll.census.get().at(height).with_shares == 0 {
             return Offered::Doubtful(Vec::new());
         }

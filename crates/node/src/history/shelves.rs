@@ -2,6 +2,8 @@
 //!
 //! Any other seat's files in the folder are read too, so that with f + 1 seats' a node needs no peer.
 
+mod copies;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},

@@ -205,3 +205,31 @@ fn a_draft_leaves_alone_the_shares_that_came_while_it_was_begun() {
         assert_eq!(contents(&*folder(&bed)).await, own);
     });
 }
+
+#[test]
+fn a_validator_without_its_own_share_reads_those_of_f_plus_one_other_seats() {
+    for copied in [1, 2] {
+        Testbed::run(4, 3, async |bed| {
+            let blocks = &chain(&bed.spec)[..SEALED];
+            let last = bed.finality(blocks[SEALED - 1].header().clone());
+            for seat in 1..=copied {
+                let shelf = open_as(seat, &bed.host, &bed.spec, folder(&bed)).await;
+                let mut coder = Coder::new(&bed.spec, &headers(blocks), shelf.code, seat);
+                let mut draft = shelf.begin(coder.segment()).unwrap();
+                draft.append(coder.add(blocks.iter().map(|block| &**block))).await;
+                let (pieces, manifest, proofs) = coder.finish();
+                draft.append(pieces).await;
+                // Seat 1 lies about which block its finalization is of.
+                let height = if seat == 1 { Height(3) } else { last.header.height };
+                let finalizations = vec![(height, last.finalization.clone())];
+                assert!(draft.finish(manifest, proofs, finalizations).await);
+            }
+            let (_, reader) = start(&bed, folder(&bed)).await;
+            assert_eq!(reader.block(Height(3)).await.is_some(), copied == 2);
+            let proof = reader.finality(Height(3)).await;
+            assert_eq!(proof.is_some(), copied == 2);
+            assert!(proof.is_none_or(|proof| proof.verify(&bed.spec).is_ok()));
+            assert_eq!(reader.claim().shares, []);
+        });
+    }
+}
