@@ -1,5 +1,7 @@
 //! Validators that keep only shares of their old blocks.
 
+mod spare;
+
 use std::time::Duration;
 
 use tollway_core::history::Risk;
