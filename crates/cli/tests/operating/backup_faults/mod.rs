@@ -15,12 +15,17 @@ use std::{
 use axum::http::{Method, StatusCode};
 use serde_json::Value;
 use tokio::{sync::Barrier, task::JoinHandle};
+use tollway_protocol::{Header, Height, encode};
+use tollway_rig::local::TIMEOUT;
 
 use self::{
     past::{DIR, Past, copy, cut, flip},
     server::{INDEX, Request, Server},
 };
-use crate::program::{fail, succeed};
+use crate::{
+    program::{fail, running_network, succeed, tollway},
+    traffic,
+};
 
 const PARTS: &str = "tollway-parts";
 
@@ -244,10 +249,12 @@ async fn a_restore_installs_nothing_that_an_interrupted_one_of_another_backup_le
     let mut past = forked().await;
     fs::remove_dir_all(past.root().join("saved")).unwrap();
     back_up(&past);
+    let own = past.files("data/blocks");
     past.lose(&["data"]);
     fs::create_dir_all(past.path("data/restoring")).unwrap();
     copy(&past.root().join("moment-1/data/blocks"), &past.path("data/restoring/blocks"));
     restore(&past);
+    assert_eq!(past.files("data/blocks"), own);
     past.assert_proves(2).await;
 }
 
@@ -272,4 +279,70 @@ async fn a_backup_waits_for_a_busy_server_and_needs_no_authorities_for_plain_htt
     assert!(server.run(past.root(), "backup", DIR).await);
     fs::create_dir(past.root().join("no-authorities")).unwrap();
     assert!(server.run(past.root(), "backup", DIR).await);
+}
+
+#[tokio::test]
+async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
+    const PART_BYTES: u64 = 16 << 20;
+    let past = Past::of(1, "forever").await;
+    let (path, spec) =
+        (past.files("data/headers").remove(0), past.network.folder().spec().unwrap());
+    let slot = |height| {
+        let header = Header { height: Height(height), ..spec.genesis_header() };
+        encode(&(&header, header.hash()))
+    };
+    let mut sound = fs::read(&path).unwrap();
+    for parts in [1, 2] {
+        while sound.len() as u64 <= parts * PART_BYTES + 9999 {
+            sound.extend(slot(((sound.len() - 4096) / slot(0).len()) as u64));
+        }
+        fs::write(&path, &sound).unwrap();
+        assert!(back_up(&past)["sent_bytes"].as_u64() < Some(2 * PART_BYTES));
+    }
+    flip(&path, PART_BYTES);
+    cut(&path, 2 * PART_BYTES - 1);
+    assert_eq!(back_up(&past)["sent_bytes"], 0);
+    for _ in ["into the damaged file", "into none"] {
+        restore(&past);
+        assert!(fs::read(&path).unwrap() == sound);
+        past.lose(&["data"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_a_leaver_and_one_that_stayed_are_each_restored_alone_after_a_handover() {
+    let folder = tempfile::tempdir().unwrap();
+    let (root, mut network) =
+        (folder.path(), running_network(folder.path(), "--followers 1").await);
+    let run = |verb, node| succeed(root, &format!("{verb} saved-{node} --dir network/node-{node}"));
+    let (nodes, client) = ([4, 1, 0], traffic::client(network.folder(), 0..5));
+    let mut paid = traffic::send(network.folder(), &client, 20).await;
+    for node in nodes {
+        run("backup", node);
+    }
+    succeed(root, "change --dir network --remove 1 --add-node 4");
+    paid.extend(traffic::send(network.folder(), &client, 20).await);
+    let last = paid.keys().last().unwrap().height;
+    for node in nodes {
+        network.wait_for(node, |status| status.executed_height > last).await.unwrap();
+        run("backup", node);
+    }
+    (0..5).for_each(|node| network.kill(node));
+    for node in nodes {
+        for file in fs::read_dir(network.data_path(node).join("epochs")).unwrap().flatten() {
+            flip(&file.path(), file.metadata().unwrap().len() - 40);
+        }
+        run("backup", node);
+        network.erase(node).unwrap();
+        run("restore", node);
+        let again = tollway(root, &format!("backup saved-{node} --dir network/node-{node}"))
+            .output()
+            .unwrap();
+        assert!(again.status.success() && again.stderr.is_empty(), "{again:?}");
+        network.start(node).unwrap();
+        let transfers = Vec::from_iter(paid.values().copied());
+        let outcomes = traffic::client(network.folder(), [node]).resolve(&transfers, TIMEOUT).await;
+        assert!(outcomes.iter().map(|it| it.position()).eq(paid.keys().copied().map(Some)));
+        network.kill(node);
+    }
 }
