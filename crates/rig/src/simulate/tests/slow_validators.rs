@@ -62,6 +62,27 @@ fn a_validator_whose_syncs_outlast_a_block_falls_no_further_behind() {
     }
 }
 
+/// `journal/bug-slow-validator-falls-ever-further-behind.md`. A fare lives for 30 s.
+#[test]
+#[should_panic(expected = "nothing commits while it catches up")]
+fn known_bug_payments_go_on_soon_when_a_validator_with_a_slow_disk_is_needed() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [_, next, crashed, slow] = scene.by_turn();
+        world.machines[slow].ailments.lock().sync_delay = seconds(2);
+        let mut lag = 0;
+        for _ in 0..120 {
+            world.sleep(seconds(1)).await;
+            lag = lag.max(scene.height(next).saturating_sub(scene.height(slow)));
+        }
+        world.machines[crashed].stop(world, true);
+        world.sleep(seconds(1)).await;
+        let (stopped_at, began) = (scene.height(next), world.elapsed());
+        assert!(scene.within(seconds(300), || scene.height(next) > stopped_at).await);
+        let stop = world.elapsed() - began;
+        assert!(stop < seconds(30) || lag <= 8, "nothing commits while it catches up: {stop:?}");
+    });
+}
+
 /// A view then takes longer than the engine's usual timeout.
 #[test]
 fn payments_go_on_while_every_quorum_has_a_very_slow_disk() {
