@@ -30,7 +30,7 @@ impl Client {
     /// Opens an account for each public key, with the amount beside it, at the sponsor's expense.
     ///
     /// Each is an order, whose id is `batch_id`, a slash, and the key in hexadecimal. So the same call
-    /// can be made again, and opens none twice.
+    /// can be made again, and opens none twice. It fails, with nothing sent, if a key comes twice.
     pub async fn open_accounts(
         &self,
         (batch_id, placed_at): (&str, Timestamp),
@@ -38,6 +38,12 @@ impl Client {
         accounts: &[(PublicKey, Amount)],
         timeout: Duration,
     ) -> Result<Vec<Opening>, OrderError> {
+        let mut rows = HashMap::new();
+        for (row, (owner, _)) in accounts.iter().enumerate() {
+            if let Some(earlier) = rows.insert(owner, row) {
+                return Err(OrderError::RepeatedKey(earlier, row));
+            }
+        }
         let (began_at, key) = (Instant::now(), Arc::new(key.clone()));
         let order = |&(owner, amount): &(PublicKey, Amount)| {
             let id = format!("{batch_id}/{owner}");

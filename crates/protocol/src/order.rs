@@ -35,6 +35,10 @@ pub enum OrderError {
     EmptyId,
     #[error("an order's time must be in milliseconds since 1970, which has 13 digits, and is {0}")]
     Time(Timestamp),
+    #[error(
+        "rows {0} and {1} have the same key, which is a row's id: open its other accounts under another batch id"
+    )]
+    RepeatedKey(usize, usize),
 }
 
 impl Order {

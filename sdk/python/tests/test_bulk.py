@@ -3,7 +3,7 @@
 from contextlib import aclosing
 
 import pytest
-from conftest import PAUPER
+from conftest import BALANCE, PAUPER
 from test_orders import ago
 
 from tollway import Certificate, Code, Declined, Folder, Order, Paid, Position, SecretKey
@@ -57,3 +57,12 @@ async def test_an_account_that_cannot_be_afforded_withholds_no_other_number(fold
         numbers = [each.account for each in opened if each.account]
         balances = await client.balances(numbers, (await client.latest_block()).height)
     assert [each and each.balance for each in balances] == [30, 40]
+
+
+async def test_one_key_in_two_rows_is_refused_and_nothing_is_opened(folder: Folder) -> None:
+    one, other = (SecretKey.generate().public for _ in range(2))
+    riders, key = [(one, 500), (other, 500), (one, 500)], folder.test_key(4725)
+    async with folder.client() as client:
+        with pytest.raises(ValueError, match="rows 0 and 2 have the same key"):
+            await client.open_accounts("tills", ago(0), 4725, riders, key)
+        assert (await client.balance(4725)).spendable == BALANCE
