@@ -9,8 +9,8 @@ use bytes::BytesMut;
 use reqwest::Response;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
-    Absence, Certificate, ChainSpec, Finality, Malformed, Position, ProofError, SignedTransfer,
-    Transfer,
+    Absence, Certificate, ChainSpec, Finality, Malformed, PerProcess, Position, ProofError,
+    SignedTransfer, Transfer,
     stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
@@ -179,19 +179,19 @@ impl AnswerChecker {
 /// Checks finalizations: one pairing a block, however many answers name it at once.
 pub(crate) struct Verifier {
     pub spec: Arc<ChainSpec>,
-    turn: Arc<Semaphore>,
-    checked: Notify,
+    turn: PerProcess<Arc<Semaphore>>,
+    checked: PerProcess<Notify>,
     /// When the nonce of the latest verified proof of freshness was drawn.
-    pub fresh_at: Mutex<Option<Instant>>,
+    pub fresh_at: PerProcess<Mutex<Option<Instant>>>,
 }
 
 impl Verifier {
     pub fn new(spec: Arc<ChainSpec>) -> Arc<Self> {
         Arc::new(Self {
             spec,
-            turn: Arc::new(Semaphore::new(1)),
-            checked: Notify::new(),
-            fresh_at: Mutex::default(),
+            turn: PerProcess::new(|| Arc::new(Semaphore::new(1))),
+            checked: PerProcess::default(),
+            fresh_at: PerProcess::default(),
         })
     }
 
@@ -233,5 +233,41 @@ impl Drop for Turn {
     fn drop(&mut self) {
         drop(self.permit.take());
         self.verifier.checked.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::{Value, from_value};
+    use tollway_protocol::{BalanceProof, api::Hex};
+
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn a_worker_that_is_forked_during_its_parents_check_can_check_too() {
+        let vectors = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+        let mut vectors: Value = serde_json::from_slice(&std::fs::read(vectors).unwrap()).unwrap();
+        let spec = ChainSpec::new(from_value(vectors["genesis"].take()).unwrap()).unwrap();
+        let Hex(BalanceProof { mut finality, .. }) =
+            from_value(vectors["balances"][0]["encoding"].take()).unwrap();
+        let verifier = Verifier::new(Arc::new(spec));
+        let _parents_check = verifier.turn.clone().try_acquire_owned().unwrap();
+        // SAFETY: the child only checks a proof in a runtime of its own, and exits.
+        let child = unsafe { libc::fork() };
+        if child == 0 {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let check = verifier.prepare(&mut finality);
+            let check = async { tokio::time::timeout(Duration::from_secs(60), check).await };
+            let code = if runtime.unwrap().block_on(check).is_ok() { 0 } else { 1 };
+            // SAFETY: it ends the child without running the parent's destructors.
+            unsafe { libc::_exit(code) };
+        }
+        let mut status = 0;
+        // SAFETY: the child is this test's own, and `status` outlives the call.
+        assert_eq!(unsafe { libc::waitpid(child, &raw mut status, 0) }, child);
+        assert_eq!(status, 0, "the worker waits for its parent's turn");
     }
 }

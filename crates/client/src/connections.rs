@@ -14,7 +14,7 @@ use std::{
 use hyper_util::client::legacy::connect::HttpInfo;
 use reqwest::{Client, Method, RequestBuilder, Response, Url, Version};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tollway_protocol::stream::CLIENT_PORT_HEADER;
+use tollway_protocol::{PerProcess, stream::CLIENT_PORT_HEADER};
 
 use crate::{Error, limits, per_runtime::PerRuntime, resolver::Resolver};
 
@@ -50,9 +50,9 @@ pub(crate) struct Route {
     has_spoken_http2: AtomicBool,
     is_proxied: AtomicBool,
     /// Whether the last request got any answer, or why not.
-    last_contact: Mutex<Option<Result<(), String>>>,
+    last_contact: PerProcess<Mutex<Option<Result<(), String>>>>,
     /// For each pool, the places that a proxy is sure to have on its connection.
-    places: [Arc<Semaphore>; limits::PROXY_CONNECTIONS_MAX],
+    places: PerProcess<[Arc<Semaphore>; limits::PROXY_CONNECTIONS_MAX]>,
 }
 
 impl Pools {
@@ -78,7 +78,7 @@ impl Pools {
 
 impl Route {
     pub fn new(pools: Arc<Pools>, url: &Url) -> Arc<Self> {
-        let places = std::array::from_fn(|_| Semaphore::new(limits::PROXY_STREAMS_MIN).into());
+        let places = || std::array::from_fn(|_| Semaphore::new(limits::PROXY_STREAMS_MIN).into());
         let has_tls = url.scheme() == "https";
         Arc::new(Self {
             pools,
@@ -86,8 +86,8 @@ impl Route {
             negotiates: has_tls.into(),
             has_spoken_http2: false.into(),
             is_proxied: false.into(),
-            last_contact: Mutex::default(),
-            places,
+            last_contact: PerProcess::default(),
+            places: PerProcess::new(places),
         })
     }
 

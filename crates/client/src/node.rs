@@ -16,8 +16,8 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, Position, SignedTransfer,
-    StateSummary, Timestamp, TransferId,
+    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, PerProcess, Position,
+    SignedTransfer, StateSummary, Timestamp, TransferId,
     access::SHOWN_TRANSFER_HEADER,
     api::{self, Hex},
     decode, encode,
@@ -44,8 +44,8 @@ pub struct Node {
     /// Counts the bytes of the answer to a read.
     received: Option<Arc<AtomicUsize>>,
     /// Held while epochs are fetched from this node, so that many answers cause one request.
-    learning: Arc<Mutex<()>>,
-    single_use_permits: Arc<Semaphore>,
+    learning: Arc<PerProcess<Mutex<()>>>,
+    single_use_permits: Arc<PerProcess<Arc<Semaphore>>>,
     /// While it has one, it asks over a connection that ends with the request.
     single_use: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -74,7 +74,8 @@ impl<'a, Q: Serialize> Read<'a, Q> {
 
 impl Node {
     fn new(url: &Url, route: Arc<Route>, verifier: Arc<Verifier>) -> Self {
-        let single_use_permits = Arc::new(Semaphore::new(limits::SINGLE_USE_CONNECTIONS_MAX));
+        let single_use_permits =
+            Arc::new(PerProcess::new(|| Semaphore::new(limits::SINGLE_USE_CONNECTIONS_MAX).into()));
         Self {
             url: base(url).into(),
             origin: url.origin().ascii_serialization().into(),
@@ -145,7 +146,7 @@ impl Node {
     /// The same node for one request, over a new connection unless too many are open. Keep it
     /// until the answer has ended.
     pub(crate) fn over_new_connection(&self) -> Self {
-        let permit = self.single_use_permits.clone().try_acquire_owned();
+        let permit = Arc::<Semaphore>::clone(&self.single_use_permits).try_acquire_owned();
         Self { single_use: permit.ok().map(Arc::new), ..self.clone() }
     }
 

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use quick_cache::sync::Cache;
 use tollway_protocol::{
-    AccountId, Certificate, ChainSpec, Code, Order, Position, SecretKey, SignedTransfer, Timestamp,
-    TransferId,
+    AccountId, Certificate, ChainSpec, Code, Order, PerProcess, Position, SecretKey,
+    SignedTransfer, Timestamp, TransferId,
 };
 
 use self::payer::Goal;
@@ -140,11 +140,11 @@ impl Client {
 
 /// How many attempts of recent orders are proved absent. An absence is final, so a later call starts
 /// after them. To forget one only costs time.
-pub(crate) struct Absences(Cache<(AccountId, TransferId, Timestamp), u32>);
+pub(crate) struct Absences(PerProcess<Cache<(AccountId, TransferId, Timestamp), u32>>);
 
 impl Absences {
     pub fn new() -> Self {
-        Self(Cache::new(Policy::default().capacity))
+        Self(PerProcess::new(|| Cache::new(Policy::default().capacity)))
     }
 
     fn get(&self, spec: &ChainSpec, order: &Order) -> u32 {

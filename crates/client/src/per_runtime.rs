@@ -6,8 +6,9 @@
 use std::sync::{Mutex, PoisonError};
 
 use tokio::{runtime, sync::oneshot};
+use tollway_protocol::PerProcess;
 
-pub(crate) struct PerRuntime<T>(Mutex<Vec<Entry<T>>>);
+pub(crate) struct PerRuntime<T>(PerProcess<Mutex<Vec<Entry<T>>>>);
 
 struct Entry<T> {
     runtime: runtime::Id,
@@ -18,7 +19,7 @@ struct Entry<T> {
 
 impl<T: Clone> PerRuntime<T> {
     pub fn new() -> Self {
-        Self(Mutex::default())
+        Self(PerProcess::default())
     }
 
     /// The current runtime's value, which is made on first use.

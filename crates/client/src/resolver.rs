@@ -3,18 +3,19 @@
 //! reqwest's own look-up is given up with its connection, so a slow one would never be of use. It also takes
 //! one of the runtime's blocking threads, for which the program waits when it ends.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc};
 
 use reqwest::{
     Url,
     dns::{Addrs, Name, Resolve, Resolving},
 };
 use tollway_names::Names;
+use tollway_protocol::PerProcess;
 
 use crate::limits;
 
 #[derive(Clone, Default)]
-pub struct Resolver(Names);
+pub struct Resolver(Arc<PerProcess<Names>>);
 
 impl Resolver {
     /// Gives a slow look-up time to end, ahead of a request that will not be repeated.

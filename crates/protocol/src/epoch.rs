@@ -13,8 +13,8 @@ use commonware_cryptography::{bls12381::primitives::group::G2, ed25519};
 use commonware_utils::ordered::BiMap;
 
 use crate::{
-    Boundary, Edit, EpochMark, Finality, Finalization, GenesisError, Hash, Height, ProofError,
-    PublicKey, Rules, Validator, ValidatorIndex,
+    Boundary, Edit, EpochMark, Finality, Finalization, GenesisError, Hash, Height, PerProcess,
+    ProofError, PublicKey, Rules, Validator, ValidatorIndex,
 };
 
 /// Every node assembles its own finalization of a block, but one proves it as well as another. So
@@ -44,7 +44,7 @@ struct Committee {
     vote_keys: BiMap<ed25519::PublicKey, G2>,
     #[cfg(feature = "engine")]
     verifier: engine::VoteScheme,
-    proved: Mutex<VecDeque<(Hash, Finalization)>>,
+    proved: PerProcess<Mutex<VecDeque<(Hash, Finalization)>>>,
 }
 
 impl Committee {
@@ -75,7 +75,7 @@ impl Committee {
             validators,
             vote_namespace,
             vote_keys,
-            proved: Mutex::default(),
+            proved: PerProcess::default(),
         })
     }
 

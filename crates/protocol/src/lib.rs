@@ -24,6 +24,7 @@ pub mod limits;
 pub mod merkle;
 mod needs;
 mod order;
+mod per_process;
 mod rules;
 mod state;
 pub mod stream;
@@ -54,6 +55,8 @@ pub use keys::{PublicKey, SecretKey, Signature};
 pub use lane::{BatchHeader, ForkProof, LaneTip, SignedBatchHeader};
 pub use needs::{Claim, Debit, Needs};
 pub use order::{Order, OrderError};
+#[doc(hidden)]
+pub use per_process::PerProcess;
 pub use rules::{Fees, Rules};
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
 pub use terms::{Action, ActionKind, HoldId, Leg, Legs, Reference, SignedTap, Tap, Terms};

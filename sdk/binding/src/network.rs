@@ -22,7 +22,7 @@ pub struct Network(Arc<ChainSpec>);
 enum Operation {
     Id {},
     Epochs {},
-    /// It takes no lock, so a forked process may ask it of its parent's network.
+    /// A forked process may ask it of its parent's network.
     SavedEpochs {},
     AddEpochs {
         epochs: Value,

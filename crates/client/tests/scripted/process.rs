@@ -2,7 +2,10 @@
 
 use std::{
     io::{Read, Write},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use tokio::{
@@ -10,7 +13,7 @@ use tokio::{
     runtime::{Builder, Runtime},
 };
 use tollway_client::{Client, Outcome};
-use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Timestamp};
 
 use crate::{
     chain::Chain,
@@ -101,4 +104,36 @@ fn a_call_whose_runtime_is_dropped_still_gives_one_outcome_for_each_row() {
         matches!(outcomes[..], [Outcome::Unknown { .. }, Outcome::Unknown { .. }]),
         "{outcomes:?}"
     );
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_process_that_is_forked_while_another_thread_verifies_can_verify_too() {
+    let mut chain = Chain::new(1);
+    let signed = chain.payment(AccountId(1), Timestamp(0));
+    chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
+    let (certificate, spec) = (chain.certificate(chain.position(&signed).unwrap()), &*chain.spec);
+    certificate.verify(spec).unwrap();
+    let (block, is_over) = (chain.tip().hash(), AtomicBool::new(false));
+    let verifies_in_child = |_| {
+        // SAFETY: the child only verifies and exits, and `status` outlives the wait for it.
+        unsafe {
+            let (child, mut status) = (libc::fork(), 0);
+            if child == 0 {
+                libc::alarm(20);
+                libc::_exit(certificate.verify(spec).is_err().into());
+            }
+            libc::waitpid(child, &raw mut status, 0) == child && status == 0
+        }
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            while !is_over.load(Relaxed) {
+                std::hint::black_box(spec.newest_epoch().known_finalization(block));
+            }
+        });
+        let all_verify = (0..100).all(verifies_in_child);
+        is_over.store(true, Relaxed);
+        assert!(all_verify, "a child hung");
+    });
 }
