@@ -1,6 +1,7 @@
 //! Paying an order at most once. [`Order`] has the rule.
 
 mod attempts;
+mod grants;
 mod payer;
 
 use std::{sync::Arc, time::Duration};

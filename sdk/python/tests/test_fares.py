@@ -120,3 +120,22 @@ def test_a_kind_is_a_name_and_not_a_number() -> None:
     assert with_reference(Terms.of("pay", to=1), b"") == 1
     with pytest.raises(ValueError):
         with_reference(Terms('{"kind": 0, "to": 1}'), b"")
+
+
+async def test_or_cancel_waits_out_a_certified_grant_and_cancels_without_one(
+    folder: Folder,
+) -> None:
+    card, issuer, till, key = 4790, 4791, 4792, folder.test_key
+    async with folder.client() as client:
+
+        async def ends(name: str, sender: int, payee: Payee, amount: int) -> type:
+            order = name, ago(0), sender, payee, amount, key(sender)
+            return type(await client.pay(*order, or_cancel=key(till) if payee == till else True))
+
+        assert await ends("stranger", issuer, Terms.freeze(card), 0) == Cancelled
+        await paid(client, key(card), card, Terms.set_controller(card, issuer))
+        assert await ends("controller", issuer, Terms.freeze(card), 0) == Paid
+        assert await ends("frozen", card, till, 5) == Cancelled
+        await paid(client, key(issuer), issuer, Terms.unfreeze(card))
+        assert await ends("unfrozen", card, till, 5) == Paid
+        assert await ends("nobody", issuer, 1_000_000, 5) == Cancelled

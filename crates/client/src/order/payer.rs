@@ -9,22 +9,24 @@ use std::{
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Fuse, FusedFuture, OptionFuture},
+    stream::FuturesUnordered,
 };
 use tokio::{
-    sync::mpsc,
+    sync::{Semaphore, mpsc},
     time::{Instant, interval_at, sleep},
 };
 use tollway_protocol::{
-    ChainSpec, Order, SecretKey, SignedTransfer, Timestamp, Transfer, limits::ORDER_ATTEMPTS,
+    ChainSpec, Code, Order, SecretKey, SignedTransfer, Timestamp, Transfer, limits::ORDER_ATTEMPTS,
 };
 
 use super::{
     Canceller, OrderOutcome,
     attempts::{Attempts, Step},
+    grants::{self, Finding},
 };
 use crate::{
     Client, Intake, Outcomes, Policy, Tag, Update,
-    limits::REQUEST_ROWS_MAX,
+    limits::{BULK_READS_MAX, REQUEST_ROWS_MAX},
     off_thread,
     pipeline::{Report, Timeout},
     submitter::Kind,
@@ -44,7 +46,9 @@ struct Open {
     attempts: Attempts,
     key: Arc<SecretKey>,
     phase: Phase,
+    /// The caller has heard of a decline.
     is_declined: bool,
+    cancelling: Cancelling,
     /// The caller has its outcome.
     is_reported: bool,
 }
@@ -59,6 +63,16 @@ enum Phase {
     /// that the next call starts further on.
     Past,
     Done,
+}
+
+/// How near an order is to being cancelled for a decline.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cancelling {
+    No,
+    /// See [`grants::examine`].
+    Examining,
+    AtNextDecline,
+    Yes,
 }
 
 struct Unsigned {
@@ -95,6 +109,9 @@ struct Payer {
     block_time: Timestamp,
     dating: Vec<usize>,
     reading_time: Fuse<BoxFuture<'static, Timestamp>>,
+    /// Each gives its order's index.
+    examinations: FuturesUnordered<BoxFuture<'static, (usize, Finding)>>,
+    account_reads: Arc<Semaphore>,
     is_late: bool,
 }
 
@@ -112,6 +129,7 @@ pub async fn run(
         key,
         phase: Phase::Live,
         is_declined: false,
+        cancelling: Cancelling::No,
         is_reported: false,
     };
     let payer = Payer {
@@ -124,6 +142,8 @@ pub async fn run(
         block_time: Timestamp(0),
         dating: Vec::new(),
         reading_time: Fuse::terminated(),
+        examinations: FuturesUnordered::new(),
+        account_reads: Semaphore::new(BULK_READS_MAX).into(),
         is_late: false,
         client: client.clone(),
     };
@@ -154,6 +174,7 @@ impl Payer {
                     signed_for = epochs();
                     (0..self.orders.len()).for_each(|index| self.sign_another_version(index));
                 },
+                Some((index, finding)) = self.examinations.next() => self.on_finding(index, finding),
                 Some(report) = outcomes.next_report() => self.on_report(report),
             }
         }
@@ -161,19 +182,7 @@ impl Payer {
 
     fn on_report(&mut self, report: Report) {
         match report {
-            Report::Declined(tag, code) => {
-                let index = untag(tag).0;
-                let open = &mut self.orders[index];
-                if let Some(updates) = &self.updates
-                    && !open.is_reported
-                    && !std::mem::replace(&mut open.is_declined, true)
-                {
-                    _ = updates.send((index, Update::Declined(code)));
-                    if matches!(self.goal, Goal::PayOrCancel(_)) {
-                        self.sign_another_version(index);
-                    }
-                }
-            }
+            Report::Declined(tag, code) => self.on_decline(untag(tag).0, code),
             Report::Delivered(delivered, _capacity) => {
                 for delivered in delivered {
                     let (index, attempt) = untag(delivered.tag);
@@ -184,6 +193,42 @@ impl Payer {
                 }
             }
         }
+    }
+
+    fn on_decline(&mut self, index: usize, code: Code) {
+        let open = &mut self.orders[index];
+        let Some(updates) = self.updates.as_ref().filter(|_| !open.is_reported) else { return };
+        if !std::mem::replace(&mut open.is_declined, true) {
+            _ = updates.send((index, Update::Declined(code)));
+        }
+        if !matches!(self.goal, Goal::PayOrCancel(_)) {
+            return;
+        }
+        match open.cancelling {
+            Cancelling::No if grants::may_lift(code) => {
+                open.cancelling = Cancelling::Examining;
+                let transfer = open.attempts.order.attempts(self.client.spec()).next();
+                let transfer = transfer.expect("an order has attempts");
+                let finding = grants::examine(
+                    self.client.clone(),
+                    transfer,
+                    code,
+                    self.account_reads.clone(),
+                );
+                self.examinations.push(finding.map(move |finding| (index, finding)).boxed());
+            }
+            Cancelling::No | Cancelling::AtNextDecline => self.on_finding(index, Finding::Stands),
+            Cancelling::Examining | Cancelling::Yes => {}
+        }
+    }
+
+    /// A version is declined only once, so it takes another to try again.
+    fn on_finding(&mut self, index: usize, finding: Finding) {
+        self.orders[index].cancelling = match finding {
+            Finding::Stands => Cancelling::Yes,
+            Finding::TryAgain => Cancelling::AtNextDecline,
+        };
+        self.sign_another_version(index);
     }
 
     /// Live attempts end by themselves at this time, each with its last refusal.
@@ -249,10 +294,10 @@ impl Payer {
     }
 
     fn sign(&mut self, index: usize) {
-        let Open { attempts, key, phase, is_declined, .. } = &mut self.orders[index];
+        let Open { attempts, key, phase, cancelling, .. } = &mut self.orders[index];
         let canceller = match &self.goal {
             Goal::Cancel(canceller) => Some(canceller),
-            Goal::PayOrCancel(canceller) if *is_declined => Some(canceller),
+            Goal::PayOrCancel(canceller) if *cancelling == Cancelling::Yes => Some(canceller),
             _ => None,
         };
         for attempt in attempts.sign() {
