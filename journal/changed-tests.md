@@ -434,3 +434,26 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 4,784 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Accepted. The first bound is the old one, and the second is lower |
 | `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Accepted. These tests were never released, and a case that fails is kept as a known bug, with its row |
 | `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Accepted, as a changed rule that was never released. Cases on both sides remain |
+
+## Since 0.2.0
+
+Every change since ef43ed04 was read by someone who wrote none of them. Nothing was run for this check.
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `only_sound_shares_are_copied_and_only_those_that_the_node_has_replaced_are_spent` | Marks, and shares marked damaged or unfinished, are not copied. Six cases of what is spent | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` has the six cases and a seventh. The first half is gone | [A backup goes by a share's content](bug-backup-takes-damage.md), and not by its marks | **Accepted in part.** The second half is stricter, and a mark of damage can be false. But marks and drafts must still stay out of a backup, and no test checks that now |
+| `restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_replace_nothing` | Restored blocks and shares wait until the node stops, and replace no file | `…_and_lose_it_nothing`, on real blocks. A sound file stays, and a damaged one is mended and set aside. Shares have a test of their own, with no node running | A restore must mend a damaged file | **Accepted in part.** The old rule kept damage, and the new checks of content are stricter. But no test now checks that a restored share waits until the node stops |
+| `a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account` | Six live guesses, three of them declines, get `unknown_account` from `/v1/certificates` | All six are `pending`, with no certificate. Two more, with a paid id and a free one, get `unknown_account` on expiry | [Such a transfer may yet be paid](bug-live-transfer-called-unknown-account.md) | **Accepted in part.** The old answer was wrong, and right and wrong guesses still look alike. But the last answer to a decline is no longer checked. Declines should be among those that expire |
+| `a_small_file_on_a_bad_sector_is_done_without` | The file reads as empty, and is removed | It reads as empty, and stays | [A failed read is no proof of damage](bug-headers-deleted-after-failed-reads.md) | Accepted. The old test demanded the bug. Both callers remove the file when they have a new one to write |
+| `a_file_saved_another_way_has_the_same_orders` | A space before the id is ignored | The space is before the payee | [A trimmed id was paid twice](bug-batch-respells-an-id.md) | Accepted. The old test demanded the bug. `an_id_is_taken_as_written_or_refused` demands that the old id is refused |
+| `known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links` | Expected to fail | Must pass, without its prefix | [Fixed](bug-long-bound-after-slow-links.md) | Accepted. The plan, seed and bounds are the same. The seed no longer reaches the bug, so the guard is `strikes_do_not_multiply_a_long_round_trip` |
+| `known_bug_a_private_node_finds_a_payment_whose_key_was_replaced_twice_since` | Expected to fail | Must pass, without its prefix | [Fixed](bug-look-ups-after-key-changes.md) | Accepted. The body is the same |
+| `a_payee_can_change_no_byte_of_the_tap_that_it_collects_or_the_fare_that_it_declines` | Called `knows_signers` | Calls `remembers_key` for each signer | That function is gone | Accepted. The condition is the same |
+| `f_liars_hold_up_no_commit_and_no_payment_for_five_seconds`, in `.config/nextest.toml` | Reserved 12 cores | Reserves 6 | Most of its attacks end early | Accepted. It goes by a simulated clock, and its plans, seeds and bounds are the same. It starts as many threads as before, so tests beside it have less room |
+| The planted bugs `credits-counted` and `newest-first` | Patched the old lines | Patch the new ones | The code moved | Accepted. The faults, seeds and verdicts are the same |
+| `a_file_reads_the_same_however_it_was_saved`, `what_could_be_misread_is_refused_with_its_cause_and_line`, `rows_beyond_the_search_for_the_header_are_all_read` | In `csv_file.rs`. The first two had 12 and 17 cases | In `csv_file/tests.rs`, with 19 and 27 | [Files were misread](bug-csv-is-misread.md) | Accepted as stricter. Every old case remains |
+| `a_follower_says_that_it_has_a_gap_until_another_follower_fills_it`, `a_validator_whose_labels_and_journal_cannot_be_read_comes_back_by_itself` | Six reads get `not_ready`. The validator comes back | So does a seventh, with no expiry. Both files of the journal must also be kept | Each guards a fix | Accepted as stricter |
+| `a_throttled_senders_pauses_grow_to_a_bound`, `a_forgery_does_not_learn_that_its_sender_is_throttled`, `a_run_that_stalls_while_it_saves_its_claim_gets_none_once_its_twin_has_finished` | Charged an account. Made a claim of one file | Charge `Signers::alone` of it. Makes a claim with one copy | The types changed | Accepted. The checks are the same |
+| `no_client_is_made_unless_both_keys_are_given` | In `backup/store.rs` | In `backup/bucket.rs` | It moved with its code | Accepted. The body is the same |
+| The simulation's `Machine`, `unpack` in `released.rs`, and other code that tests share | A node's first height was 1. One function unpacked an archive | A test may set that height, and it is 1 otherwise. Two functions do. Some private items are open to other tests | New tests need them | Accepted. No old test runs differently |
+| `scripts/test` | Ended with the check of installing | Then runs `scripts/test-known-bugs` | Open bugs have scripts that must fail | Accepted as stricter |
