@@ -11,6 +11,7 @@ pub mod chain;
 pub mod clock;
 pub mod fair_queue;
 pub mod history;
+pub mod key_history;
 pub mod lanes;
 pub mod leaders;
 mod limit;

@@ -8,7 +8,7 @@ use std::{ops::Deref, sync::Arc};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
 use tollway_protocol::{
-    AccountId, ChainSpec, Hash, PublicKey, Signatory, SignedTap, SignedTransfer, Transfer,
+    AccountId, ChainSpec, Hash, PublicKey, Signatory, SignedTap, SignedTransfer,
 };
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
@@ -107,15 +107,22 @@ impl State {
         self.confirm(account, key).map(|()| Some(key))
     }
 
-    /// Whether the accounts that signed a transfer exist, and have or lately had any keys that it names.
-    /// Only then does [`Self::are_signed`] show that it comes from them.
-    pub fn knows_signers(&self, transfer: &Transfer) -> bool {
-        let is_known = |signatory: Signatory| {
-            let profile = signatory.key.and_then(|_| self.unconfirmed_profile(signatory.account));
-            self.has(signatory.account)
-                && self.key_status(signatory, profile.as_ref()) != KeyStatus::Unknown
-        };
-        is_known(transfer.signatory()) && transfer.cosignatory().is_none_or(is_known)
+    /// Whether the account exists, and has that key now. Anyone can sign with a key that they name, so
+    /// [`Self::are_signed`] alone does not show whom a transfer comes from.
+    pub fn is_present_key(&self, signatory: Signatory) -> bool {
+        self.status_of(signatory) == KeyStatus::Current
+    }
+
+    /// Whether the account exists, and that key is its first, its present one or the one before.
+    pub fn remembers_key(&self, signatory: Signatory) -> bool {
+        self.status_of(signatory) != KeyStatus::Unknown
+    }
+
+    fn status_of(&self, signatory: Signatory) -> KeyStatus {
+        if !self.has(signatory.account) {
+            return KeyStatus::Unknown;
+        }
+        self.key_status(signatory, self.unconfirmed_profile(signatory.account).as_ref())
     }
 
     #[inline]
@@ -278,9 +285,9 @@ mod tests {
         let fare = unsigned(card, Payee::Account(gate).with_reference(reference));
         let decline = fare.sign(&spec, &secret(card)).decline(&spec).unwrap();
         let passes = |it: Transfer| {
-            it.cosignatory().is_some()
+            it.cosignatory().is_some_and(|cosignatory| state.remembers_key(cosignatory))
                 && it.worst_case_debit(&Rules::default()).is_ok()
-                && state.knows_signers(&it)
+                && state.remembers_key(it.signatory())
                 && state.are_signed(&spec, [&it.sign(&spec, &secret(it.signer()))]).unwrap()
         };
         for genuine in [collection, Transfer { fee_limit: fare.fee_limit, ..decline }] {

@@ -98,3 +98,17 @@ pub const STORE_SEARCHED_BLOCKS_MAX: usize = 8;
 
 /// The headers between a block and the finalization that proves it.
 pub const STORE_DESCENDANTS_MAX: usize = 4096;
+
+/// The index of changes of key is saved after so many blocks or changes. A restart reads the rest again.
+pub const KEY_BLOCKS_UNSAVED_MAX: u64 = 512;
+pub const KEY_CHANGES_UNSAVED_MAX: usize = 1 << 14;
+
+/// The changes in one read of its files.
+pub const KEY_CHANGES_READ_TOGETHER: usize = 4096;
+
+/// It reads the blocks that it lacks for this long after a request needed them, and so many at once.
+pub const KEY_FILL_TIME: Duration = Duration::from_secs(60);
+pub const KEY_BLOCKS_READ_AT_ONCE: usize = 2;
+
+/// How often a request that waits for it looks again.
+pub const KEY_FILL_POLL: Duration = Duration::from_millis(200);

@@ -24,6 +24,7 @@ pub use self::start::{Setup, start};
 use crate::{
     Host, Watch,
     chain::ChainHandle,
+    disk::Disk,
     epochs::Epochs,
     executor::Executor,
     history::Reader,
@@ -44,6 +45,8 @@ pub struct Node {
     pub(crate) old_blocks: Arc<dyn OldBlocks>,
     pub(crate) retention: Retention,
     pub history: Arc<Reader>,
+    /// Where its gateway keeps an index of the changes of key.
+    pub(crate) key_changes: Arc<dyn Disk>,
     pub(crate) seat: Watch<Arc<Seat>>,
     handed_over_at: Watch<Option<SystemTime>>,
     pub live_ids: Arc<LiveIds>,

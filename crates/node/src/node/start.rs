@@ -24,6 +24,7 @@ use crate::{
     metrics::Metrics,
     misbehaviour::Recorder,
     p2p::{Link, Peers},
+    rpc::KEY_CHANGES_PARTITION,
     store::Store,
     sync::{
         Backfill, BlockSource, Committer, Conflicts, Finalizations, Proofs, Retention, Server,
@@ -147,6 +148,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         old_blocks: Arc::new(history.clone()),
         retention,
         history: history.clone(),
+        key_changes: disk::partition(context.child("key_changes"), KEY_CHANGES_PARTITION).into(),
         handed_over_at: Watch::default(),
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use tollway_ledger::{Hold, Profile, State};
 use tollway_protocol::{
     AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId, PublicKey,
-    SignedTransfer,
     api::{self, Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
 };
 
@@ -106,30 +105,6 @@ pub async fn has_key(node: &Node, account: AccountId, key: PublicKey) -> Result<
         return Ok(true);
     }
     Ok(key_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)? == key)
-}
-
-/// Fails unless the transfer comes from the accounts that it names. Only a fresh state can show that they
-/// are unknown.
-pub async fn require_signed(
-    node: &Node,
-    limiter: &ReadLimiter,
-    signed: SignedTransfer,
-) -> Result<(), Code> {
-    let check = async |tip: Arc<Tip>| {
-        let (spec, keys) = (node.spec.clone(), tip.executed.clone());
-        // The signature comes first, or a forgery would tell whose key it names.
-        let is_signed = limiter.compute(move || keys.are_signed(&spec, [&signed])).await;
-        match is_signed.map_err(|damage| node.report_damaged_key(damage)) {
-            Ok(true) if tip.executed.knows_signers(&signed.transfer) => Ok(()),
-            Ok(true) => Err(Code::UnknownAccount),
-            Ok(false) => Err(Code::BadSignature),
-            Err(()) => Err(Code::NotReady),
-        }
-    };
-    match check(tips::current(node)?).await {
-        Err(Code::UnknownAccount) => check(tips::executed(node).await?).await,
-        verdict => verdict,
-    }
 }
 
 /// Signs the account's balance in each of the tip's states that has it.

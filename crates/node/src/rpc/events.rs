@@ -37,6 +37,7 @@ pub struct Events {
     pub queue_wait: Option<Duration>,
     /// In a submission: how many rows were accepted that were not pending already.
     pub new_transfers: usize,
+    pub(super) privacy: Privacy,
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// Rows that were found in the ledger. Their certificates are made only once `ready` is empty.
@@ -72,6 +73,7 @@ impl Events {
             was_validator: lookup.node.validator().is_some(),
             queue_wait: None,
             new_transfers: 0,
+            privacy: Privacy::Public,
             lookup,
             ready: VecDeque::new(),
             located: VecDeque::new(),
@@ -94,7 +96,8 @@ impl Events {
     ) -> Result<Self, Rejection> {
         let Lookup { node, rejections, .. } = &**lookup;
         let no_notices = mpsc::unbounded().1;
-        let mut events = Self { is_look_up: true, ..Self::new(lookup.clone(), no_notices, wait) };
+        let mut events =
+            Self { is_look_up: true, privacy, ..Self::new(lookup.clone(), no_notices, wait) };
         events.watched = (0..).zip(transfers).collect();
         events.unchecked_from = (privacy == Privacy::Private).then_some(0);
         events.look().await;
@@ -119,6 +122,15 @@ impl Events {
         Ok(events)
     }
 
+    /// For a submission of these transfers, before its first event is read.
+    pub(super) async fn make_private(&mut self, transfers: &[SignedTransfer]) {
+        self.privacy = Privacy::Private;
+        if let Some(Event::Refused(refusals)) = self.ready.front_mut() {
+            let Lookup { signers, rejections, .. } = &*self.lookup;
+            signers.withhold(refusals, transfers, rejections.hint_ms()).await;
+        }
+    }
+
     pub(super) fn announce(&mut self, first: Event) {
         self.ready.push_front(first);
     }
@@ -139,7 +151,7 @@ impl Events {
                 return Some(event);
             }
             if let Some(located) = self.located.front() {
-                let outcome = self.lookup.certify(located).await;
+                let outcome = self.lookup.certify(located, self.privacy).await;
                 self.located.pop_front();
                 self.record(outcome);
                 continue;
@@ -195,7 +207,7 @@ impl Events {
                 self.announce(Event::Refused(forged));
             }
         }
-        let (height, outcome) = self.lookup.locate(&self.watched).await;
+        let (height, outcome) = self.lookup.locate(&self.watched, self.privacy).await;
         (self.watched, self.looked) = (Vec::new(), height);
         self.record(outcome);
     }

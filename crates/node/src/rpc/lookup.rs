@@ -3,10 +3,10 @@
 //! It takes two steps, so that a request holds few certificates that its client has not read.
 //! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use prometheus_client::metrics::counter::Counter;
-use tollway_core::mempool::check_each;
+use tollway_core::{access::Privacy, key_history::Standing, mempool::check_each};
 use tollway_ledger::{Ordered, State};
 use tollway_protocol::{
     Absence, ChainSpec, Code, Height, Inclusion, Position, SignedTransfer, Transfer,
@@ -16,9 +16,9 @@ use tollway_protocol::{
 use super::{
     History, ReadLimiter, Rejections,
     history::{Excerpt, Finding},
-    tips,
+    signers::{Keys, Signers, Verdict, sender_of},
 };
-use crate::{Node, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
+use crate::{Node, Tip, limits::CERTIFIED_AT_ONCE_MAX, store::Search};
 
 /// A transfer, and its row in the request.
 pub type Asked = (Row, SignedTransfer);
@@ -26,6 +26,7 @@ pub type Asked = (Row, SignedTransfer);
 pub struct Lookup {
     pub node: Arc<Node>,
     pub rejections: Rejections,
+    pub signers: Signers,
     history: Arc<History>,
     limiter: ReadLimiter,
     certificates: Counter,
@@ -73,6 +74,8 @@ struct Findings {
     refused: Vec<Refusal>,
     certified: Vec<Event>,
     duplicates: Vec<Duplicate>,
+    /// Expired, and not searched for, since their keys seem not to speak for them.
+    unsearched: Vec<Asked>,
     absent: Vec<Asked>,
     unordered: Vec<Asked>,
     unreadable: Vec<Asked>,
@@ -86,27 +89,14 @@ impl Lookup {
         let help = "Certificates made for transfers that were looked up";
         let certificates =
             node.host.metric("gateway_looked_up_certificates", help, Counter::default());
-        Self { node, rejections, history, limiter, certificates, expired }
+        let signers = Signers::start(history.clone());
+        Self { node, rejections, signers, history, limiter, certificates, expired }
     }
 
     /// The refusals of those `rows` that are forged, and whose senders are numbered `first` or higher.
     /// Also returns how many accounts exist: the rows of later senders could not be checked.
     pub async fn forgeries(&self, rows: &[Asked], first: u32) -> Option<(Vec<Refusal>, u32)> {
-        let found = self.forgeries_by(self.node.tip.get()?.executed.clone(), rows, first).await?;
-        if found.0.iter().all(|refusal| refusal.code != Code::UnknownAccount) {
-            return Some(found);
-        }
-        // A node that is behind does not know the keys and accounts that have come since.
-        let fresh = tips::executed(&self.node).await.ok()?.executed.clone();
-        self.forgeries_by(fresh, rows, first).await
-    }
-
-    async fn forgeries_by(
-        &self,
-        keys: State,
-        rows: &[Asked],
-        first: u32,
-    ) -> Option<(Vec<Refusal>, u32)> {
+        let keys = self.node.tip.get()?.executed.clone();
         let senders = first..keys.accounts();
         let mut rows = rows.to_vec();
         rows.retain(|(_, signed)| senders.contains(&signed.transfer.from.0));
@@ -114,24 +104,68 @@ impl Lookup {
         if !rows.is_empty() {
             let verdicts = self.check_signatures(keys.clone(), &rows).await?;
             for (asked, is_signed) in rows.into_iter().zip(verdicts) {
-                // The signature comes first, or a forgery would tell whose key it names.
                 if !is_signed {
                     findings.refuse(asked, Code::BadSignature);
-                } else if !has_sender(&keys, &asked) {
-                    // A stranger can sign with a key of its own, and name that.
-                    findings.refuse(asked, Code::UnknownAccount);
                 }
             }
         }
         Some((findings.refused, senders.end))
     }
 
+    /// Fails unless the transfer is signed, by a key that may ask where exactly these bytes are.
+    pub async fn require_signed(
+        &self,
+        signed: SignedTransfer,
+        privacy: Privacy,
+    ) -> Result<(), Code> {
+        let sender = sender_of(&signed.transfer);
+        let keys = self.signers.keys(|state| sender.account.0 >= state.accounts()).await?;
+        // The signature comes first, or a forgery would tell whose key it names.
+        let is_signed = self.check_signatures(keys.state, &[(0, signed)]).await;
+        if !is_signed.ok_or(Code::NotReady)?[0] {
+            return Err(Code::BadSignature);
+        }
+        let keys = self.signers.keys(|state| !state.is_present_key(sender)).await?;
+        match self.signers.so_far(&keys.state, &[signed.transfer], privacy).await[0] {
+            Ok(standing) if !standing.speaks() && !keys.is_fresh => Err(Code::NotReady),
+            Ok(standing) => require_speaker(standing).map(drop),
+            // As in `screen`.
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// The rows that may be searched for. For any other key, even the time that the search took would tell
+    /// whether a guessed id was paid. One that cannot be judged yet may get its own certificate, and no more.
+    async fn screen(&self, tip: &Tip, rows: &[Asked], findings: &mut Findings) -> Vec<Asked> {
+        let transfers = Vec::from_iter(rows.iter().map(|(_, signed)| signed.transfer));
+        let verdicts = self.signers.so_far(&tip.executed, &transfers, Privacy::Private).await;
+        let mut admitted = Vec::new();
+        for (&asked @ (_, signed), verdict) in rows.iter().zip(verdicts) {
+            if verdict.ok().is_none_or(Standing::speaks) {
+                admitted.push(asked);
+            } else if signed.transfer.expires_at < tip.ordered.time {
+                findings.unsearched.push(asked);
+            } else {
+                findings.unordered.push(asked);
+            }
+        }
+        admitted
+    }
+
     /// Also returns the height of the tip that it goes by, if there is one.
-    pub async fn locate(&self, rows: &[Asked]) -> (Option<Height>, Outcome) {
-        let Some(tip) = self.node.tip.get() else {
-            return (None, self.locate_on_disk(rows).await);
-        };
+    pub async fn locate(&self, rows: &[Asked], privacy: Privacy) -> (Option<Height>, Outcome) {
         let mut findings = Findings::default();
+        let Some(tip) = self.node.tip.get() else {
+            match privacy {
+                Privacy::Public => self.locate_on_disk(rows, &mut findings).await,
+                Privacy::Private => findings.unreadable.extend(rows),
+            }
+            return (None, self.conclude(findings, privacy).await);
+        };
+        let rows = match privacy {
+            Privacy::Public => rows,
+            Privacy::Private => &self.screen(&tip, rows, &mut findings).await,
+        };
         let mut expired = Vec::new();
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
             // The live ids may be one block ahead of the tip. What that block adds is left for the
@@ -151,7 +185,7 @@ impl Lookup {
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        (Some(tip.ordered.height), self.conclude(findings).await)
+        (Some(tip.ordered.height), self.conclude(findings, privacy).await)
     }
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
@@ -162,32 +196,30 @@ impl Lookup {
     }
 
     /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
-    async fn locate_on_disk(&self, rows: &[Asked]) -> Outcome {
+    async fn locate_on_disk(&self, rows: &[Asked], findings: &mut Findings) {
         let transfers: Vec<_> = rows.iter().map(|(_, signed)| signed.transfer).collect();
-        let mut findings = Findings::default();
         for (&asked, found) in rows.iter().zip(self.node.old_blocks.find(&transfers).await) {
             match found {
                 Search::Found(position) => findings.locate(position, asked),
                 Search::Absent | Search::Pruned => findings.unreadable.push(asked),
             }
         }
-        self.conclude(findings).await
     }
 
     /// Reads the block, and decides each row by the transfer that has its sender and id there.
-    pub async fn certify(&self, Located { height, candidates }: &Located) -> Outcome {
+    pub async fn certify(
+        &self,
+        Located { height, candidates }: &Located,
+        privacy: Privacy,
+    ) -> Outcome {
         let findings = self.compare(*height, candidates).await;
         self.certificates.inc_by(findings.certified.len() as u64);
-        self.conclude(findings).await
+        self.conclude(findings, privacy).await
     }
 
-    async fn conclude(&self, mut findings: Findings) -> Outcome {
-        if !findings.absent.is_empty() {
-            self.refuse_unsigned(&mut findings).await;
-        }
-        if !findings.duplicates.is_empty() {
-            self.name_holders(&mut findings).await;
-        }
+    async fn conclude(&self, mut findings: Findings, privacy: Privacy) -> Outcome {
+        self.confirm_absent(&mut findings, privacy).await;
+        self.name_holders(&mut findings, privacy).await;
         if self.node.is_halted() {
             // They may be in the conflicting chain, which the operators may choose to keep.
             findings.unordered.append(&mut findings.absent);
@@ -255,50 +287,76 @@ impl Lookup {
     /// Bytes that their sender never signed for this network may be a payment that another has made, or
     /// a miscopy of one. They are in no block, but saying so would invite another payment. The same
     /// goes for those of an unknown sender, whose signature nothing can check.
-    async fn refuse_unsigned(&self, findings: &mut Findings) {
-        let absent = std::mem::take(&mut findings.absent);
-        let Ok(keys) = self.keys_of(&absent).await else {
-            return findings.unreadable.extend(absent);
+    async fn confirm_absent(&self, findings: &mut Findings, privacy: Privacy) {
+        let searched = findings.absent.len();
+        let rows = [take(&mut findings.absent), take(&mut findings.unsearched)].concat();
+        if rows.is_empty() {
+            return;
+        }
+        let signs = self.node.validator().is_some();
+        let keys = self.signers.keys(|state| signs || !have_present_keys(state, &rows)).await;
+        let Some(keys) = keys.ok().filter(|keys| keys.is_fresh || !signs) else {
+            return findings.unreadable.extend(rows);
         };
-        let (absent, unknown): (Vec<_>, Vec<_>) =
-            absent.into_iter().partition(|asked| has_sender(&keys, asked));
-        unknown.into_iter().for_each(|asked| findings.refuse(asked, Code::UnknownAccount));
-        let Some(verdicts) = self.check_signatures(keys, &absent).await else {
-            return findings.unreadable.extend(absent);
-        };
-        for (asked, is_signed) in absent.into_iter().zip(verdicts) {
-            match is_signed {
-                true => findings.absent.push(asked),
-                false => findings.refuse(asked, Code::BadSignature),
+        for (number, verdict) in self.judge(&keys, &rows, privacy).await.into_iter().enumerate() {
+            match verdict {
+                Ok(_) if number < searched => findings.absent.push(rows[number]),
+                Ok(_) => findings.unreadable.push(rows[number]),
+                Err(code) => findings.refuse(rows[number], code),
             }
         }
     }
 
     /// A holder is shown only for bytes that the sender signed. Otherwise anyone who guessed an id
     /// could read that payment.
-    async fn name_holders(&self, findings: &mut Findings) {
-        let duplicates = std::mem::take(&mut findings.duplicates);
+    async fn name_holders(&self, findings: &mut Findings, privacy: Privacy) {
+        let duplicates = take(&mut findings.duplicates);
         let rows = Vec::from_iter(duplicates.iter().map(|duplicate| duplicate.asked));
-        let verdicts = match self.keys_of(&rows).await {
-            Ok(keys) if rows.iter().all(|asked| has_sender(&keys, asked)) => {
-                self.check_signatures(keys, &rows).await
-            }
-            _ => None,
+        if rows.is_empty() {
+            return;
+        }
+        let Ok(keys) = self.signers.keys(|state| !have_present_keys(state, &rows)).await else {
+            return findings.unreadable.extend(rows);
         };
-        let Some(verdicts) = verdicts else { return findings.unreadable.extend(rows) };
-        for (Duplicate { asked, holder, inclusion }, is_signed) in
+        let verdicts = self.judge(&keys, &rows, privacy).await;
+        let time = self.node.tip.get().map(|tip| tip.ordered.time);
+        for (Duplicate { asked, holder, inclusion }, verdict) in
             duplicates.into_iter().zip(verdicts)
         {
-            let (row, signed) = asked;
-            if is_signed {
-                let (holder, inclusion) = (holder.into(), inclusion.into());
-                findings.certified.push(Event::Duplicate { row, holder, inclusion });
-            } else if holder.transfer == signed.transfer {
-                findings.refuse(asked, Code::Duplicate);
-            } else {
-                findings.refuse(asked, Code::BadSignature);
+            let ((row, SignedTransfer { transfer, .. }), height) =
+                (asked, inclusion.finality.header.height);
+            match verdict {
+                Ok(standing) if standing.sees(&transfer, &holder.transfer, height) => {
+                    let (holder, inclusion) = (holder.into(), inclusion.into());
+                    findings.certified.push(Event::Duplicate { row, holder, inclusion });
+                }
+                Ok(_) => findings.refuse(asked, Code::Duplicate),
+                Err(Code::BadSignature) if holder.transfer == transfer => {
+                    findings.refuse(asked, Code::Duplicate);
+                }
+                Err(Code::BadSignature) => findings.refuse(asked, Code::BadSignature),
+                // It hears what it would if the id were free.
+                Err(_) if time.is_some_and(|time| time <= transfer.expires_at) => {
+                    findings.unordered.push(asked);
+                }
+                Err(code) => findings.refuse(asked, code),
             }
         }
+    }
+
+    /// The standing of each row's key, or the row's refusal unless it is signed by one that speaks for it.
+    async fn judge(&self, keys: &Keys, rows: &[Asked], privacy: Privacy) -> Vec<Verdict> {
+        let Some(are_signed) = self.check_signatures(keys.state.clone(), rows).await else {
+            return vec![Err(Code::NotReady); rows.len()];
+        };
+        let genuine = rows.iter().zip(&are_signed).filter(|(_, is_signed)| **is_signed);
+        let transfers = Vec::from_iter(genuine.map(|((_, signed), _)| signed.transfer));
+        let mut verdicts = self.signers.judge(keys, &transfers, privacy).await.into_iter();
+        let verdict = |is_signed| match is_signed {
+            true => verdicts.next().expect("each has a verdict").and_then(require_speaker),
+            false => Err(Code::BadSignature),
+        };
+        are_signed.into_iter().map(verdict).collect()
     }
 
     /// Whether each row's sender signed it. `None` if one of their keys is damaged.
@@ -308,18 +366,6 @@ impl Lookup {
         let check = move || check_each(&spec, &keys, transfers.iter());
         let verdicts = self.limiter.compute(check).await;
         verdicts.map_err(|damage| self.node.report_damaged_key(damage)).ok()
-    }
-
-    /// The state whose keys `rows` are checked against. A node that is behind does not know the accounts
-    /// that have opened since, and would check nothing of theirs. So it takes a fresh state to call a
-    /// sender unknown, and a validator signs no absence without one.
-    async fn keys_of(&self, rows: &[Asked]) -> Result<State, Code> {
-        let mut tip = tips::current(&self.node)?;
-        let is_known = |asked| has_sender(&tip.executed, asked);
-        if self.node.validator().is_some() || !rows.iter().all(is_known) {
-            tip = tips::executed(&self.node).await?;
-        }
-        Ok(tip.executed.clone())
     }
 
     /// It signs only if it was a validator when the request began. A follower makes no check that it is
@@ -334,8 +380,16 @@ impl Lookup {
     }
 }
 
-fn has_sender(state: &State, (_, signed): &Asked) -> bool {
-    state.knows_signers(&signed.transfer)
+fn have_present_keys(state: &State, rows: &[Asked]) -> bool {
+    rows.iter().all(|(_, signed)| state.is_present_key(sender_of(&signed.transfer)))
+}
+
+fn require_speaker(standing: Standing) -> Verdict {
+    match standing {
+        Standing::Full | Standing::Until(_) => Ok(standing),
+        Standing::Lapsed => Err(Code::WrongKey),
+        Standing::Stranger => Err(Code::UnknownAccount),
+    }
 }
 
 impl Findings {
@@ -382,7 +436,10 @@ impl Findings {
         self.candidates.entry(height).or_default().push(Candidate { index, asked });
     }
 
-    fn refuse(&mut self, (row, _): Asked, code: Code) {
-        self.refused.push(Refusal { row, code, retry_after_ms: 0 });
+    fn refuse(&mut self, asked @ (row, _): Asked, code: Code) {
+        match code {
+            Code::NotReady => self.unreadable.push(asked),
+            _ => self.refused.push(Refusal { row, code, retry_after_ms: 0 }),
+        }
     }
 }

@@ -18,6 +18,7 @@ mod quota;
 mod read_limiter;
 mod receipts;
 mod rejection;
+mod signers;
 pub(crate) mod statements;
 mod tips;
 
@@ -31,7 +32,10 @@ use tollway_protocol::{
     Transfer, TransferId, api,
 };
 
-pub use self::{events::Events, quota::Holder, rejection::Rejection};
+pub use self::{
+    events::Events, quota::Holder, rejection::Rejection,
+    signers::PARTITION as KEY_CHANGES_PARTITION,
+};
 use self::{
     history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
     read_limiter::ReadLimiter, rejection::Rejections,
@@ -87,7 +91,11 @@ impl Gateway {
         wait: Duration,
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        self.intake.submit(&holder.into(), self.privacy, &transfers, wait).await
+        let mut events = self.intake.submit(&holder.into(), self.privacy, &transfers, wait).await?;
+        if self.privacy == Privacy::Private {
+            events.make_private(&transfers).await;
+        }
+        Ok(events)
     }
 
     /// Tells what became of `transfers`, and what becomes of them for as long as `wait`.
@@ -130,7 +138,7 @@ impl Gateway {
         signed: SignedTransfer,
     ) -> Result<api::TransferReport, Rejection> {
         // First, or the time that the search takes would tell whether a guessed id is in use.
-        self.hinted(accounts::require_signed(&self.node, &self.limiter, signed).await)?;
+        self.hinted(self.lookup.require_signed(signed, self.privacy).await)?;
         let Transfer { from, id, expires_at, .. } = signed.transfer;
         let report = self.transfer(from, id, Some(expires_at)).await?;
         if report.transfer == Some(signed.into()) {

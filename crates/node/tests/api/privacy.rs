@@ -14,7 +14,7 @@ use tollway_node::{
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, Version,
     access::{Credential, Grant, SHOWN_TRANSFER_HEADER, Token},
-    api::{Answer, AttestedAccount, Block, Stage, Status, TransferReport},
+    api::{Answer, AttestedAccount, Block, Outcome, Stage, Status, TransferReport},
     encode,
 };
 
@@ -291,12 +291,23 @@ fn a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account() {
         let declines =
             guesses.map(|it| it.decline(&served.spec).unwrap().sign(&served.spec, &payee));
         let guesses = [guesses, declines].concat();
-        for (path, code) in [("transfers", Code::WrongKey), ("certificates", Code::UnknownAccount)]
-        {
-            let answer = served.ask(&format!("/v1/{path}?wait_ms=0"), &guesses).await;
-            assert!(answer.results.iter().all(|it| refusal(it) == Some(code)), "{answer:?}");
-            assert_eq!(answer.certificates, []);
-        }
+        let answer = served.ask("/v1/transfers?wait_ms=0", &guesses).await;
+        assert!(answer.results.iter().all(|it| refusal(it) == Some(Code::WrongKey)), "{answer:?}");
+        assert_eq!(answer.certificates, []);
+        // The key may yet become the account's.
+        let answer = served.ask("/v1/certificates?wait_ms=0", &guesses).await;
+        assert!(answer.results.iter().all(|it| *it == Outcome::Pending), "{answer:?}");
+        assert_eq!(answer.certificates, []);
+        let brief = Transfer { expires_at: from_now(5000), ..unsigned(1, 2, 10) };
+        served.pay(served.sign(brief)).await;
+        let expiring = [brief.id, unsigned(1, 2, 1).id].map(|id| {
+            Transfer { id, to: brief.to.with_key(stranger.public()), ..brief }
+                .sign(&served.spec, &stranger)
+        });
+        let answer = served.look_up(&expiring).await;
+        let is_unknown = |result| refusal(result) == Some(Code::UnknownAccount);
+        assert!(answer.results.iter().all(is_unknown), "{answer:?}");
+        assert_eq!(answer.certificates, []);
         for guess in guesses {
             assert_eq!(problem(node.showing(&guess)).await.code, Code::UnknownAccount);
         }

@@ -9,15 +9,16 @@ use axum::{
 };
 use futures::{StreamExt, stream::unfold};
 use serde::Serialize;
+use tollway_ledger::Ordered;
 use tollway_protocol::{
-    Certificate, Code, Position, SignedTransfer,
+    Certificate, Code, Position, SignedTransfer, Transfer,
     api::{Absence, Hex, Outcome, Problem},
     stream::{self, Event, Refusal},
 };
 
 use crate::{
     Node,
-    rpc::{Events, quota::Permit},
+    rpc::{Events, Privacy, quota::Permit, signers::sender_of},
 };
 
 /// `permits` are held until the last piece has been made.
@@ -38,7 +39,14 @@ pub fn json(
     permits: [Permit; 2],
 ) -> Response {
     let results = vec![Outcome::Pending; transfers.len()];
-    let answer = JsonAnswer { node, transfers, results, absences: Vec::new(), certificates: 0 };
+    let answer = JsonAnswer {
+        node,
+        privacy: events.privacy,
+        transfers,
+        results,
+        absences: Vec::new(),
+        certificates: 0,
+    };
     let pieces = unfold(Some((answer, events, permits)), async |unfinished| {
         let (mut answer, mut events, permits) = unfinished?;
         while let Some(event) = events.next().await {
@@ -55,6 +63,7 @@ pub fn json(
 
 struct JsonAnswer {
     node: Arc<Node>,
+    privacy: Privacy,
     /// The request's, which the certificates repeat.
     transfers: Vec<SignedTransfer>,
     results: Vec<Outcome>,
@@ -70,9 +79,8 @@ impl JsonAnswer {
             Event::Refused(refusals) => {
                 for Refusal { row, code, retry_after_ms } in refusals {
                     let transfer = &self.transfers[row as usize].transfer;
-                    let same_id = || self.node.live_ids.find(transfer.from, transfer.id);
-                    let position =
-                        (code == Code::Duplicate).then(same_id).flatten().map(|o| o.position);
+                    let holder = || self.position_of_holder(transfer);
+                    let position = (code == Code::Duplicate).then(holder).flatten();
                     let problem = Problem::new(code, retry_after_ms);
                     self.results[row as usize] =
                         Outcome::Refused { problem, position, certificate: None };
@@ -113,6 +121,20 @@ impl JsonAnswer {
                 None
             }
         }
+    }
+
+    /// Where the transfer, or else the holder of its id, is. A replaced key is not told that of a later key's.
+    fn position_of_holder(&self, transfer: &Transfer) -> Option<Position> {
+        let Node { live_ids, tip, spec, .. } = &*self.node;
+        let Transfer { from, id, expires_at, .. } = *transfer;
+        let is_near = |latest: &Ordered| {
+            latest.expires_at.0.abs_diff(expires_at.0) <= spec.longest_lifetime().as_millis() as u64
+        };
+        let exact = live_ids.find_expiring(from, id, expires_at);
+        let holder = exact.or_else(|| live_ids.find(from, id).filter(is_near))?;
+        let may_know = self.privacy == Privacy::Public
+            || tip.get()?.executed.is_present_key(sender_of(transfer));
+        may_know.then_some(holder.position)
     }
 
     /// The next item of the answer's list of certificates.

@@ -14,6 +14,7 @@ mod nullifying;
 mod old_disk;
 mod one_fault;
 mod power_cut;
+mod replaced_keys;
 mod restarts;
 mod scene;
 mod sealed_votes;

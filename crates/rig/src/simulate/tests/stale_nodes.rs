@@ -45,14 +45,14 @@ fn a_node_that_is_behind_calls_no_miscopy_of_a_new_accounts_payment_expired() {
 
 impl Scene {
     /// Account 5 signs with `old`, or else its first key. Returns once the new key counts.
-    async fn replace_key(&self, node: usize, old: Option<&SecretKey>, new: &SecretKey) {
+    pub(super) async fn replace_key(&self, node: usize, old: Option<&SecretKey>, new: &SecretKey) {
         let action = Action::ReplaceKey { account: AccountId(5), owner: new.public() };
         self.pay_with(node, old, action.into(), 0).await;
         let replaced_by = self.height(node);
         assert!(self.within(PATIENCE, || self.height(node) > replaced_by + 4).await);
     }
 
-    async fn pay_with(
+    pub(super) async fn pay_with(
         &self,
         node: usize,
         key: Option<&SecretKey>,
@@ -66,7 +66,7 @@ impl Scene {
         signed
     }
 
-    async fn look_up_privately(&self, node: usize, signed: SignedTransfer) -> Said {
+    pub(super) async fn look_up_privately(&self, node: usize, signed: SignedTransfer) -> Said {
         let gateway = self.gateway(node);
         Said::last_of(gateway.look_up_with(Privacy::Private, vec![signed], Duration::ZERO).await)
             .await
@@ -88,8 +88,7 @@ fn a_private_node_that_is_behind_does_not_call_the_sender_with_a_new_key_unknown
 
 /// `journal/bug-look-ups-after-key-changes.md`.
 #[test]
-#[should_panic(expected = "whoever has a paid transfer gets its certificate")]
-fn known_bug_a_private_node_finds_a_payment_whose_key_was_replaced_twice_since() {
+fn a_private_node_finds_a_payment_whose_key_was_replaced_twice_since() {
     Scene::play(calm_network(0, Rules::default()), async |scene| {
         let [second, third, fourth] = [2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
         assert!(scene.pays_within(PATIENCE, 0).await);
