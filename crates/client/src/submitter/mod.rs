@@ -535,7 +535,9 @@ impl<T: Ticket> Submitter<T> {
             let is_local = matches!(code, Code::SenderThrottled | Code::IdPending);
             let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
             // Until the expiry an unknown sender may be about to open, and a look-up does not say so.
-            if code == Code::BadSignature || (kind, code) == (Kind::LookUp, Code::UnknownAccount) {
+            if code == Code::BadSignature
+                || matches!((kind, code), (Kind::LookUp, Code::UnknownAccount | Code::WrongKey))
+            {
                 self.on_denial(now, id, key, Denial::Foreign(code));
             } else if !transfer.leave(id) {
                 if refers && purpose == Purpose::Extra {

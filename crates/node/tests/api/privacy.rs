@@ -12,7 +12,8 @@ use tollway_node::{
     rpc::{Holder, Privacy, Source, http::Server},
 };
 use tollway_protocol::{
-    AccountId, Amount, Code, Payee, Rules, SecretKey, SignedTransfer, Timestamp, Transfer, Version,
+    AccountId, Action, Amount, Code, Payee, Reference, Rules, SecretKey, SignedTransfer, Tap,
+    Timestamp, Transfer, Version,
     access::{Credential, Grant, SHOWN_TRANSFER_HEADER, Token},
     api::{Answer, AttestedAccount, Block, Outcome, Stage, Status, TransferReport},
     encode,
@@ -412,5 +413,42 @@ fn a_stranger_who_knows_the_opening_balances_finds_no_payment_from_the_root() {
         let mut guesses =
             pairs.flat_map(|(from, to)| (1..20).map(move |amount| (from, to, amount)));
         assert_eq!(guesses.find(fits), None, "the public root gave the payment away");
+    });
+}
+
+#[test]
+fn a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are() {
+    serve_private(async |node| {
+        let (served, card) = (&node.served, AccountId(1));
+        let (old, new) = (SEED.account_key(card), SecretKey::generate());
+        let to = Action::ReplaceKey { account: card, owner: new.public() }.into();
+        let replacement = served.sign(Transfer { to, ..unsigned(1, 2, 0) });
+        served.pay(replacement).await;
+        let tap = |secret: &SecretKey, key, counter| {
+            let (to, amount, valid_until) = (AccountId(2), Amount(1), from_now(600_000));
+            let reference = Reference::new("trip").unwrap();
+            let tap = Tap { card, to, amount, counter, valid_until, key, reference };
+            served.sign(Transfer {
+                to: tap.sign(&served.spec, secret).present(),
+                ..unsigned(2, 1, 1)
+            })
+        };
+        let guess = unsigned(1, 2, 5);
+        let paid =
+            Transfer { to: guess.to.with_key(new.public()), ..guess }.sign(&served.spec, &new);
+        for signed in [paid, tap(&new, Some(new.public()), 1)] {
+            let is_ordered = async || {
+                let answer = served.submit(&[signed]).await;
+                matches!(answer.results[0], Outcome::Ordered { .. }).then_some(())
+            };
+            eventually(is_ordered).await;
+        }
+
+        let probes = [tap(&old, None, 1), tap(&old, None, 2), served.sign(guess), replacement];
+        let results = served.submit(&probes).await.results;
+        assert_eq!([&results[0], &results[1]].map(refusal), [Some(Code::WrongKey); 2]);
+        assert!(matches!(results[2], Outcome::Refused { position: None, .. }), "{results:?}");
+        assert_eq!(refusal(&results[3]), Some(Code::Duplicate), "those very bytes are ordered");
+        assert_eq!(served.look_up(&[served.sign(guess)]).await.certificates, []);
     });
 }

@@ -51,8 +51,7 @@ impl Signers {
         let node = &*self.node;
         let is_fresh =
             wants_fresh(&tips::current(node)?.executed) && tips::executed(node).await.is_ok();
-        let base = node.store.next_height().minus(1 + node.spec.k());
-        let tip = tips::wait_for(node, |tip| tip.executed.height() >= base).await?;
+        let tip = tips::caught_up_with_itself(node).await?;
         Ok(Keys { state: tip.executed.clone(), is_fresh })
     }
 
