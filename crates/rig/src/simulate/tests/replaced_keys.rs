@@ -125,19 +125,20 @@ fn a_private_node_shows_a_replaced_key_nothing_that_a_later_key_paid() {
         assert!(scene.pays_within(PATIENCE, 0).await);
         scene.replace_key(0, None, old).await;
         let own = scene.pay_with(0, Some(old), PAYEE, 1).await;
+        let in_flight = scene.unsent_by(old);
         scene.replace_key(0, Some(old), new).await;
         let soon = scene.pay_with(0, Some(new), PAYEE, 1).await;
-        let in_flight = scene.unsent_by(old);
+        let rival = scene.signed_with(old, Transfer { id: soon.transfer.id, ..in_flight.transfer });
         let cancel = scene.signed_with(new, in_flight.transfer.cancel(&world.spec));
         assert_eq!(scene.submit(0, cancel).await, Said::Certified);
 
         assert_eq!(scene.holder_shown(Privacy::Private, guess_at(own)).await, Some(own));
         assert_eq!(scene.holder_shown(Privacy::Private, in_flight).await, Some(cancel));
-        assert_eq!(scene.holder_shown(Privacy::Private, guess_at(soon)).await, None);
-        assert_eq!(scene.holder_shown(Privacy::Public, guess_at(soon)).await, Some(soon));
+        assert_eq!(scene.holder_shown(Privacy::Private, rival).await, None);
+        assert_eq!(scene.holder_shown(Privacy::Public, rival).await, Some(soon));
 
         world.sleep(rules.lifetime_max()).await;
-        let said = scene.final_word(0, Privacy::Private, guess_at(soon)).await;
+        let said = scene.final_word(0, Privacy::Private, rival).await;
         assert_eq!(said, Said::Refused(Code::Duplicate), "an absence would have it paid twice");
         let late = scene.pay_with(0, Some(new), PAYEE, 1).await;
         let guesses = [guess_at(late), scene.unsent_by(old)];
