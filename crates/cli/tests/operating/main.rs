@@ -20,6 +20,7 @@ mod gaps;
 mod genesis_alone;
 mod history;
 mod init;
+mod joiners;
 mod last_resort;
 mod launch;
 mod leaders;

@@ -59,7 +59,8 @@ impl PeerList {
     }
 
     /// Validators dial only validators. A follower dials every node whose address it has, since it cannot
-    /// know whether another follower has its own.
+    /// know whether another follower has its own. A validator goes on dialing those that sat before it joined:
+    /// one that missed the handover takes it for a follower, and would never call.
     fn list(&self, Inputs { config, first_kept, .. }: &Inputs, sitting: &Epoch) -> Vec<Listed> {
         let Self { spec, me, .. } = self;
         let kept = spec.committees().filter(|epoch| epoch.committee() >= *first_kept);
@@ -69,13 +70,20 @@ impl PeerList {
             !validators.contains(identity)
                 && spec.committees().any(|it| it.index_of(identity).is_some())
         };
+        let sat_without_me = |identity: &PublicKey| {
+            let mut earlier = spec.committees().filter(|it| it.committee() < sitting.committee());
+            earlier.any(|it| it.index_of(identity).is_some() && it.index_of(me).is_none())
+        };
         let followers = config.followers.iter().map(|it| it.identity).filter(|it| !is_retired(it));
         let (mut addresses, mut listed) = (addresses(config, spec), Vec::<Listed>::new());
         for identity in followers.chain([*me]).chain(validators.iter().copied()) {
             if listed.iter().all(|earlier| earlier.identity != identity) {
                 let address = addresses.remove(&identity);
                 let is_due = match sitting.index_of(me) {
-                    Some(_) => validators.contains(&identity) && dials(me, &identity),
+                    Some(_) => {
+                        validators.contains(&identity)
+                            && (dials(me, &identity) || sat_without_me(&identity))
+                    }
                     None => identity != *me,
                 };
                 listed.push(Listed { identity, is_dialed: is_due && address.is_some(), address });
@@ -105,7 +113,7 @@ fn addresses(config: &Config, spec: &ChainSpec) -> BTreeMap<PublicKey, Address> 
     addresses
 }
 
-/// Of two validators exactly one dials, and each dials about half of the others.
+/// Of two validators that joined together exactly one dials, and each dials about half of the others.
 ///
 /// A node that is dialing a peer turns that peer's own call away, so two that both dial can keep
 /// each other out for several rounds.
