@@ -157,6 +157,10 @@ impl Node {
         valid.block.hash()
     }
 
+    pub fn live_ids(&self) -> &LiveIds {
+        &self.chain.live_ids
+    }
+
     pub fn finalize(&mut self, valid: &ValidBlock) {
         let (header, finalization) =
             (valid.block.header().clone(), Finalization(Default::default()));

@@ -233,6 +233,10 @@ impl<R> Check<R> {
                 match *funds {
                     Ok(funds) => *debit = funds.debit,
                     Err(code) if privacy.withholds(code) => *withheld = Some(code),
+                    // The reserve may say this only of a transfer that it would otherwise admit.
+                    Err(Code::NotReady) if privacy == Privacy::Private => {
+                        *withheld = Some(Code::NotReady)
+                    }
                     Err(code) => return Err(code),
                 }
                 times.check_margin(transfer.expires_at)?;

@@ -46,6 +46,17 @@ fn a_forgery_learns_nothing_of_its_sender_and_the_signed_transfer_gets_the_true_
 }
 
 #[test]
+fn a_forgery_learns_no_balance_while_a_lost_block_may_have_its_id() {
+    let mut network = Network::new(1);
+    network.node.live_ids().lose_until(network.now);
+    for (debit, reason) in [(100, Code::NotReady), (101, Code::InsufficientReserve)] {
+        let signed = network.payment(PAYER, 1, debit);
+        assert_eq!(network.verdict(Privacy::Private, signed).0, Some(reason));
+        assert_eq!(network.verdict(Privacy::Private, forge(signed)).0, Some(Code::BadSignature));
+    }
+}
+
+#[test]
 fn a_forgery_does_not_learn_that_its_sender_is_throttled() {
     let mut network = Network::new(1);
     let waste = &mut network.gateways[0].backlog.waste;
