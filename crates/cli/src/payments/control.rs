@@ -34,6 +34,15 @@ pub async fn may_be_undone(
         needed = needed.min(client.nodes().len());
         reader = client.with_signer(Signer::owner(key));
     }
+    // Whoever has handed control on cannot do so again, and a repeat would be reported as refused.
+    if matches!(action, Action::SetController { .. }) {
+        let denies = async |node: &Node| {
+            let found = node.account(account, AccountQuery { min_height, proof: false }).await;
+            found.is_ok_and(|found| !is_in_force(action, found))
+        };
+        let is_denied = FuturesUnordered::from_iter(reader.nodes().iter().map(denies)).any(ready);
+        return Ok(tokio::time::timeout(READ_TIME, is_denied).await == Ok(true));
+    }
     let confirms = async |node: &Node| {
         match node.account(account, AccountQuery { min_height, proof: false }).await {
             Ok(found) => is_in_force(action, found),

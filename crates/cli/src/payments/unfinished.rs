@@ -3,7 +3,9 @@
 //! Before it sends anything, a run saves its transfer in a *claim*: a file that is named after the
 //! payment's terms. It keeps that locked, and removes it once it has reported a certain outcome.
 //! So a claim that is found is of a run that did not finish, and one that is locked is of a live run.
-//! It has a copy in each folder that is meant for claims, since the next run may reach only one of them.
+//!
+//! A claim in the user's folder has a *spare* beside genesis. Only a run that cannot write the user's folder takes
+//! that up. To any other it may be another user's, or of a payment that was finished from elsewhere.
 
 use std::{
     collections::HashSet,
@@ -29,6 +31,7 @@ const FOLDER: &str = "payments/unfinished";
 pub struct Claim {
     /// At least one, each with its lock.
     copies: Vec<(PathBuf, File)>,
+    spare: Option<PathBuf>,
 }
 
 impl Claim {
@@ -43,8 +46,23 @@ impl Claim {
         let (left, mut vacant): (Vec<_>, Vec<_>) =
             paths(trust, spec, &new).into_iter().partition(|path| path.exists());
         vacant.retain(|path| meant.iter().any(|folder| path.starts_with(folder)));
+        let spare = spare_path(trust, spec, &new);
         let (mut record, mut copies) = (new, Vec::new());
-        for path in left.into_iter().chain(vacant) {
+        for path in left.iter().cloned().chain(vacant) {
+            if !left.contains(&path) {
+                if !copies.is_empty() {
+                    break;
+                }
+                if let Some(spare) =
+                    spare.as_ref().filter(|it| it.parent() == path.parent() && it.exists())
+                {
+                    fs::rename(spare, &path)
+                        .with_context(|| {
+                            format!("cannot take up the payment in {}", spare.display())
+                        })
+                        .context(Exit::Unknown)?;
+                }
+            }
             match record.clone().create_or_read(&path, spec).and_then(|_| lock(&path, spec)) {
                 Ok(Some((lock, claimed))) => {
                     if copies.is_empty() || claimed.signed() == record.signed() {
@@ -71,7 +89,12 @@ impl Claim {
         if copies.is_empty() {
             return Err(failure.context("a payment needs a place to be noted in, or --save"));
         }
-        Ok((Self { copies }, record))
+        if let Some(spare) = spare.as_ref().filter(|it| it.parent() != copies[0].0.parent()) {
+            // The folder of genesis need not be writable.
+            let _ = fs::remove_file(spare);
+            let _ = record.clone().create_or_read(spare, spec);
+        }
+        Ok((Self { copies, spare }, record))
     }
 
     /// The claim on a payment that was named by its file, unless there is none or its run is live.
@@ -81,7 +104,8 @@ impl Claim {
             (claimed.signed() == record.signed()).then_some((path, lock))
         };
         let copies = Vec::from_iter(paths(trust, spec, record).into_iter().filter_map(copy));
-        if copies.is_empty() { None } else { Some(Self { copies }) }
+        let spare = spare_path(trust, spec, record);
+        if copies.is_empty() { None } else { Some(Self { copies, spare }) }
     }
 
     pub fn path(&self) -> &Path {
@@ -90,6 +114,10 @@ impl Claim {
 
     /// From now on the same command makes a new payment.
     pub fn release(self) -> Result<()> {
+        if let Some(spare) = &self.spare {
+            // There may be none.
+            let _ = fs::remove_file(spare).and_then(|()| durable::sync_name(spare));
+        }
         self.copies.iter().rev().try_for_each(|(path, _)| {
             let remove = || -> io::Result<()> {
                 // A run that stalled while it saved its claim would find the name free, and pay again.
@@ -115,13 +143,18 @@ fn lock(path: &Path, spec: &ChainSpec) -> Result<Option<(File, Record)>> {
     Ok(Some((lock, Record::read_to_send(path, spec)?)))
 }
 
-/// Where a run puts its claim. None depends on the folder in which the command is typed.
+/// A run puts its claim in the first of these that it can write. None depends on the folder in which the command is typed.
 fn meant_folders(trust: &Trust) -> Vec<PathBuf> {
     if let Some(dir) = &trust.dir {
         return vec![dir.join(FOLDER)];
     }
     let beside_genesis = trust.genesis.as_ref().map(|genesis| genesis.with_file_name(FOLDER));
     users_folder().into_iter().chain(beside_genesis).collect()
+}
+
+fn spare_path(trust: &Trust, spec: &ChainSpec, record: &Record) -> Option<PathBuf> {
+    let genesis = trust.genesis.as_ref().filter(|_| trust.dir.is_none())?;
+    Some(genesis.with_file_name(FOLDER).join(format!("spare-{}", name(spec, record))))
 }
 
 fn users_folder() -> Option<PathBuf> {
@@ -158,7 +191,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("claim.json");
         let stalled = NewFile::begin(&path, Readers::Owner).unwrap();
-        Claim { copies: vec![(path.clone(), File::create(path).unwrap())] }.release().unwrap();
+        Claim { copies: vec![(path.clone(), File::create(path).unwrap())], spare: None }
+            .release()
+            .unwrap();
 
         assert_eq!(fs::read_dir(&folder).unwrap().count(), 0, "a killed run's draft would stay");
         assert!(stalled.finish().is_err(), "it would be sent, and pay a second time");

@@ -64,6 +64,12 @@ async fn a_mistake_in_one_file_or_setting_holds_up_no_other() {
     fs::write(Config::path(&dir), config.to_string().replace("[access]", "[acess]")).unwrap();
     until_logged(&network, "unknown field `acess`").await;
     until_status(&network, &of_bank, 200).await;
+
+    let reloads = || network.log(0).matches("`access`").count();
+    let before = reloads();
+    fs::write(Config::path(&dir), config.to_string().replace("[access]", "")).unwrap();
+    network.until("the file is read again", async || reloads() > before).await.unwrap();
+    until_status(&network, &of_bank, 200).await;
 }
 
 #[tokio::test]

@@ -71,6 +71,16 @@ async fn a_change_of_control_is_made_again_only_if_it_was_undone() {
 }
 
 #[tokio::test]
+async fn control_that_was_handed_on_is_not_handed_on_again_for_want_of_witnesses() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    run(root, "set-controller --account 5 --controller 1");
+    let change = "set-controller --account 5 --by 1 --controller 2";
+    leave_ordered(root, change);
+    assert_eq!(run(root, &format!("{change} --node {}", network.folder().api(0)))["resumed"], true);
+}
+
+#[tokio::test]
 async fn a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number() {
     let root = tempfile::tempdir().unwrap();
     let (root, slow) = (root.path(), Setup { k: 32, block_interval_ms: 200, ..Setup::default() });
@@ -109,5 +119,10 @@ async fn an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes() 
     {
         assert_eq!(pay(first, "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
         assert_eq!(pay(second, network.folder().api(0)), (0, true), "{first}, then {second}");
+    }
+    // Another user's equal payment is its own, though they share the folder of genesis.
+    assert_eq!(pay("home", "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
+    for (home, is_resumed) in [("other", false), ("home", true), ("home", false)] {
+        assert_eq!(pay(home, network.folder().api(0)), (0, is_resumed), "{home}");
     }
 }

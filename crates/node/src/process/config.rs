@@ -185,7 +185,10 @@ impl Config {
                 let has_stray_table = table.iter().any(|(name, value)| {
                     (value.is_table() || value.is_array()) && !TABLES.contains(&name.as_str())
                 });
-                if has_stray_table || !table.contains_key("validators") {
+                // Without their heading, a table's keys fall under the one before.
+                let has_stray_key = mistake.message().starts_with("unknown field");
+                let has_lost_heading = has_stray_key && !table.contains_key("access");
+                if has_stray_table || has_lost_heading || !table.contains_key("validators") {
                     bail!(mistake);
                 }
             }
