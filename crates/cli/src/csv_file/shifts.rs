@@ -60,7 +60,7 @@ impl Shifts {
             self.first_line_with_number.get_or_insert(row.line);
         }
         let (start, end) = (&row.cells[self.money.index], &row.cells[self.money.index + 1]);
-        let (start, end) = (start.trim_ascii(), end.trim_ascii());
+        let (start, end) = (start.trim_ascii(), without_currency(end.trim_ascii()));
         let could_take_next = |&Place { index, content, .. }: &Place| {
             let next = row.cells[index + 1].trim_ascii();
             let is_account = is_number(next) || next.len() == KEY_DIGITS;
@@ -114,11 +114,20 @@ impl Shifts {
     }
 }
 
+/// The digits of `000 EUR` or `50 €`. Any other value is left as it is.
+fn without_currency(value: &[u8]) -> &[u8] {
+    let (digits, unit) = value.split_at(value.iter().take_while(|it| it.is_ascii_digit()).count());
+    let unit = unit.trim_ascii();
+    let is_code = unit.len() == 3 && unit.iter().all(u8::is_ascii_uppercase);
+    let is_sign = ["$", "€", "£", "¥"].iter().any(|sign| sign.as_bytes() == unit);
+    if !digits.is_empty() && (is_code || is_sign) { digits } else { value }
+}
+
 /// Such as 1,020 or 1,020.50.
 fn is_thousands(start: &[u8], end: &[u8]) -> bool {
     let mut parts = end.splitn(2, |&byte| byte == b'.');
     matches!(start, [b'1'..=b'9', ..])
-        && start.len() <= 3
+        && (start.len() <= 3 || end == b"000")
         && parts.next().is_some_and(|group| group.len() == 3 && is_number(group))
         && parts.all(is_number)
 }

@@ -305,6 +305,19 @@ mod tests {
     }
 
     #[test]
+    fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
+        let with_end = |end| {
+            let file = format!("order,placed_at,from,to,amount,note\na,1800000000000,1,2,{end}\n");
+            read(file.as_bytes())
+        };
+        with_end("25,100 Main Street").unwrap();
+        for end in ["25,000 EUR", "12,50 €", "1250,000"] {
+            let message = format!("{:#}", with_end(end).unwrap_err());
+            assert!(message.contains("line 2: `amount` may be"), "{end}: {message}");
+        }
+    }
+
+    #[test]
     fn mistakes_are_named() {
         let cases = [
             ("a,1800000000000,1,3,6\n", "line 3: an earlier row"),
