@@ -18,3 +18,5 @@ Refusing every short row would not do: the row with `1,020` has the header's len
 **Cost.** Some sound files are refused, such as one with only two-digit numbers after its amounts. The message says to quote the amount or move it. A file that is cut between rows, or within a last value that has no quotes, is sound CSV and is read as it stands. Demanding a last line break would catch the second, and refuse all that many editors and programs write.
 
 **Tests.** `a_file_that_is_cut_or_mangled_gives_its_true_rows_or_is_refused` cuts 300 seeded files at every byte, and mangles each in 40 ways. Also `a_comma_in_an_amount_is_refused_in_whichever_column_that_is`, and the tables in `csv_file/tests.rs`.
+
+**A further case.** The independent test of the fixes paid 25 for `25,000 EUR` under `amount,note`, since the currency made the rest pass for words. A code of three capitals or a common sign is now set aside first: `the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note`. A currency that is written as a word still passes for a note.

@@ -11,3 +11,5 @@ Found by the independent test of gateways. It broke S8.
 **Cost.** The command must be able to write in that file's folder.
 
 **Tests.** `a_mistake_in_one_file_or_setting_holds_up_no_other` and `a_linked_list_of_revocations_stays_linked`.
+
+**The first form** read a node.toml that had lost the line `[access]` as one with no issuers. The independent test of the fixes found that. The old value now stays, as the end of `a_mistake_in_one_file_or_setting_holds_up_no_other` shows.

@@ -11,3 +11,5 @@ Found by the independent test of fares. It broke F3.
 **Cost.** One fresh block and one read of each node. A controller that lists too few nodes, or may not read the account, pays a second fee. With `--save` or `--order` a command names one transfer, and shows that as before.
 
 **Tests.** `a_change_of_control_is_made_again_only_if_it_was_undone`.
+
+**The first form** also repeated a `set-controller` that it could not confirm. The independent test of the fixes to the commands found that a controller who had handed control on was then told "refused". That change is now repeated only if a node shows another controller: `control_that_was_handed_on_is_not_handed_on_again_for_want_of_witnesses`. A `replace-key --by` that cannot be confirmed still costs a second fee.
