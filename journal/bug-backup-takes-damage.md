@@ -9,3 +9,5 @@ Found by the independent test of history and backups, and that of suspected bugs
 **Test.** `damage_to_a_nodes_files_stays_out_of_its_backup_and_a_restore_mends_it` and `a_backup_mends_its_own_damaged_parts_and_fails_where_it_cannot`.
 
 **Cost.** Each run reads the whole backup, unless given `--no-read-back`. That is off by default, since rot changes no length. The largest file must fit in memory. Both commands need `accounts.keys`, to check snapshots.
+
+**A fault in the fix.** The independent retest found that a damaged file of blocks in a backup of format 1 failed every later run, since its heights were never known. It leaves once the node has removed it and the backup lacks no block that it must keep. The test is `a_damaged_file_of_format_1_leaves_the_backup_once_that_lacks_no_block`.

@@ -134,12 +134,8 @@ pub async fn restore(options: Options) -> Result<Restored> {
 impl Run {
     /// Blocks that an earlier restore of this backup gave it do not count.
     fn has_other_blocks(&self, index: &Index) -> Result<bool> {
-        let Node { files, examiner, .. } = &self.node;
-        let is_from_backup = |name: &String| {
-            examiner.is_of_records(Section::Blocks, name)
-                && index.file(Section::Blocks, name).is_some()
-        };
-        Ok(files.has_blocks()? && !files.names(Section::Blocks)?.iter().any(is_from_backup))
+        let own = self.node.files.names_with_records()?;
+        Ok(own.iter().any(|name| index.file(Section::Blocks, name).is_none()))
     }
 
     /// Writes only the windows in which the node lacks something, and the first, which makes it a file of headers.
@@ -163,7 +159,7 @@ impl Run {
             }
             has_gained |= is_gain;
         }
-        if !source.is_whole {
+        if !source.is_whole || saved.bytes > bytes_max {
             arriving.clear_mark().with_context(cannot_write)?;
         }
         arriving.sync().with_context(cannot_write)?;

@@ -131,3 +131,21 @@ async fn a_node_that_has_missed_a_change_gives_no_verdict_on_the_next() {
     let told = client.nodes()[0].risk_of_change(&second).await;
     assert!(matches!(&told, Err(Error::Refused(it)) if it.code == Code::NotReady), "{told:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    succeed(root.path(), "change --dir network --remove 3");
+    (0..4).for_each(|node| network.kill(node));
+    (0..3).for_each(|node| network.start(node).unwrap());
+    for node in 0..3 {
+        let hears_all = async || {
+            let status = network.probe(node).full_status().await.ok()?;
+            let are_known = status.peers.iter().all(|peer| peer.newest_protocol_version.is_some());
+            (status.voting && are_known).then_some(())
+        };
+        crate::program::eventually("it knows the validators' versions", hears_all).await;
+    }
+    succeed(root.path(), "change --dir network --protocol-version 3");
+}

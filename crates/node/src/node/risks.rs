@@ -100,10 +100,14 @@ impl Node {
                 self.name(identity)
             ));
         }
+        // One that has left stays a peer for a while, though it may be gone for good.
+        let has_left = |peer| {
+            self.spec.committees().any(|it| it.index_of(&directory.identity_of(peer)).is_some())
+        };
         // Every follower calls the validators, but it may have no way to reach another follower.
         let lacks = |&peer: &_| match directory.newest_version(peer) {
             Some(newest) => newest < version,
-            None => self.validator().is_some(),
+            None => self.validator().is_some() && !has_left(peer),
         };
         let follower = directory.identity_of(self.peers.others().find(lacks)?);
         Some(format!("the follower {follower} is not known to have protocol version {version}"))

@@ -100,7 +100,8 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     if let Some((section, name, _)) = damaged.first() {
         bail!(
             "{} file(s) are damaged in the backup, such as {}/{name}, and the node has no sound copy. \
-             The rest is up to date. {result}",
+             The rest is up to date. Back up to a new place, and keep this one until the node has \
+             no gaps. {result}",
             damaged.len(),
             section.name()
         );

@@ -346,3 +346,50 @@ async fn a_joiner_a_leaver_and_one_that_stayed_are_each_restored_alone_after_a_h
         network.kill(node);
     }
 }
+
+#[tokio::test]
+async fn a_damaged_file_of_format_1_leaves_the_backup_once_that_lacks_no_block() {
+    let (mut past, server) = (Past::of(2, "12s").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    series::rewrite_in_format_1(&server);
+    let part = server.first_part("blocks");
+    server.objects.lock().unwrap().insert(part, "rot".into());
+    fs::remove_file(&past.files("data/blocks")[0]).unwrap();
+    assert!(!server.run(past.root(), "backup", DIR).await);
+    past.return_to(1);
+    past.go_on_until_pruned().await;
+    assert!(server.run(past.root(), "backup", DIR).await);
+    assert_restores_from(&server, &mut past, 2).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_blocks_of_its_own_takes_neither_anothers_nor_its_mark_of_whole_headers() {
+    let folder = tempfile::tempdir().unwrap();
+    let (root, mut network) =
+        (folder.path(), running_network(folder.path(), "--followers 1").await);
+    let run = |verb, node| succeed(root, &format!("{verb} saved --dir network/node-{node}"));
+    run("backup", 0);
+    network.wipe(4).unwrap();
+    run("restore", 4);
+    let seeded = network.wait_for(0, |_| true).await.unwrap().ordered_height;
+    network.start(4).unwrap();
+    network.wait_for(4, |status| status.executed_height > seeded.plus(5)).await.unwrap();
+    network.terminate(4).await.unwrap();
+
+    let [own, other] = [4, 0].map(|node| network.data_path(node).join("headers/68656164657273"));
+    let slot_bytes = encode(&network.folder().spec().unwrap().genesis_header()).len() + 32;
+    let slots = (own.metadata().unwrap().len() - 4096) / slot_bytes as u64;
+    let mark = |file| u64::from_le_bytes(*fs::read(file).unwrap()[4096..].first_chunk().unwrap());
+    network.kill(0);
+    network.start(0).unwrap();
+    crate::program::eventually("the other's mark is higher", async || {
+        (mark(&other) > slots).then_some(())
+    })
+    .await;
+    run("backup", 0);
+    flip(&own, 4096 + 2 * slot_bytes as u64);
+    let blocks = || fs::read_dir(network.data_path(4).join("blocks")).unwrap().count();
+    let before = (blocks(), mark(&own));
+    assert_ne!(run("restore", 4)["files"], 0);
+    assert_eq!((blocks(), mark(&own)), before);
+}

@@ -75,7 +75,7 @@ async fn run_series(past: &mut Past, seed: u64) {
 }
 
 /// That format does not say what the files hold.
-fn rewrite_in_format_1(server: &Server) {
+pub fn rewrite_in_format_1(server: &Server) {
     let mut objects = server.objects.lock().unwrap();
     let mut index: serde_json::Value = serde_json::from_slice(&objects[INDEX]).unwrap();
     index["format"] = 1.into();

@@ -56,6 +56,12 @@ pub struct Release<'a> {
     pub present: &'a BTreeSet<String>,
 }
 
+impl Release<'_> {
+    fn period(&self) -> Option<Duration> {
+        Some(self.retention?.max(limits::least_retention(self.spec.longest_lifetime())))
+    }
+}
+
 impl Inventory {
     /// Of the files that can be read whole.
     pub fn of<'a>(files: impl IntoIterator<Item = Entry<'a>>) -> Self {
@@ -124,6 +130,7 @@ impl Inventory {
                     && (self.has_expired(blocks, release)
                         || (!file.is_whole && self.has_all(blocks)))
             }
+            (Section::Blocks, None) => is_gone(file) && self.lacks_no_block(release),
             _ => false,
         };
         let (spent, kept): (Vec<_>, Vec<_>) = files.iter().partition(is_spent);
@@ -141,17 +148,35 @@ impl Inventory {
         includes(&self.committed, &blocks.committed) && includes(&self.stored, &blocks.stored)
     }
 
+    /// If so, it can do without a damaged file whose heights were never known.
+    fn lacks_no_block(&self, release: &Release) -> bool {
+        let Release { spec, node, .. } = *release;
+        let (whole, end) = (&self.committed & &self.stored, self.tip().next().0);
+        let unexpired = self.first_unexpired(release).0.max(1);
+        let first_seat = spec.committees().find(|epoch| epoch.index_of(&node).is_some());
+        let seated = first_seat.filter(|_| spec.epoch_at(self.tip()).index_of(&node).is_some());
+        let first_shared = seated.map_or(end, |epoch| epoch.first_height().0.clamp(1, end));
+        whole.gaps(&(unexpired..end)).next().is_none()
+            && (&whole | &self.shared).gaps(&(first_shared..end)).next().is_none()
+    }
+
+    /// By the number of blocks since.
+    fn first_unexpired(&self, release: &Release) -> Height {
+        let interval = release.spec.epoch_at(self.tip()).rules().block_interval();
+        let first = |period: Duration| self.tip().minus(period.div_duration_f64(interval) as u64);
+        release.period().map_or(Height::GENESIS, first)
+    }
+
     /// The conditions on which a node prunes, judged by what the backup itself holds.
     fn has_expired(&self, blocks: &Blocks, release: &Release) -> bool {
-        let Release { spec, node, retention: Some(period), .. } = *release else { return false };
-        let period = period.max(limits::least_retention(spec.longest_lifetime()));
-        let interval = spec.epoch_at(self.tip()).rules().block_interval();
+        let Release { spec, node, .. } = *release;
+        let Some(period) = release.period() else { return false };
         let heights = blocks.heights();
         let Some(last) = heights.iter().map(|run| Height(run.end - 1)).max() else { return true };
         let had_seat = spec.epoch_at(last).index_of(&node).is_some();
         let keeps_shares = had_seat && spec.epoch_at(self.tip()).index_of(&node).is_some();
         blocks.time < self.time.minus(period)
-            && last < self.tip().minus(period.div_duration_f64(interval) as u64)
+            && last < self.first_unexpired(release)
             && self.snapshots.keys().next_back().is_some_and(|&state| last < state)
             && includes(&self.headers, &blocks.committed)
             && (!keeps_shares || includes(&self.shared, &heights))

@@ -94,13 +94,13 @@ impl NodeFiles {
         HeaderFile::open(&self.folder(Section::Headers), examiner.slots())
     }
 
-    /// Whether the block log has any record. A start alone leaves a label and empty files.
-    pub fn has_blocks(&self) -> Result<bool> {
+    /// The files of the block log that hold anything. A start alone leaves a label and empty files.
+    pub fn names_with_records(&self) -> Result<Vec<String>> {
         let has_records = |name: &String| {
             let file = self.folder(Section::Blocks).join(name).metadata();
             blocks::number_of(name).is_some() && file.is_ok_and(|it| it.len() > HEADER_BYTES)
         };
-        Ok(self.names(Section::Blocks)?.iter().any(has_records))
+        Ok(self.names(Section::Blocks)?.into_iter().filter(has_records).collect())
     }
 }
 
