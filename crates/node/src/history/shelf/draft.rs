@@ -18,13 +18,17 @@ pub struct Draft<'a> {
     mark: Name,
     /// Each with its length. They are made at the first write.
     files: Vec<(Arc<dyn File>, u64)>,
-    /// Whether a file that the catalogue has yet to hear of has one of their names. Nothing is written then.
+    /// Whether the folder has gone, or a file that the catalogue has yet to hear of has one of their names.
+    /// Nothing is written then.
     is_forestalled: bool,
 }
 
 impl Shelf {
-    /// `None` if the segment is held already, or is being written.
+    /// `None` if the segment is held already or is being written, and while the folder is away.
     pub fn begin(&self, segment: SegmentId) -> Option<Draft<'_>> {
+        if self.is_away.get() {
+            return None;
+        }
         self.place(segment, segment.hash);
         let mut drafts = self.drafts.lock();
         let earlier = self.catalogue.lock().entries.get(&segment).copied();
@@ -52,19 +56,22 @@ impl Draft<'_> {
         }
     }
 
-    /// False if a name is taken. It looks before each step, since each waits for a sync.
+    /// False if a name is taken or the folder is away. It looks before each step, since each waits for a sync.
     async fn create_files(&mut self) -> bool {
         let shelf = self.shelf;
         let names = shelf.numbers.map(|share| self.mark.with(Kind::Share(share)));
         if shelf.has(names[0]).await || shelf.has(names[1]).await {
             return false;
         }
-        shelf.create(self.mark).await;
+        if shelf.create(self.mark).await.is_none() {
+            return false;
+        }
         for name in names {
             if shelf.has(name).await {
                 return false;
             }
-            self.files.push((shelf.create(name).await, 0));
+            let Some(file) = shelf.create(name).await else { return false };
+            self.files.push((file, 0));
         }
         true
     }

@@ -3,7 +3,7 @@
 //! - **A segment is held** once both shares are synced and read back, and its last hash is the chain's.
 //! - **A failed read makes it a gap,** until its files read well or new ones have taken their place. What is
 //!   left is still served.
-//! - **A failed write, sync or removal stops the node.**
+//! - **A failed write, sync or removal stops the node.** A folder that is away is waited for.
 
 mod catalogue;
 mod draft;
@@ -12,6 +12,7 @@ mod stock;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    io::ErrorKind,
     ops::Range,
     sync::{Arc, Weak},
 };
@@ -33,7 +34,7 @@ use super::{
     share_file::ShareFile,
 };
 use crate::{
-    Host, Priority,
+    Host, Priority, Watch,
     disk::{self, Disk, DiskError, Flaw},
     limits,
 };
@@ -66,6 +67,8 @@ pub struct Shelf {
     drafts: Mutex<BTreeSet<SegmentId>>,
     damaged: Counter,
     pub found_unplaced: Notify,
+    /// Whether the last listing found no folder, as when its volume is not mounted.
+    is_away: Watch<bool>,
 }
 
 impl Shelf {
@@ -87,6 +90,7 @@ impl Shelf {
             changing: tokio::sync::Mutex::default(),
             drafts: Mutex::default(),
             found_unplaced: Notify::new(),
+            is_away: Watch::default(),
             code,
             role,
             damaged,
@@ -162,8 +166,9 @@ impl Shelf {
     /// It is noted on disk, so that a node that starts on a full disk can prune without its peers.
     pub async fn note_agreed(&self, segment: SegmentId) {
         let Some(name) = self.name_of(segment, Kind::Agreed) else { return };
-        self.create(name).await;
-        self.catalogue.lock().agreed.insert(segment);
+        if self.create(name).await.is_some() {
+            self.catalogue.lock().agreed.insert(segment);
+        }
     }
 
     /// Removes the notes for segments whose blocks are all gone.
@@ -355,8 +360,12 @@ impl Shelf {
         self.disk.has(name.to_string().as_bytes()).await.unwrap_or(false)
     }
 
-    async fn create(&self, name: Name) -> Arc<dyn disk::File> {
-        self.or_stop(self.disk.open(name.to_string().as_bytes()).await).await.0
+    /// `None` if the folder is away.
+    async fn create(&self, name: Name) -> Option<Arc<dyn disk::File>> {
+        match self.disk.open(name.to_string().as_bytes()).await {
+            Err(DiskError::Io(cause)) if cause.kind() == ErrorKind::NotFound => None,
+            opened => Some(self.or_stop(opened).await.0),
+        }
     }
 
     async fn remove(&self, name: Name) {

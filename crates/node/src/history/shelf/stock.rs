@@ -37,14 +37,20 @@ impl Shelf {
     /// Forgets the shares that have gone, and enters those that have come. A listing that fails changes nothing.
     pub async fn reconcile(&self) {
         let _turn = self.changing.lock().await;
-        let mut listing = match self.list().await.map_err(Flaw::from) {
+        let listed = self.list().await.map_err(Flaw::from);
+        let is_away = matches!(listed, Err(Flaw::Missing));
+        let was_away = self.is_away.replace(is_away);
+        if is_away && !was_away {
+            tracing::error!("the folder of shares is not there: mount its volume, or create it");
+        }
+        let mut listing = match listed {
             Ok(listing) => listing,
             Err(Flaw::Missing) => Listing::new(),
             Err(Flaw::Damaged | Flaw::Unreadable) => return,
         };
         let known = Vec::from_iter(self.catalogue.lock().entries.keys().copied());
         let gone = Vec::from_iter(known.into_iter().filter(|it| !listing.contains_key(it)));
-        if !gone.is_empty() {
+        if !gone.is_empty() && !is_away {
             tracing::warn!(segments = gone.len(), "shares are gone: making them again");
         }
         listing.extend(gone.into_iter().map(|segment| (segment, Vec::new())));

@@ -1,6 +1,6 @@
 //! A folder of shares whose reads fail, and that an operator empties or copies into.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use super::*;
 use crate::{
@@ -46,6 +46,32 @@ impl File for Failing<Arc<dyn File>> {
 
     fn sync(&self) -> Io<'_, ()> {
         self.0.sync()
+    }
+}
+
+/// A folder that is not there while the flag is set.
+struct Mounted(Box<dyn Disk>, Arc<AtomicBool>);
+
+impl Mounted {
+    fn unless_away<'a, T: Send + 'a>(&self, work: Io<'a, T>) -> Io<'a, T> {
+        if self.1.load(Relaxed) {
+            return ready(Err(std::io::Error::from(std::io::ErrorKind::NotFound).into())).boxed();
+        }
+        work
+    }
+}
+
+impl Disk for Mounted {
+    fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn File>, u64)> {
+        self.unless_away(self.0.open(name))
+    }
+
+    fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
+        self.unless_away(self.0.remove(name))
+    }
+
+    fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        self.unless_away(self.0.names())
     }
 }
 
@@ -189,6 +215,29 @@ fn shares_are_claimed_only_while_they_are_in_the_folder() {
         copy_in(&bed, &own).await;
         settle(&bed).await;
         assert_eq!(reader.claim().shares, claimed);
+    });
+}
+
+#[test]
+fn a_folder_that_is_away_stops_nothing_and_its_shares_count_again_once_it_is_back() {
+    Testbed::run(4, 3, async |bed| {
+        copy_in(&bed, &shares_of(&bed, 0).await).await;
+        let is_away = Arc::new(AtomicBool::new(false));
+        let (shelf, reader) = start(&bed, Box::new(Mounted(folder(&bed), is_away.clone()))).await;
+        is_away.store(true, Relaxed);
+        // A read may notice before a listing does.
+        assert!(!shelf.check(segment(&bed)).await);
+        let mut draft = shelf.begin(segment(&bed)).unwrap();
+        let write = draft.append([vec![7; PIECE_BYTES], vec![7; PIECE_BYTES]]);
+        assert!(bed.host.timeout(limits::POLL_INTERVAL, write).await.is_some(), "the node stopped");
+        draft.abandon().await;
+        assert!(shelf.begin(segment(&bed)).is_none());
+        assert_eq!(reader.claim().shares, []);
+
+        is_away.store(false, Relaxed);
+        settle(&bed).await;
+        assert_eq!(reader.claim().shares.len(), 1);
+        assert_eq!(endings(&bed).await, ["0.share-0", "0.share-4"]);
     });
 }
 
