@@ -121,8 +121,8 @@ async fn an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes() 
         assert_eq!(pay(second, network.folder().api(0)), (0, true), "{first}, then {second}");
     }
     // Another user's equal payment is its own, though they share the folder of genesis.
-    assert_eq!(pay("home", "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
-    for (home, is_resumed) in [("other", false), ("home", true), ("home", false)] {
+    assert_eq!(pay("first", "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
+    for (home, is_resumed) in [("other", false), ("first", true), ("first", false)] {
         assert_eq!(pay(home, network.folder().api(0)), (0, is_resumed), "{home}");
     }
 }
