@@ -11,3 +11,5 @@ Found by the independent test of gateways. It broke S1.
 **Cost.** An unknown field in `to` is `malformed`.
 
 **Tests.** `a_tree_is_refused_before_it_is_read`.
+
+**The first form** took a null `legs` or `reference` for an empty one, which the OpenAPI document forbids. `scripts/test-api` found that, and both are refused again.

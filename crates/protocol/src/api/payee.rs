@@ -46,15 +46,19 @@ impl<'de> Visitor<'de> for PayeeVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Payee, A::Error> {
         let mut fields = Fields::deserialize(MapAccessDeserializer::new(map))?;
-        let (payee, form) = match fields.kind.take() {
+        let (payee, form) = match fields.kind.take().flatten() {
             Some(kind) => {
                 let action = fields.take_action(&kind)?;
-                let (key, reference) = (fields.key.take(), fields.reference.take());
-                let terms = Terms { key, reference: reference.unwrap_or_default(), action };
+                let (key, reference) = (
+                    fields.key.take().flatten(),
+                    or_default::<_, A::Error>(fields.reference.take(), "reference")?,
+                );
+                let terms = Terms { key, reference, action };
                 (Payee::Terms(terms), "that `kind`")
             }
             None => {
-                let new = fields.new.take().ok_or_else(|| Error::missing_field("kind"))?;
+                let new =
+                    fields.new.take().flatten().ok_or_else(|| Error::missing_field("kind"))?;
                 (Payee::New { new }, "`new`: give the `kind` \"open\", and an `owner`")
             }
         };
@@ -65,18 +69,33 @@ impl<'de> Visitor<'de> for PayeeVisitor {
     }
 }
 
+/// `None` if the field is left out, and `Some(None)` if it is null.
+type Given<T> = Option<Option<T>>;
+
+fn given<'de, D: Deserializer<'de>, T: Deserialize<'de>>(field: D) -> Result<Given<T>, D::Error> {
+    Option::deserialize(field).map(Some)
+}
+
+/// For a field that may be left out, and may not be null.
+fn or_default<T: Default, E: Error>(field: Given<T>, name: &str) -> Result<T, E> {
+    match field {
+        None => Ok(T::default()),
+        Some(value) => value.ok_or_else(|| E::custom(format_args!("`{name}` cannot be null"))),
+    }
+}
+
 macro_rules! fields {
     ($($name:ident: $type:ty,)*) => {
         /// Those of every form together.
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields)]
         struct Fields {
-            $($name: Option<$type>,)*
+            $(#[serde(default, deserialize_with = "given")] $name: Given<$type>,)*
         }
 
         impl Fields {
             fn first_left(&self) -> Option<&'static str> {
-                $(if self.$name.is_some() {
+                $(if matches!(self.$name, Some(Some(_))) {
                     return Some(stringify!($name));
                 })*
                 None
@@ -114,21 +133,21 @@ impl Fields {
     fn take_action<E: Error>(&mut self, kind: &str) -> Result<Action, E> {
         macro_rules! take {
             ($name:ident) => {
-                self.$name.take().ok_or_else(|| E::missing_field(stringify!($name)))?
+                self.$name.take().flatten().ok_or_else(|| E::missing_field(stringify!($name)))?
             };
         }
         let kind: Result<_, E> = ActionKind::deserialize(kind.into_deserializer());
         Ok(match kind? {
             ActionKind::Pay => Action::Pay { to: take!(to) },
             ActionKind::Open => {
-                Action::Open { owner: take!(owner), controller: self.controller.take() }
+                Action::Open { owner: take!(owner), controller: self.controller.take().flatten() }
             }
             ActionKind::Split => Action::Split { legs: take!(legs) },
             ActionKind::Hold => Action::Hold { to: take!(to), lasts_ms: take!(lasts_ms) },
             ActionKind::Capture => Action::Capture {
                 payer: take!(payer),
                 hold: take!(hold),
-                legs: self.legs.take().unwrap_or_default(),
+                legs: or_default::<_, E>(self.legs.take(), "legs")?,
             },
             ActionKind::Freeze => Action::Freeze { account: take!(account) },
             ActionKind::Unfreeze => Action::Unfreeze { account: take!(account) },
@@ -144,14 +163,14 @@ impl Fields {
                 quoted_amount: take!(quoted_amount),
                 quoted_fee_limit: take!(quoted_fee_limit),
                 lasts_ms: take!(lasts_ms),
-                sender_key: self.sender_key.take(),
+                sender_key: self.sender_key.take().flatten(),
                 sender_signature: take!(sender_signature),
             },
             ActionKind::Tap => Action::Tap {
                 card: take!(card),
                 counter: take!(counter),
                 valid_until: take!(valid_until),
-                card_key: self.card_key.take(),
+                card_key: self.card_key.take().flatten(),
                 card_signature: take!(card_signature),
             },
         })
