@@ -94,6 +94,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Testing | |
 |---|---|
+| [refused-changes.md](refused-changes.md) | Changes after 0.2.0 that failed the tests, and what became of their fixes |
 | [checker.md](checker.md) | Judging a recorded history by the promises alone |
 | [outside-checks.md](outside-checks.md) | A checker that shares no code with the system, and its switches |
 | [simulation.md](simulation.md) | The real node on simulated machines, one schedule of faults for each seed |
@@ -144,7 +145,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
-| [bug-long-bound-after-slow-links.md](bug-long-bound-after-slow-links.md) | The leaders' bound counts one slowness twice |
 | [bug-several-followers-under-overload.md](bug-several-followers-under-overload.md) | With several followers, overload holds up light clients. Open |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-orders-start-over.md](bug-orders-start-over.md) | Calls with a short timeout never reach an old order's outcome |
@@ -166,6 +166,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 | [bug-very-far-or-thinly-linked-node-stays-behind.md](bug-very-far-or-thinly-linked-node-stays-behind.md) | A node that is very far away, or on a thin link, may stay behind for as long as the load lasts |
 | [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
+| [bug-batch-respells-an-id.md](bug-batch-respells-an-id.md) | An order was paid twice under two spellings of its id |
+| [bug-card-throttles-its-collector.md](bug-card-throttles-its-collector.md) | One tap let a card's holder shut its collector out of every gateway |
+| [bug-csv-is-misread.md](bug-csv-is-misread.md) | `pay --batch` and `genesis` misread files, and exited with 0 |
+| [bug-fares-charges-a-subtotal.md](bug-fares-charges-a-subtotal.md) | `fares.py` charged a subtotal as a fare |
+| [bug-liar-submits-refused-change.md](bug-liar-submits-refused-change.md) | One liar could submit a change that `submit` had refused |
+| [bug-nested-json-takes-gigabytes.md](bug-nested-json-takes-gigabytes.md) | One JSON body of 4 MiB took 450 MB |
+| [bug-nobody-dials-the-joiner.md](bug-nobody-dials-the-joiner.md) | A validator that missed a handover and the joiners might never dial one another |
+| [bug-stray-404-erases-backup.md](bug-stray-404-erases-backup.md) | One stray 404, or one late write, erased a backup |
+| [bug-unfinished-payment-is-forgotten.md](bug-unfinished-payment-is-forgotten.md) | An interrupted `pay` paid twice if the home folder could not be written |
+| [bug-unforced-change-stops-the-chain.md](bug-unforced-change-stops-the-chain.md) | An unforced move or removal stopped the chain |
 
 | Fixed | |
 |---|---|
@@ -173,21 +183,37 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-admitted-while-behind.md](bug-admitted-while-behind.md) | Within its lease, a node admitted transfers while it was more than k blocks behind |
 | [bug-another-nodes-folder-is-destroyed.md](bug-another-nodes-folder-is-destroyed.md) | One start on another node's data folder destroyed it |
 | [bug-backlog-slows-its-own-draining.md](bug-backlog-slows-its-own-draining.md) | On full cores a backlog slowed its own draining, and fares expired |
+| [bug-backup-drops-unexpired-blocks.md](bug-backup-drops-unexpired-blocks.md) | After a lost `data/`, `backup` deleted unexpired blocks |
+| [bug-backup-gives-up.md](bug-backup-gives-up.md) | `backup` failed against a server that worked |
 | [bug-backup-ignored.md](bug-backup-ignored.md) | A backup that was copied into a used data folder was partly ignored, and kept blocks were called pruned |
+| [bug-backup-mixes-chains.md](bug-backup-mixes-chains.md) | A backup or a restore mixed two chains |
+| [bug-backup-stays-on-the-machine.md](bug-backup-stays-on-the-machine.md) | `backup s3:/BUCKET` wrote a local folder |
+| [bug-backup-takes-damage.md](bug-backup-takes-damage.md) | `backup` copied damage, and never mended its own |
 | [bug-bad-sector-in-a-small-file.md](bug-bad-sector-in-a-small-file.md) | One bad sector in the proof of the first block, or in the copy of the last vote, stopped every start |
 | [bug-bad-sector-in-the-statements.md](bug-bad-sector-in-the-statements.md) | One bad sector left a follower without statements for good |
+| [bug-banned-for-fetching-long-transfers.md](bug-banned-for-fetching-long-transfers.md) | A node that missed a large block of long transfers was banned for fetching it |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
 | [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slowed a back end, and the feed |
+| [bug-cancelled-call-sent-again.md](bug-cancelled-call-sent-again.md) | A cancelled call was sent to another gateway, and paid |
+| [bug-cancelled-pay-is-signed-anew.md](bug-cancelled-pay-is-signed-anew.md) | A cancelled `pay`, typed again, made a new payment |
 | [bug-cancelled-reads.md](bug-cancelled-reads.md) | A cancelled read gave back its permit, and went on |
+| [bug-certificate-before-its-proof-is-durable.md](bug-certificate-before-its-proof-is-durable.md) | A certificate could leave a node before its proof was on any disk |
 | [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-client-avoids-an-honest-gateway.md](bug-client-avoids-an-honest-gateway.md) | Under overload the Rust client avoided an honest gateway, and lost part of its share |
+| [bug-client-makes-up-declines.md](bug-client-makes-up-declines.md) | The client made up declines, and cancelled funded orders |
+| [bug-client-reorders-taps.md](bug-client-reorders-taps.md) | The client reordered one card's taps until some could never be collected |
 | [bug-client-tied-to-its-first-runtime.md](bug-client-tied-to-its-first-runtime.md) | The Rust client worked only in its first runtime |
+| [bug-copied-shares-delete-a-sound-one.md](bug-copied-shares-delete-a-sound-one.md) | Copying shares in, or mounting them late, deleted a sound share |
 | [bug-damaged-backup-replaces-sound-blocks.md](bug-damaged-backup-replaces-sound-blocks.md) | Restoring a backup with one flipped bit replaced the follower's sound copy |
 | [bug-damaged-first-balances-stop-every-start.md](bug-damaged-first-balances-stop-every-start.md) | One flipped bit in `accounts.balances` stopped every start |
+| [bug-damaged-intermediate-is-served.md](bug-damaged-intermediate-is-served.md) | A TLS chain with a damaged intermediate replaced the good one |
 | [bug-damaged-opening-names-another-account.md](bug-damaged-opening-names-another-account.md) | A saved opening with one flipped bit named another owner's account |
 | [bug-damaged-payment-called-absent-from-an-export.md](bug-damaged-payment-called-absent-from-an-export.md) | `resolve --in-export` called a paid payment unpaid, if its file was damaged |
 | [bug-devnet-misleads.md](bug-devnet-misleads.md) | `devnet` said that it was running when it was not, and `pay` hid why no node answered |
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
+| [bug-edited-address-refuses-tokens.md](bug-edited-address-refuses-tokens.md) | Editing `api.tls` or `api.listen` made a running node refuse every token |
+| [bug-empty-card-holds-up-collector.md](bug-empty-card-holds-up-collector.md) | One empty card's tap held up its collector's other transfers |
+| [bug-epochs-of-another-network-replaced.md](bug-epochs-of-another-network-replaced.md) | `balance` overwrote another network's `epochs.json` |
 | [bug-eviction-logged-as-a-warning.md](bug-eviction-logged-as-a-warning.md) | The test of a healthy node's log failed on a busy machine |
 | [bug-expiry-behind-a-load-balancer.md](bug-expiry-behind-a-load-balancer.md) | Behind a load balancer the Rust client never learned of an expiry |
 | [bug-expiry-behind-a-tcp-balancer.md](bug-expiry-behind-a-tcp-balancer.md) | Through a balancer of TCP connections, neither client learned of an expiry |
@@ -196,9 +222,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-export-misses-the-last-block.md](bug-export-misses-the-last-block.md) | After a power cut, the last resort dropped the last certified block |
 | [bug-export-replaces-an-archive.md](bug-export-replaces-an-archive.md) | `export` replaced an earlier archive, and commands did not sync what they wrote |
 | [bug-export-state-writes-to-its-source.md](bug-export-state-writes-to-its-source.md) | `export-state` wrote to the folder that it read, and could end early in silence |
+| [bug-export-without-its-last-rows.md](bug-export-without-its-last-rows.md) | `genesis` and `join` accepted an export that had lost rows |
 | [bug-failed-node-never-asked-again.md](bug-failed-node-never-asked-again.md) | The Rust client never looked a transfer up again at a node that had failed once |
 | [bug-failed-read-deletes.md](bug-failed-read-deletes.md) | One failed read was taken for damage, and the only copy was deleted |
 | [bug-failed-write-not-logged.md](bug-failed-write-not-logged.md) | A node that stopped for a failed write did not always log it as an error |
+| [bug-false-absence-from-a-node-that-prunes.md](bug-false-absence-from-a-node-that-prunes.md) | A node with a retention called a paid id expired |
 | [bug-far-node-never-returns.md](bug-far-node-never-returns.md) | A node with round trips of 300 ms never became current after a plain restart |
 | [bug-fares-charges-a-quoted-line.md](bug-fares-charges-a-quoted-line.md) | `fares.py` charged a line that was part of a quoted field |
 | [bug-fares-example-believes-a-liar.md](bug-fares-example-believes-a-liar.md) | `fares.py` declined funded riders on one node's word, and could hang for good |
@@ -209,6 +237,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that was paused as it joined cast its first vote while it said that it was not voting |
 | [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
+| [bug-forger-reads-a-balance-near-first-height.md](bug-forger-reads-a-balance-near-first-height.md) | Near `history.first_height`, unsigned bytes gave a stranger any balance |
+| [bug-forgery-after-a-rise-in-fees.md](bug-forgery-after-a-rise-in-fees.md) | After a rise in fees, unsigned bytes told who had paid an order |
+| [bug-forgotten-keys.md](bug-forgotten-keys.md) | After three changes of key, a transfer's fate could not be learnt |
+| [bug-fork-of-a-non-member-ends-every-node.md](bug-fork-of-a-non-member-ends-every-node.md) | One message from a removed validator ended every node |
+| [bug-forked-python-worker-hangs.md](bug-forked-python-worker-hangs.md) | After a change of the network, a forked Python worker could hang |
+| [bug-forked-rust-worker.md](bug-forked-rust-worker.md) | A Rust worker that was forked while its parent verified never got an outcome |
 | [bug-forked-workers-draw-the-same-ids.md](bug-forked-workers-draw-the-same-ids.md) | Workers that were forked from one Rust client drew the same ids |
 | [bug-forwarded-copies.md](bug-forwarded-copies.md) | One liar's forwarded copies starved a busy gateway's fares |
 | [bug-forwarder-ignores-offers.md](bug-forwarder-ignores-offers.md) | One forwarder that ignored its offers starved every client of a follower |
@@ -220,29 +254,38 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-guessed-budget-never-tried.md](bug-guessed-budget-never-tried.md) | Among many slow validators, one gateway could never use the room that the others left |
 | [bug-half-finished-eviction.md](bug-half-finished-eviction.md) | An eviction that half of the validators had voted for stalled the chain for 4 s |
 | [bug-header-repairs-crawl.md](bug-header-repairs-crawl.md) | Damaged headers were repaired at one a second, and a failed comparison of chains began again |
+| [bug-headers-deleted-after-failed-reads.md](bug-headers-deleted-after-failed-reads.md) | Three failed reads at a start deleted a sound `data/headers` |
 | [bug-history-pruned-by-default.md](bug-history-pruned-by-default.md) | By default, every block was gone after 12 minutes |
 | [bug-honest-http2-clients-meet-the-bounds.md](bug-honest-http2-clients-meet-the-bounds.md) | Two of the bounds on connections caught honest HTTP/2 clients |
 | [bug-hung-disk-says-voting.md](bug-hung-disk-says-voting.md) | A validator whose disk hung said `voting`, if the quorum needed it |
+| [bug-id-paid-twice-above-first-height.md](bug-id-paid-twice-above-first-height.md) | One id was paid twice just above `history.first_height` |
 | [bug-idle-connections-use-up-files.md](bug-idle-connections-use-up-files.md) | Idle connections ended a node that could open few files |
 | [bug-idle-payers-shut-out-newcomers.md](bug-idle-payers-shut-out-newcomers.md) | Idle tills that had paid shut a gateway to every new till |
+| [bug-in-export-after-a-handover.md](bug-in-export-after-a-handover.md) | After a handover, `--in-export` settled no payment |
+| [bug-in-export-misses-the-holder.md](bug-in-export-misses-the-holder.md) | `resolve --in-export` told a second signer that its id was unpaid |
 | [bug-index-grows.md](bug-index-grows.md) | The index of blocks grew in memory by 46 MB a day |
 | [bug-invented-names-take-an-address-share.md](bug-invented-names-take-an-address-share.md) | One connection invented 65,536 clients, and held up the tills at its address |
 | [bug-join-needs-the-card.md](bug-join-needs-the-card.md) | `join` again needed a file that the backup omits |
 | [bug-journals-lost-as-chains-meet.md](bug-journals-lost-as-chains-meet.md) | Validators that started as two chains met lost their sound journals, and a choice then stopped the chain |
+| [bug-json-limit-too-small-for-terms.md](bug-json-limit-too-small-for-terms.md) | 8,192 transfers with terms did not fit a JSON request |
 | [bug-killed-follower-has-no-statements.md](bug-killed-follower-has-no-statements.md) | A follower that was killed as it made its index never served a statement again |
 | [bug-large-networks-share-the-cores.md](bug-large-networks-share-the-cores.md) | Tests of 31 validators ran three at a time, and beside simulations that took every core |
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
 | [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
 | [bug-later-use-of-an-id-as-holder.md](bug-later-use-of-an-id-as-holder.md) | A liar could call a paid transfer a duplicate of a later one |
+| [bug-latest-expiries-paid.md](bug-latest-expiries-paid.md) | A sender that was left short had its latest expiries paid |
 | [bug-liar-delays-proofs-of-freshness.md](bug-liar-delays-proofs-of-freshness.md) | A liar that signed the next height delayed every proof of freshness by a block |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
 | [bug-liar-sets-the-bound.md](bug-liar-sets-the-bound.md) | A liar could set the leaders' bound, by leaving a slow validator behind |
 | [bug-light-client-waits-under-overload.md](bug-light-client-waits-under-overload.md) | Under overload, a light client now and then waited over its three blocks |
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
+| [bug-live-transfer-called-unknown-account.md](bug-live-transfer-called-unknown-account.md) | A private node said `unknown_account` of a live transfer that was then paid |
+| [bug-load-calls-an-ordered-row-refused.md](bug-load-calls-an-ordered-row-refused.md) | `load` called ordered fares refused when the chain stood still |
 | [bug-lone-validator-dates-ahead.md](bug-lone-validator-dates-ahead.md) | A network of one validator committed blocks that were dated ahead of its clock |
 | [bug-lone-validator.md](bug-lone-validator.md) | A validator that was started alone served no block, and export-state left files that the node could not open |
 | [bug-long-bound-after-slow-disks.md](bug-long-bound-after-slow-disks.md) | After a spell of slow disks, a term that failed could hold the chain for minutes |
+| [bug-long-bound-after-slow-links.md](bug-long-bound-after-slow-links.md) | The leaders' bound reached 19 minutes after a spell of slow links |
 | [bug-look-ups-after-key-changes.md](bug-look-ups-after-key-changes.md) | Private look-ups told whose key a forgery named, and called known senders unknown. Partly open |
 | [bug-low-choice-with-unreadable-blocks.md](bug-low-choice-with-unreadable-blocks.md) | Validators signed too low a `choice` while their newest blocks could not be read |
 | [bug-lured-into-a-slow-snapshot.md](bug-lured-into-a-slow-snapshot.md) | One liar could stop the chain for minutes, by luring a validator into a slow snapshot |
@@ -250,9 +293,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-old-disk-signs-twice.md](bug-old-disk-signs-twice.md) | A validator on an old disk could sign twice if nobody that reported had its later votes |
 | [bug-one-batch-is-overfull.md](bug-one-batch-is-overfull.md) | One liar's legal batch made every honest block overfull, and stopped the chain |
 | [bug-one-gateway-starves-on-an-idle-network.md](bug-one-gateway-starves-on-an-idle-network.md) | On an idle network, half of a backlog that was sent through one gateway expired |
+| [bug-one-key-in-several-rows.md](bug-one-key-in-several-rows.md) | `open_accounts` called three rows with one key paid, and opened one account |
+| [bug-one-part-blocks-restore.md](bug-one-part-blocks-restore.md) | One unreadable part kept `restore` from giving back any file |
+| [bug-one-row-holds-up-the-others.md](bug-one-row-holds-up-the-others.md) | One row with an unknown signer made the other rows `not_ready` |
+| [bug-one-row-withholds-numbers.md](bug-one-row-withholds-numbers.md) | One unaffordable row kept `open_accounts` from giving any number |
+| [bug-one-tap-spread-many-times.md](bug-one-tap-spread-many-times.md) | A gateway accepted 8,000 presentations of one tap |
 | [bug-open-requests-fill-memory.md](bug-open-requests-fill-memory.md) | One anonymous connection made a node hold gigabytes |
+| [bug-opening-drops-its-controller.md](bug-opening-drops-its-controller.md) | An opening that was written with `new` lost its controller and reference |
+| [bug-or-cancel-before-a-grant-counts.md](bug-or-cancel-before-a-grant-counts.md) | `or_cancel` cancelled an order whose grant was certified and did not count yet |
 | [bug-other-chains-follower-releases-blocks.md](bug-other-chains-follower-releases-blocks.md) | A follower that returned on the other chain made validators prune their only copies |
+| [bug-others-shares-unread-without-ones-own.md](bug-others-shares-unread-without-ones-own.md) | A validator with f + 1 other seats' shares read nothing without its own |
 | [bug-outage-prunes-history.md](bug-outage-prunes-history.md) | After an outage longer than the retention, all earlier blocks were pruned at once |
+| [bug-outcomes-shift-at-thread-limit.md](bug-outcomes-shift-at-thread-limit.md) | At a limit on threads, owners got each other's account numbers |
 | [bug-overloaded-alert.md](bug-overloaded-alert.md) | The `Overloaded` alert missed the HTTP server's refusals |
 | [bug-overwritten-block-log.md](bug-overwritten-block-log.md) | A node whose block log was all overwritten stopped at every start |
 | [bug-paused-pay-overwrites.md](bug-paused-pay-overwrites.md) | A paused `pay` overwrote a later payment under the same name |
@@ -272,32 +324,42 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-python-sockets-and-read-copies.md](bug-python-sockets-and-read-copies.md) | The Python client leaked sockets, and copied a slow read until none finished |
 | [bug-python-threads-share-a-spec.md](bug-python-threads-share-a-spec.md) | Python threads that shared a `ChainSpec` could fail to verify a true proof |
 | [bug-refused-but-paid.md](bug-refused-but-paid.md) | The clients called a paid transfer `Refused` |
-| [bug-load-calls-an-ordered-row-refused.md](bug-load-calls-an-ordered-row-refused.md) | `load` called ordered fares refused when the chain stood still |
 | [bug-repeats-used-up.md](bug-repeats-used-up.md) | Twenty addresses used up a gateway's repeats, and held a fare back |
+| [bug-replaced-key-at-a-returning-node.md](bug-replaced-key-at-a-returning-node.md) | A node that returned from a pause gave a replaced key the fresh account |
+| [bug-replaced-key-reads-later-payments.md](bug-replaced-key-reads-later-payments.md) | A replaced key read the new key's payments, and counted its taps |
 | [bug-requests-delay-votes.md](bug-requests-delay-votes.md) | Three megabytes of anonymous requests stopped the chain |
 | [bug-rerun-calls-a-paid-fare-failed.md](bug-rerun-calls-a-paid-fare-failed.md) | A rerun of `pay` said "failed" of a payment that had been made |
 | [bug-restart-forgets-damage.md](bug-restart-forgets-damage.md) | A restart forgot known damage, so a repair seemed to succeed and repaired nothing |
+| [bug-restore-hides-sound-share.md](bug-restore-hides-sound-share.md) | `restore` hid a sound share |
 | [bug-restore-mends-nothing.md](bug-restore-mends-nothing.md) | The recipe for a live backup mended no damaged file |
+| [bug-restore-skips-headers.md](bug-restore-skips-headers.md) | `restore` gave no headers to a node that had started |
 | [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
+| [bug-revocation-is-not-taken.md](bug-revocation-is-not-taken.md) | A revoked credential went on reading |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |
 | [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
 | [bug-rust-client-copies-slow-reads.md](bug-rust-client-copies-slow-reads.md) | The Rust client copied a slow read until none finished |
 | [bug-rust-client-fast-clock.md](bug-rust-client-fast-clock.md) | With a fast clock, the Rust client stopped offering a live transfer |
 | [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
 | [bug-rust-client-silent-neighbours.md](bug-rust-client-silent-neighbours.md) | With f nodes silent side by side, `tollway pay` let payments expire |
+| [bug-saved-certificate-called-false.md](bug-saved-certificate-called-false.md) | After a handover, a true saved certificate was called false |
+| [bug-sealed-blocks-called-pruned.md](bug-sealed-blocks-called-pruned.md) | A follower called sealed blocks pruned |
 | [bug-search-queue.md](bug-search-queue.md) | One address kept everyone from resolving an expired transfer |
+| [bug-share-damaged-for-good-by-one-failed-read.md](bug-share-damaged-for-good-by-one-failed-read.md) | One failed read marked a sound share damaged for good |
 | [bug-short-signature-shifts-rows.md](bug-short-signature-shifts-rows.md) | In Python, one signature of the wrong length gave other transfers false outcomes |
 | [bug-silent-backlog.md](bug-silent-backlog.md) | The Rust client fell silent with a full backlog |
 | [bug-silent-connections.md](bug-silent-connections.md) | A stranger's silent connections shut every gateway |
 | [bug-slow-leaders-starve-fares.md](bug-slow-leaders-starve-fares.md) | Slow leaders starved fares while blocks were half full |
+| [bug-slow-or-overlapping-backups.md](bug-slow-or-overlapping-backups.md) | A slow `backup`, or two at once, left a useless one |
 | [bug-slow-peers-hold-up-a-refill.md](bug-slow-peers-hold-up-a-refill.md) | A peer that was down, or a liar that was just in time, held up a wiped validator |
 | [bug-slow-readers-hold-memory.md](bug-slow-readers-hold-memory.md) | A liar that read slowly held up to a gigabyte of an honest node's memory |
 | [bug-slow-validator-falls-ever-further-behind.md](bug-slow-validator-falls-ever-further-behind.md) | A validator whose syncs took 400 ms fell ever further behind, and one crash then stopped the chain for minutes |
 | [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
 | [bug-small-blocks-leave-lanes-out.md](bug-small-blocks-leave-lanes-out.md) | With very small blocks a lane was left out of 76 in a row |
+| [bug-snapshot-never-tried-again.md](bug-snapshot-never-tried-again.md) | A snapshot whose read failed at the start was never tried again |
 | [bug-snapshot-of-another-chain.md](bug-snapshot-of-another-chain.md) | A saved snapshot was never compared with the chain |
 | [bug-snapshots-wait-for-a-follower.md](bug-snapshots-wait-for-a-follower.md) | While a follower was down, validators skipped most snapshots, and so pruned little |
+| [bug-spare-counts-what-is-gone-or-leaving.md](bug-spare-counts-what-is-gone-or-leaving.md) | `spare` counted shares that were gone, and validators that were leaving |
 | [bug-stale-balance-called-verified.md](bug-stale-balance-called-verified.md) | One liar could pass off an old balance, or a false receipt, as verified |
 | [bug-stale-node-signs-absence.md](bug-stale-node-signs-absence.md) | A node that was behind called a miscopied payment expired |
 | [bug-stalled-pay-outlives-a-refusal.md](bug-stalled-pay-outlives-a-refusal.md) | `pay` said "nothing changed" while a stalled run could still pay |
@@ -308,6 +370,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-statement-skips-lines.md](bug-statement-skips-lines.md) | A statement skipped lines between two honest followers |
 | [bug-statements-of-another-chain.md](bug-statements-of-another-chain.md) | A follower that lost its blocks went on serving the statements of the chain that it had been on |
 | [bug-statements-unbounded.md](bug-statements-unbounded.md) | A follower's retention did not bound its statements |
+| [bug-submit-advises-force.md](bug-submit-advises-force.md) | `submit` advised `--force` where there was no risk |
 | [bug-test-expects-a-key-to-be-used.md](bug-test-expects-a-key-to-be-used.md) | A test expected a validator to check a signature that it need not |
 | [bug-test-pauses-a-second-validator.md](bug-test-pauses-a-second-validator.md) | A test paused an honest validator while a liar's term still needed its vote |
 | [bug-tls-key-in-log.md](bug-tls-key-in-log.md) | A TLS key that had lost its line breaks was written to the log |
@@ -315,11 +378,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |
 | [bug-uncommitted-blocks-pile-up.md](bug-uncommitted-blocks-pile-up.md) | While nothing could commit, blocks and open files piled up without bound |
 | [bug-undecodable-fare-stops-all.md](bug-undecodable-fare-stops-all.md) | One saved fare that did not decode stopped `fares.py` for good |
+| [bug-unfinished-freeze-swallows-the-next.md](bug-unfinished-freeze-swallows-the-next.md) | `freeze` exited with 0 and froze nothing |
 | [bug-unfunded-scout.md](bug-unfunded-scout.md) | Two riders without funds let one bad gateway expire a whole batch |
+| [bug-unknown-while-statements-fill.md](bug-unknown-while-statements-fill.md) | A follower called a payment unknown while its statements filled |
+| [bug-unread-channels-fill-memory.md](bug-unread-channels-fill-memory.md) | While a node started, one peer could fill its memory |
+| [bug-unreadable-journal-deleted.md](bug-unreadable-journal-deleted.md) | An unreadable vote journal was deleted, where the log said that it was set aside |
 | [bug-upgrade-leaves-payments-in-doubt.md](bug-upgrade-leaves-payments-in-doubt.md) | After an upgrade, the old validator that the guide said to keep could resolve no payment |
 | [bug-variable-overrides-the-folder.md](bug-variable-overrides-the-folder.md) | `TOLLWAY_GENESIS` silently replaced the network of `--dir` |
 | [bug-verify-passes-a-forged-payment.md](bug-verify-passes-a-forged-payment.md) | `tollway verify` exited with 0 for a forged payment that had another proof attached |
 | [bug-verify-vouches-for-an-old-export.md](bug-verify-vouches-for-an-old-export.md) | `verify` said that an old export left out no transfer, when it could not know |
+| [bug-votes-unnoted-during-slow-syncs.md](bug-votes-unnoted-during-slow-syncs.md) | With slow syncs, no vote was noted in `progress/` |
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |
