@@ -113,6 +113,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Speed | |
 |---|---|
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | The peak, before and after the fixes since 0.2.0 |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every format, protocol and default that fixing the bugs below changed, and what that did to speed |
 | [baseline.md](baseline.md) | The first version's figures, and its commit |
 | [figures-up-to-0.1.0.md](figures-up-to-0.1.0.md) | Every measurement before the first release |
@@ -176,6 +177,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-stray-404-erases-backup.md](bug-stray-404-erases-backup.md) | One stray 404, or one late write, erased a backup |
 | [bug-unfinished-payment-is-forgotten.md](bug-unfinished-payment-is-forgotten.md) | An interrupted `pay` paid twice if the home folder could not be written |
 | [bug-unforced-change-stops-the-chain.md](bug-unforced-change-stops-the-chain.md) | An unforced move or removal stopped the chain |
+| [bug-test-reads-a-balance-too-early.md](bug-test-reads-a-balance-too-early.md) | A test reads a balance before its last payment, and fails now and then |
 
 | Fixed | |
 |---|---|
