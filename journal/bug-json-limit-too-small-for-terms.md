@@ -8,6 +8,6 @@ Found by the independent tests of gateways and of fares. It broke A20.
 
 **Fix.** It is 9 MiB, which holds 8,192 of the longest, with a space after each comma and colon.
 
-**Cost.** None. The bound on all bodies together is unchanged, and one address's half of it holds such a body on the smallest node.
+**Cost.** A body with one long string takes 25 times its size, which is a known issue. The larger limit doubles that, to about 220 MB.
 
 **Tests.** `the_most_transfers_of_the_longest_kind_fit_a_json_request`.
