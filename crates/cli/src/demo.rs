@@ -85,7 +85,7 @@ impl Demo {
                 self.submit(node, top_ups).await.into_iter().filter_map(fare).collect();
             // Sent at once, every fare would just have missed a block, and skew the waits.
             sleep(rules.block_interval().mul_f64(random_range(0.0..1.0))).await;
-            self.client.deliver(&fares, TIMEOUT).await;
+            self.client.as_sole_signer().deliver(&fares, TIMEOUT).await;
         };
         rush().for_each_concurrent(TICKS_UNDER_WAY_MAX, tick).await;
     }

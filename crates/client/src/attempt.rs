@@ -10,7 +10,7 @@ use reqwest::Response;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     Absence, Certificate, ChainSpec, Finality, Malformed, PerProcess, Position, ProofError,
-    SignedTransfer, Transfer,
+    Question, SignedTransfer, Transfer,
     stream::{Event, QUEUE_HEADER, Refusal, Row},
 };
 
@@ -44,10 +44,9 @@ impl Attempt {
     pub(crate) fn new(
         verifier: Arc<Verifier>,
         node: Node,
-        transfers: Vec<SignedTransfer>,
+        checker: AnswerChecker,
         response: Response,
     ) -> Self {
-        let checker = AnswerChecker::new(verifier.spec.clone(), transfers);
         Self {
             verifier,
             node,
@@ -111,13 +110,20 @@ impl Attempt {
 pub struct AnswerChecker {
     spec: Arc<ChainSpec>,
     transfers: Vec<SignedTransfer>,
+    question: Question,
     answered: Vec<bool>,
     has_begun: bool,
 }
 
 impl AnswerChecker {
     pub fn new(spec: Arc<ChainSpec>, transfers: Vec<SignedTransfer>) -> Self {
-        Self { spec, answered: vec![false; transfers.len()], transfers, has_begun: false }
+        let answered = vec![false; transfers.len()];
+        Self { spec, transfers, question: Question::Absence, answered, has_begun: false }
+    }
+
+    /// For a look-up that asked `question`.
+    pub fn asking(self, question: Question) -> Self {
+        Self { question, ..self }
     }
 
     /// Costs a pairing if `spec` has not seen the block before. After an error, drop the request.
@@ -139,18 +145,23 @@ impl AnswerChecker {
             Event::Expired { rows, absence } => {
                 let transfers = self.take(rows.iter().copied())?;
                 if let Some(absence) = &absence {
-                    absence.verify(&self.spec, &transfers)?;
+                    absence.verify_for(self.question, &self.spec, &transfers)?;
                 }
                 Ok(Answer::Expired { rows, absence })
             }
             Event::Duplicate { row, holder, inclusion } => {
                 let (ours, signed) = (self.take([row].into_iter())?[0], *holder);
                 let Transfer { from, id, expires_at, .. } = signed.transfer;
-                // Once ours has expired its id can be used again, even if it was paid.
+                let lifetime = self.spec.longest_lifetime();
+                let excludes_ours = if inclusion.finality.header.time <= ours.transfer.expires_at {
+                    ours.transfer.overlaps(expires_at, lifetime)
+                } else {
+                    // In blocks of 0.1.0 an id was free as soon as it expired, even if it was paid.
+                    self.question == Question::Vacancy && ours.transfer.rivals(expires_at, lifetime)
+                };
                 let holds_id = signed != ours
-                    && inclusion.finality.header.time <= ours.transfer.expires_at
                     && (from, id) == (ours.transfer.from, ours.transfer.id)
-                    && ours.transfer.overlaps(expires_at, self.spec.longest_lifetime());
+                    && excludes_ours;
                 if !holds_id {
                     return Err(Error::Contradiction("that transfer does not hold the row's id"));
                 }

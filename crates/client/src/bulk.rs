@@ -92,7 +92,8 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<Option<Receipt>>, Error> {
         let (began_at, mut certified) = (Instant::now(), Vec::new());
-        let outcomes = self.resolve(transfers, timeout).await;
+        // Another signer's transfer would give these no receipt.
+        let outcomes = self.as_sole_signer().resolve(transfers, timeout).await;
         for outcome in &outcomes {
             match outcome {
                 Outcome::Certified { position, certificate } => {

@@ -7,8 +7,8 @@ use std::{
 
 use tokio::sync::Mutex;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Finality, Header, Height, Payee, ProofError, Receipt,
-    ReceiptProof, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Finality, Header, Height, Payee, ProofError, Question,
+    Receipt, ReceiptProof, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
@@ -33,6 +33,8 @@ pub struct Client {
     driver: Arc<PerRuntime<Handle>>,
     latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
     pub(crate) absences: Arc<Absences>,
+    /// What validators must sign for a transfer to end as [`Outcome::Expired`].
+    question: Question,
 }
 
 /// A block that is fresh for any read which began before `asked_at`.
@@ -58,12 +60,22 @@ impl Client {
     pub fn with_signer(&self, signer: impl Into<Option<Signer>>) -> Self {
         let signer = signer.into();
         let nodes = self.nodes.iter().map(|node| node.with_signer(signer.clone()));
-        Self::of_nodes(self.spec.clone(), nodes.collect())
+        self.with_nodes(nodes.collect())
     }
 
     /// A client that asks only `node`, as that node's signer.
     pub fn through(&self, node: &Node) -> Self {
-        Self::of_nodes(self.spec.clone(), vec![node.clone()])
+        self.with_nodes(vec![node.clone()])
+    }
+
+    /// A client for transfers whose ids nobody else signs, such as random ones that were not shared. It hears
+    /// [`Outcome::Expired`] at the expiry, and not one longest lifetime later, when no other signer can be paid.
+    pub fn as_sole_signer(&self) -> Self {
+        Self { question: Question::Absence, ..self.clone() }
+    }
+
+    fn with_nodes(&self, nodes: Vec<Node>) -> Self {
+        Self { question: self.question, ..Self::of_nodes(self.spec.clone(), nodes) }
     }
 
     fn of_nodes(spec: Arc<ChainSpec>, nodes: Vec<Node>) -> Self {
@@ -75,6 +87,7 @@ impl Client {
             driver: PerRuntime::new().into(),
             latest: PerRuntime::new().into(),
             absences: Absences::new().into(),
+            question: Question::Vacancy,
         }
     }
 
@@ -153,7 +166,7 @@ impl Client {
 
     /// Finds out what became of each transfer, and submits none.
     ///
-    /// One that is in no block has no certain outcome until it expires, and this waits for that.
+    /// One that is in no block has no certain outcome until it [expires](Outcome::Expired), and this waits for that.
     pub async fn resolve(&self, transfers: &[SignedTransfer], timeout: Duration) -> Vec<Outcome> {
         self.run(Kind::LookUp, transfers.to_vec(), timeout).outcomes().await
     }
@@ -164,7 +177,11 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn pipeline(&self, policy: Policy) -> (Intake, Outcomes) {
-        Handle::start(self, policy).open(Kind::Submit, Timeout::PerTransfer(policy.timeout))
+        Handle::start(self, policy).open(
+            Kind::Submit,
+            self.question,
+            Timeout::PerTransfer(policy.timeout),
+        )
     }
 
     /// A settled balance, verified against genesis. `key`, `spendable` and `profile` are the node's word.
@@ -339,6 +356,6 @@ impl Client {
     /// A way into the delivery that all calls share, for one call that begins now.
     pub(crate) fn open(&self, kind: Kind, timeout: Duration) -> (Intake, Outcomes) {
         let driver = self.driver.get_or_make(|| Handle::start(self, Policy::default()));
-        driver.open(kind, Timeout::Since(Instant::now(), timeout))
+        driver.open(kind, self.question, Timeout::Since(Instant::now(), timeout))
     }
 }

@@ -155,3 +155,7 @@ pub const PROXY_CONNECTIONS_MAX: usize = 16;
 
 /// For how long requests to one node carry the same token.
 pub const TOKEN_REUSE: Duration = Duration::from_secs(60);
+
+/// Each pause between a transfer's requests for a vacancy is longer than the last by one of so many parts of
+/// the longest lifetime. That makes about ten requests in all.
+pub const VACANCY_PAUSE_PARTS: u32 = 50;

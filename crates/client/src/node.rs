@@ -16,7 +16,7 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, PerProcess, Position,
+    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, PerProcess, Position, Question,
     SignedTransfer, StateSummary, Timestamp, TransferId,
     access::SHOWN_TRANSFER_HEADER,
     api::{self, Hex},
@@ -26,7 +26,7 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Attempt, Error, Signer,
+    AnswerChecker, Attempt, Error, Signer,
     attempt::Verifier,
     connections::{Pools, Reuse, Route},
     limits,
@@ -174,7 +174,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        self.post("transfers", transfers, wait).await
+        self.post("transfers", Question::Absence, transfers, wait).await
     }
 
     /// Asks what became of `transfers`, without submitting them.
@@ -183,7 +183,18 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        self.post("certificates", transfers, wait).await
+        self.ask(Question::Absence, transfers, wait).await
+    }
+
+    /// A look-up that asks `question`. Ask for a vacancy only once f + 1 validators have signed the absence:
+    /// a holder from after a transfer's expiry does not prove that the transfer itself is unpaid.
+    pub async fn ask(
+        &self,
+        question: Question,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Attempt, Error> {
+        self.post("certificates", question, transfers, wait).await
     }
 
     /// The node's view of itself, which may be stale.
@@ -390,13 +401,15 @@ impl Node {
     async fn post(
         &self,
         path: &str,
+        question: Question,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
         let submission = Submission { network: self.spec().id(), transfers };
         let body = Bytes::from(encode(&submission));
+        let vacancy = if question == Question::Vacancy { "&vacancy=true" } else { "" };
         let request = |http: &reqwest::Client| {
-            http.post(format!("{}/v1/{path}?wait_ms={}", self.url, wait.as_millis()))
+            http.post(format!("{}/v1/{path}?wait_ms={}{vacancy}", self.url, wait.as_millis()))
                 .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
                 .timeout(wait.saturating_add(limits::ANSWER_GRACE))
                 .body(body.clone())
@@ -405,7 +418,7 @@ impl Node {
             self.verifier.clone(),
             // A second new connection would make a balancer pass over every other validator.
             Self { single_use: None, ..self.clone() },
-            submission.transfers,
+            AnswerChecker::new(self.verifier.spec.clone(), submission.transfers).asking(question),
             self.send(request).await?,
         ))
     }

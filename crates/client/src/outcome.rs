@@ -13,8 +13,11 @@ pub enum Outcome {
     Duplicate(Arc<Holder>),
     /// No block of any network can hold it, as is plain from its fields.
     Refused(Code),
-    /// It is in no block and never will be, and no other transfer held its id while it could have been
-    /// ordered, on the signed word of f + 1 validators. Signing the payment again is safe.
+    /// It is in no block and never will be, on the signed word of f + 1 validators. The same goes for any
+    /// transfer with its id that expires within one longest lifetime of it. Signing the payment again is safe.
+    ///
+    /// That is known one longest lifetime after its expiry. A [sole signer](crate::Client::as_sole_signer)
+    /// need not wait for it.
     Expired {
         /// Why a node last turned it away before it expired.
         last_refusal: Option<Code>,

@@ -14,7 +14,7 @@ use tokio::{
     task::AbortHandle,
     time::sleep_until,
 };
-use tollway_protocol::{Code, SignedTransfer, Transfer};
+use tollway_protocol::{Code, Question, SignedTransfer, Transfer};
 
 use crate::{
     Client, Error, Node, Outcome,
@@ -70,6 +70,7 @@ pub struct Delivered {
 pub struct Intake {
     driver: Handle,
     kind: Kind,
+    question: Question,
     reports: Reports,
     timeout: Timeout,
     reports_declines: bool,
@@ -110,7 +111,7 @@ impl Intake {
                     start.duration_since(self.driver.started_at).saturating_add(time)
                 }
             };
-            let order = Order { kind: self.kind, deadline, avoided };
+            let order = Order { kind: self.kind, question: self.question, deadline, avoided };
             let ticket = |tag| Caller {
                 tag,
                 reports: self.reports.clone(),
@@ -216,10 +217,11 @@ impl Handle {
         Self { commands, capacity: Arc::new(Semaphore::new(capacity)), started_at }
     }
 
-    pub fn open(self, kind: Kind, timeout: Timeout) -> (Intake, Outcomes) {
+    pub fn open(self, kind: Kind, question: Question, timeout: Timeout) -> (Intake, Outcomes) {
         let (reports, outcomes) = mpsc::unbounded_channel();
         let reports = Arc::new(reports);
-        let intake = Intake { driver: self, kind, reports, timeout, reports_declines: false };
+        let intake =
+            Intake { driver: self, kind, question, reports, timeout, reports_declines: false };
         (intake, Outcomes(outcomes))
     }
 }
@@ -284,13 +286,14 @@ impl Driver {
         let mut runs: Vec<(Reports, Vec<Delivered>)> = Vec::new();
         for action in self.submitter.actions() {
             match action {
-                Action::Send { id, node, kind, transfers, wait, connection } => {
+                Action::Send { id, node, kind, question, transfers, wait, connection } => {
                     let node = match connection {
                         Connection::Shared => self.nodes[node].clone(),
                         Connection::New => self.nodes[node].over_new_connection(),
                     };
                     let responses = self.responses.clone();
-                    let task = tokio::spawn(request(id, node, kind, transfers, wait, responses));
+                    let task =
+                        tokio::spawn(request(id, node, kind, question, transfers, wait, responses));
                     self.tasks.insert(id, task.abort_handle());
                 }
                 Action::Cancel(id) => self.tasks.remove(&id).iter().for_each(AbortHandle::abort),
@@ -314,6 +317,7 @@ async fn request(
     id: RequestId,
     node: Node,
     kind: Kind,
+    question: Question,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
     responses: mpsc::Sender<Response>,
@@ -322,7 +326,7 @@ async fn request(
     let listen = async {
         let mut attempt = match kind {
             Kind::Submit => node.submit(transfers, wait).await?,
-            Kind::LookUp => node.look_up(transfers, wait).await?,
+            Kind::LookUp => node.ask(question, transfers, wait).await?,
         };
         report(Progress::QueueWait(attempt.queue_wait())).await;
         while let Some(answer) = attempt.next().await? {

@@ -36,7 +36,7 @@ mod validator;
 mod verifier;
 mod version;
 
-pub use absence::Absence;
+pub use absence::{Absence, Question};
 pub use attestation::{Attestation, Tally};
 pub use batch::Batch;
 pub use block::{Block, CompactBlock, Entry, Header};

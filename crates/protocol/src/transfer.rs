@@ -97,6 +97,11 @@ impl Transfer {
         expiry >= self.expires_at.minus(longest_lifetime)
     }
 
+    /// Whether this and a transfer with its sender and id, which expires at `expiry`, are never both ordered.
+    pub fn rivals(&self, expiry: Timestamp, longest_lifetime: Duration) -> bool {
+        self.overlaps(expiry, longest_lifetime) && expiry <= self.expires_at.plus(longest_lifetime)
+    }
+
     /// `None` for a plain payment or opening.
     #[inline]
     pub fn action(&self) -> Option<&Action> {

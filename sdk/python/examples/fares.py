@@ -334,7 +334,11 @@ class BackEnd:
             outcome = await self.client.pay(*order, key, self.timeout)
             expires_at = Order(*order).expires_at(spec)
         elif signed := self.saved_transfer(fare):
-            [outcome] = await self.client.deliver([signed], self.timeout)
+            # `Expired` comes a longest lifetime after the expiry.
+            timeout = self.timeout
+            if signed.transfer.expires_at < (time.time() + timeout) * 1000:
+                timeout += spec.rules.lifetime_max_ms / 1000
+            [outcome] = await self.client.deliver([signed], timeout)
             expires_at = signed.transfer.expires_at
         else:
             doubt = "is damaged or of another network, and may have been paid"

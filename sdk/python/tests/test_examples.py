@@ -77,7 +77,7 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
                     back_end.kill()
 
     # As if it had stayed down for longer than a saved transfer lives.
-    stale = Transfer.new(folder.spec, 4299, collector, 25, lifetime=-1)
+    stale = Transfer.new(folder.spec, 4299, collector, 25, lifetime=-61)
     saved = stale.sign(folder.spec, folder.test_key(4299)).encode()
     assert query(
         "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND placed_at IS NULL RETURNING tap",
@@ -249,7 +249,7 @@ async def test_a_rider_is_declined_on_a_proved_balance_and_not_on_a_refusal(
 ) -> None:
     assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
     stale = {
-        tap: Transfer.new(folder.spec, rider, 23, 5, -1).sign(folder.spec, folder.test_key(rider))
+        tap: Transfer.new(folder.spec, rider, 23, 5, -61).sign(folder.spec, folder.test_key(rider))
         for tap, rider in [("funded", 34), ("unfunded", PAUPER)]
     }
     save_fares(tmp_path, stale)
@@ -307,7 +307,7 @@ async def test_a_database_of_version_0_1_0_leads_to_no_second_charge(
 ) -> None:
     sent, recorded, unsent, expired = (
         Transfer.new(folder.spec, 4710, 23, 5, lifetime).sign(folder.spec, folder.test_key(4710))
-        for lifetime in (30, 30, 30, -1)
+        for lifetime in (30, 30, 30, -61)
     )
     async with folder.client() as client:
         assert all(isinstance(it, Certified) for it in await client.deliver([sent, recorded]))

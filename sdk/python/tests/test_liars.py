@@ -84,12 +84,17 @@ def freshness(head: bytes) -> bytes | None:
     return json.dumps({"height": 1, "proof": proof.hex()}).encode()
 
 
-def expired(validator: int) -> bytes:
-    signature = signed_by(validator, "absence", u32(1) + TRANSFERS[0].encode())
+def expired(validator: int, purpose: str = "absence") -> bytes:
+    signature = signed_by(validator, purpose, u32(1) + TRANSFERS[0].encode())
     return ACCEPTED + sized(b"\2" + ONLY_ROW + b"\1" + u16(validator) + signature)
 
 
 ABSENCES = list(map(expired, range(4)))
+
+
+def as_asked(absence: bytes, head: bytes) -> bytes:
+    """The same validator's vacancy, if the request is for one."""
+    return expired(ABSENCES.index(absence), "vacancy") if b"vacancy=true" in head else absence
 
 
 @asynccontextmanager
@@ -117,7 +122,7 @@ async def nodes_that_say(
         if asked is not None:
             asked.append(time.monotonic())
         if body in ABSENCES:
-            body = freshness(request) or body
+            body = freshness(request) or as_asked(body, request)
         if body is not None:
             head = f"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {len(body)}\r\n\r\n"
             writer.write(head.encode() + body)
@@ -184,7 +189,8 @@ async def test_an_expiry_is_learned_through_a_balancer_of_connections() -> None:
             while head := await read_head(reader, writer):
                 if length := re.search(rb"(?i)length: (\d+)", head):
                     await reader.readexactly(int(length[1]))
-                body = refused(Code.EXPIRED) if b"/v1/transfers" in head else absence
+                word = as_asked(absence, head)
+                body = refused(Code.EXPIRED) if b"/v1/transfers" in head else word
                 body = freshness(head) or body
                 # Behind a proxy, a node sees another port than the client's.
                 writer.write(b"HTTP/1.1 200 OK\r\ntollway-client-port: 1\r\n")

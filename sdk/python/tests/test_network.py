@@ -204,3 +204,13 @@ async def test_a_second_transfer_with_an_id_ends_with_the_one_that_holds_it(
             assert isinstance(outcome, Duplicate)
             assert (outcome.holder, outcome.position) == (holder, paid.position)
             assert outcome.certificate.verify(folder.spec) == [paid.position]
+
+
+async def test_an_id_that_is_taken_after_the_expiry_makes_a_duplicate_too(folder: Folder) -> None:
+    key, fare = folder.test_key(62), Transfer.new(folder.spec, 62, 61, 250)
+    saved = replace(fare, expires_at=fare.expires_at - 45_000).sign(folder.spec, key)
+    async with folder.client() as client:
+        [paid] = positions(await client.deliver([fare.sign(folder.spec, key)]))
+        for ask in (client.deliver, client.resolve):
+            [outcome] = await ask([saved])
+            assert isinstance(outcome, Duplicate) and outcome.position == paid

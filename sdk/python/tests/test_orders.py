@@ -23,6 +23,7 @@ from tollway import (
     Client,
     Code,
     Conflict,
+    Duplicate,
     Expired,
     Folder,
     Order,
@@ -113,7 +114,11 @@ async def test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder(
         assert set(await asyncio.gather(*map(pay, CLOCKS))) == {paid}
         copies = list(set(hoard))
         for copy, outcome in zip(copies, await client.deliver(copies), strict=True):
-            assert isinstance(outcome, Certified if copy == paid else Expired)
+            apart = abs(copy.transfer.expires_at - paid.transfer.expires_at)
+            if copy != paid and apart <= folder.spec.rules.lifetime_max_ms:
+                assert isinstance(outcome, Duplicate) and outcome.holder == paid
+            else:
+                assert isinstance(outcome, Certified if copy == paid else Expired)
     assert await final_balance(folder, 4701) == BALANCE + 250
 
 

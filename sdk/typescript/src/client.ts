@@ -24,6 +24,11 @@ export interface Signer {
   credential?: unknown;
 }
 
+/** `expired` comes a longest lifetime after the expiry, once no other signer can take the id. */
+function patient(options: CallOptions): CallOptions {
+  return { ...options, timeoutMs: options.timeoutMs ?? 120_000 };
+}
+
 export interface PayEachOptions extends CallOptions {
   /** Cancel what is declined: as its payer, or given the payee's key, at the payee's expense. */
   orCancel?: boolean | SecretKey;
@@ -137,17 +142,18 @@ export class Client {
 
   /** Gets each transfer ordered if it can be. Delivering the same one again is safe, at any time. */
   deliver(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
-    return this.#outcomes({ deliver: { transfers } }, options);
+    return this.#outcomes({ deliver: { transfers } }, patient(options));
   }
 
   /** As `deliver`, but yields each decline and outcome as it happens. */
   deliverEach(transfers: SignedTransfer[], options: CallOptions = {}) {
-    return this.#updates<Declined | Outcome>({ deliver: { transfers } }, options);
+    return this.#updates<Declined | Outcome>({ deliver: { transfers } }, patient(options));
   }
 
   /** Finds out what became of each transfer, and submits none. It waits for any that may yet be ordered. */
   async resolve(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
-    return updatesOf<Outcome>(await this.#session.ask({ resolve: { transfers } }, options));
+    const request = { resolve: { transfers } };
+    return updatesOf<Outcome>(await this.#session.ask(request, patient(options)));
   }
 
   /** Learns the fees in force. Call it before the first `Network.newTransfer`. */

@@ -10,7 +10,7 @@ use tollway_protocol::{Certificate, Position, SignedTransfer, api::Hex};
 
 use super::{
     Connection,
-    pay::{Paid, explaining_delay, why_unknown},
+    pay::{Paid, SAVED_PAYMENT_TIMEOUT, explaining_delay, why_unknown},
     record::Record,
     signing,
 };
@@ -18,6 +18,7 @@ use crate::{exit::Exit, output::note};
 
 #[derive(Args)]
 #[group(skip)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value(SAVED_PAYMENT_TIMEOUT)))]
 pub struct Options {
     /// A file that `pay` or `hold` saved.
     file: PathBuf,

@@ -131,7 +131,11 @@ impl Options {
     }
 }
 
+/// Outlasts a payment's life, and the longest lifetime after it in which another signer may take its id.
+pub const SAVED_PAYMENT_TIMEOUT: &str = "2m";
+
 #[derive(Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value(SAVED_PAYMENT_TIMEOUT)))]
 pub struct ResolveOptions {
     /// A file that `pay` or `open` saved.
     file: PathBuf,
@@ -228,11 +232,13 @@ async fn send(
     options: &Options,
     claim: &mut Option<Claim>,
 ) -> Result<Paid> {
-    let client = options.connection.client()?;
+    let mut client = options.connection.client()?;
     let record = if file.try_exists()? {
         Record::read_to_send(file, client.spec())?
     } else {
         learn_fees(&client, options).await;
+        // The id is drawn at random now, by this run or by one that saves the file first.
+        client = client.as_sole_signer();
         sign(&client, options.naming_key(&client, to).await?, amount, options)?
             .create_or_read(file, client.spec())?
     };
@@ -247,7 +253,8 @@ async fn send_unnamed(
     options: &Options,
     claim: &mut Option<Claim>,
 ) -> Result<Paid> {
-    let (client, trust) = (options.connection.client()?, &options.connection.trust);
+    let (client, trust) =
+        (options.connection.client()?.as_sole_signer(), &options.connection.trust);
     learn_fees(&client, options).await;
     let to = options.naming_key(&client, to).await?;
     // It comes round again only after it has removed a claim that another run left.
@@ -457,7 +464,9 @@ async fn finish(
             Outcome::Unknown { last_refusal, .. } => {
                 let why = why_unknown(client, last_refusal).await;
                 let file = file.display();
-                let advice = anyhow!("no certificate came{why}. Ask later with `resolve {file}`");
+                let wait = wait_for_vacancy(&signed.transfer, client.spec());
+                let advice =
+                    anyhow!("no certificate came{why}. {wait}Ask later with `resolve {file}`");
                 return Err(advice.context(Exit::Unknown));
             }
         },
@@ -562,6 +571,16 @@ pub async fn explaining_delay<T>(errand: impl Future<Output = T>, what: impl fmt
         note(format_args!("Waiting for {what} to be ordered or to expire."));
     }
     errand.await
+}
+
+/// Empty unless the transfer has expired, and another signer could still take its id.
+fn wait_for_vacancy(transfer: &Transfer, spec: &ChainSpec) -> String {
+    let now = Timestamp::from(SystemTime::now());
+    let seconds = transfer.expires_at.plus(spec.longest_lifetime()).since(now).as_secs();
+    if now <= transfer.expires_at || seconds == 0 {
+        return String::new();
+    }
+    format!("If it is unpaid, that cannot be certain for another {seconds} s. ")
 }
 
 /// The chain's time has passed the expiry. If this machine's has not, every payment may expire.

@@ -5,14 +5,14 @@ use std::{fs, path::Path, process::Stdio, sync::Arc, time::Duration};
 use serde_json::{Value, json};
 use tollway_client::{Client, Outcome};
 use tollway_node::process::{Folder, read_json};
-use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Transfer, api};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Timestamp, Transfer, api};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
     payments::balance,
     program::{
-        ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, eventually, exit_with, running_network, succeed,
-        tollway,
+        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, eventually, exit_with, running_network,
+        succeed, tollway,
     },
 };
 
@@ -64,6 +64,53 @@ async fn a_second_transfer_with_an_id_ends_with_the_one_that_holds_it() {
     exit_with(root, "resolve --dir network second.json", DUPLICATE, "Account 1 paid 100");
     let verified = succeed(root, &format!("verify --dir network {holder}"));
     assert_eq!(verified["position"], json!(position));
+}
+
+#[tokio::test]
+async fn a_signer_whose_id_is_taken_after_its_expiry_is_never_told_to_sign_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "--lifetime-ms 40000").await);
+    let folder = Folder::new(root.join("network"));
+    let (spec, from) = (Arc::new(folder.spec().unwrap()), AccountId(1));
+    let (key, lifetime) = (folder.test_seed().unwrap().account_key(from), spec.longest_lifetime());
+    let client = Client::new(spec.clone(), (0..4).map(|node| network.folder().api(node))).unwrap();
+    succeed(root, PAY);
+    let expiry = client.latest_block(TIMEOUT).await.unwrap().time;
+    let fares =
+        [(); 4].map(|()| client.new_transfer(from, Payee::Account(AccountId(2)), Amount(100)));
+    let sign = |fare, expires_at| Transfer { expires_at, ..fare }.sign(&spec, &key);
+    let pay = async |fare, expires_at| {
+        let signed = sign(fare, expires_at);
+        assert!(client.deliver(&[signed], TIMEOUT).await[0].position().is_some());
+        signed
+    };
+    let saved = fares.map(|fare| sign(fare, expiry));
+    let holders = |outcomes: Vec<Outcome>| {
+        Vec::from_iter(outcomes.into_iter().map(|outcome| match outcome {
+            Outcome::Duplicate(holder) => Some(holder.signed),
+            Outcome::Expired { .. } => None,
+            other => panic!("{other:?}"),
+        }))
+    };
+    // It pays only once the saved transfers are proved absent. The last id stays free.
+    let other_signer = async {
+        assert_eq!(holders(client.as_sole_signer().resolve(&saved, TIMEOUT).await), [None; 4]);
+        let last_rival = pay(fares[0], expiry.plus(lifetime)).await;
+        let rival = pay(fares[1], expiry.plus(lifetime / 2)).await;
+        pay(fares[2], Timestamp(expiry.plus(lifetime).0 + 1)).await;
+        pay(fares[1], Timestamp(rival.transfer.expires_at.plus(lifetime).0 + 1)).await;
+        [Some(last_rival), Some(rival), None, None]
+    };
+    let (meanwhile, expected) = tokio::join!(client.deliver(&saved, TIMEOUT), other_signer);
+    assert_eq!(holders(meanwhile), expected);
+    assert_eq!(holders(client.resolve(&saved, TIMEOUT).await), expected, "from the disks");
+
+    for (row, code, said) in [(1, DUPLICATE, "paid 100"), (3, REFUSED, "expired unpaid")] {
+        let record = json!({"network": spec.id(), "transfer": api::Transfer::from(saved[row])});
+        fs::write(root.join("saved.json"), record.to_string()).unwrap();
+        exit_with(root, &format!("{PAY} --save saved.json"), code, said);
+        exit_with(root, "resolve --dir network saved.json", code, said);
+    }
 }
 
 #[tokio::test]

@@ -122,7 +122,8 @@ pub async fn run(
     timeout: Duration,
     updates: updates::Sender<OrderOutcome>,
 ) {
-    let (intake, outcomes) = client.open(Kind::Submit, timeout);
+    // Every replica signs the same attempts, and each only after the absence of the one before.
+    let (intake, outcomes) = client.as_sole_signer().open(Kind::Submit, timeout);
     let (to_sign, unsigned) = mpsc::unbounded_channel();
     let open = |(order, key)| Open {
         attempts: Attempts::new(order, client.absences.get(client.spec(), &order)),

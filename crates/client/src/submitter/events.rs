@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_protocol::{Code, SignedTransfer, Timestamp, Transfer};
+use tollway_protocol::{Code, Question, SignedTransfer, Timestamp, Transfer};
 
 use crate::{Answer, Outcome};
 
@@ -50,6 +50,8 @@ pub enum Connection {
 #[derive(Clone, Copy, Debug)]
 pub struct Order {
     pub kind: Kind,
+    /// What validators must sign for its transfers to end as [`Outcome::Expired`].
+    pub question: Question,
     /// When to give up, as [`Now::elapsed`].
     pub deadline: Duration,
     /// A node that the first request should not go to.
@@ -88,6 +90,8 @@ pub enum Action<T> {
         id: RequestId,
         node: usize,
         kind: Kind,
+        /// Only a look-up asks for a vacancy.
+        question: Question,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
         connection: Connection,

@@ -31,7 +31,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 use slotmap::SlotMap;
 use tollway_protocol::{
-    ChainSpec, Code, SignedTransfer, Timestamp,
+    ChainSpec, Code, Question, SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -240,7 +240,13 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// The request is over, and whatever it left unanswered needs another.
-    pub fn on_end(&mut self, now: Now, id: RequestId, end: End) {
+    pub fn on_end(&mut self, now: Now, id: RequestId, mut end: End) {
+        // A node of 0.2.0 knows no such question, and is as good as any other for payments.
+        if let End::Refused { code: code @ Code::Malformed, .. } = &mut end
+            && self.requests.get(&id).is_some_and(|request| request.question == Question::Vacancy)
+        {
+            *code = Code::Overloaded;
+        }
         if let (End::Refused { code, retry_after_ms }, Some(request)) =
             (end, self.requests.get(&id))
         {
@@ -278,9 +284,10 @@ impl<T: Ticket> Submitter<T> {
                 transfer.is_turned_away = false;
             }
             transfer.note_failure(id, &request);
+            let pause = transfer.pause_for_vacancy(now.clock, self.spec.longest_lifetime());
             match transfer.leave(id) {
                 true if fails_over => self.retry_now(now, key),
-                true => self.retry_later(now, key, Duration::ZERO, is_network_full),
+                true => self.retry_later(now, key, pause, is_network_full),
                 false => {}
             }
         }
@@ -565,10 +572,19 @@ impl<T: Ticket> Submitter<T> {
     /// A node says that a transfer can never be ordered.
     fn on_denial(&mut self, now: Now, id: RequestId, key: Key, denial: Denial) {
         let Some(transfer) = self.pending.get_mut(key) else { return };
+        if self.requests[&id].question != transfer.question {
+            return;
+        }
         let (node, epoch) = (self.requests[&id].node, self.spec.begun_epoch());
         transfer.note_failure(id, &self.requests[&id]);
         let is_progress = transfer.is_news(node, denial);
         match transfer.note_denial((node, self.gateways.count()), denial, epoch) {
+            Some(Outcome::Expired { .. }) if transfer.question != transfer.order.question => {
+                transfer.await_vacancy();
+                self.taps.remove(&transfer.signed.transfer, transfer.serial);
+                self.queue.remove(key);
+                self.retry_now(now, key);
+            }
             Some(outcome) => self.conclude(key, outcome),
             None if !transfer.leave(id) => {}
             None if is_progress => self.retry_now(now, key),

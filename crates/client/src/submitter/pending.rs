@@ -1,16 +1,19 @@
 //! One transfer without an outcome, and what the nodes' answers about it add up to.
 
-use std::mem::discriminant;
+use std::{mem::discriminant, time::Duration};
 
 use rand::{Rng, RngExt};
-use tollway_protocol::{Code, Epoch, SignedTransfer, Timestamp};
+use tollway_protocol::{Code, Epoch, Question, SignedTransfer, Timestamp};
 
 use super::{
     Action, Kind, Now, Order, RequestId, Ticket,
     queue::Senders,
     request::{Purpose, Request},
 };
-use crate::{Outcome, limits::REVISIT_ONE_IN};
+use crate::{
+    Outcome,
+    limits::{REVISIT_ONE_IN, VACANCY_PAUSE_PARTS},
+};
 
 slotmap::new_key_type! { pub(super) struct Key; }
 
@@ -20,6 +23,8 @@ pub(super) struct Pending<T> {
     pub signed: Box<SignedTransfer>,
     pub senders: Senders,
     pub order: Order,
+    /// What its look-ups ask now. A vacancy is asked for only once its absence is certain.
+    pub question: Question,
     /// How many were handed over before it.
     pub serial: u64,
     /// The request whose failure causes a retry. Earlier ones can still bring a proof.
@@ -83,6 +88,7 @@ impl<T: Ticket> Pending<T> {
             signed: Box::new(signed),
             senders,
             order,
+            question: Question::Absence,
             serial,
             request: None,
             is_referred: false,
@@ -107,6 +113,26 @@ impl<T: Ticket> Pending<T> {
     /// has made, so only validators' absences can say that it is unpaid.
     pub fn await_absence(&mut self, code: Code) {
         (self.order.kind, self.last_refusal) = (Kind::LookUp, Some(code));
+    }
+
+    /// Its absence is certain. Whatever its earlier requests still say of that does not count for a vacancy.
+    pub fn await_vacancy(&mut self) {
+        (self.question, self.request, self.is_referred) = (Question::Vacancy, None, false);
+        (self.failures, self.fruitless) = (0, 0);
+        self.denials.clear();
+    }
+
+    /// How long to wait after a node has found its id free so far. After an outage very many may await
+    /// their vacancies, so each asks less and less often, until one is due.
+    pub fn pause_for_vacancy(&self, clock: Timestamp, longest_lifetime: Duration) -> Duration {
+        let expiry = self.signed.transfer.expires_at;
+        match self.question {
+            Question::Absence => Duration::ZERO,
+            Question::Vacancy => {
+                let pause = longest_lifetime / VACANCY_PAUSE_PARTS * u32::from(self.failures);
+                pause.min(expiry.plus(longest_lifetime).since(clock))
+            }
+        }
     }
 
     pub fn last_refusal(&self) -> Option<Code> {
@@ -165,7 +191,8 @@ impl<T: Ticket> Pending<T> {
     pub fn next_kind(&self, clock: Timestamp) -> Kind {
         // Our own clock may be fast, so it is not enough to stop offering a transfer.
         let is_late = self.is_turned_away && clock > self.signed.transfer.expires_at;
-        if is_late || self.is_referred { Kind::LookUp } else { self.order.kind }
+        let is_absent = self.question == Question::Vacancy;
+        if is_late || is_absent || self.is_referred { Kind::LookUp } else { self.order.kind }
     }
 
     /// Makes a request its own.

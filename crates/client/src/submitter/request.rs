@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_protocol::{Timestamp, stream::Row};
+use tollway_protocol::{Question, Timestamp, stream::Row};
 
 use super::{
     Kind, Now,
@@ -16,6 +16,7 @@ use crate::{
 pub(super) struct Request {
     pub node: usize,
     pub kind: Kind,
+    pub question: Question,
     pub purpose: Purpose,
     pub size: usize,
     /// By row. A row is emptied when it is answered.
@@ -73,6 +74,7 @@ pub(super) struct Evidence {
 }
 
 impl Request {
+    /// Unless it is [`Purpose::Extra`], its transfers all have one question.
     pub fn new<'a, T: 'a>(
         (node, kind, purpose): (usize, Kind, Purpose),
         keys: &[Key],
@@ -84,9 +86,14 @@ impl Request {
         let deadlines = transfers.clone().map(|pending| pending.order.deadline);
         let life = expiries.clone().min().expect("it has a transfer").since(now.clock);
         let spare_life = life.saturating_sub(timing.interval * BACKLOG_LIFE_MIN_INTERVALS);
+        let question = match transfers.clone().next() {
+            Some(first) if purpose != Purpose::Extra => first.question,
+            _ => Question::Absence,
+        };
         Self {
             node,
             kind,
+            question,
             purpose,
             size: keys.len(),
             keys: keys.iter().copied().map(Some).collect(),

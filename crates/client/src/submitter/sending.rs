@@ -190,13 +190,14 @@ impl<T: Ticket> Submitter<T> {
                 continue;
             }
             turn.room[node] -= 1;
-            requests.entry((node, kind, purpose)).or_default().push(key);
+            requests.entry(((node, kind, purpose), transfer.question)).or_default().push(key);
             if (kind, purpose) == (Kind::Submit, Purpose::Retry) {
                 let count = self.overtaking.fan_out(transfer.copies) - 1;
                 for &other in order.iter().filter(|&&other| other != node).take(count) {
                     if turn.room[other] > 0 {
                         turn.room[other] -= 1;
-                        requests.entry((other, kind, Purpose::Extra)).or_default().push(key);
+                        let errand = (other, kind, Purpose::Extra);
+                        requests.entry((errand, transfer.question)).or_default().push(key);
                     }
                 }
             }
@@ -207,7 +208,7 @@ impl<T: Ticket> Submitter<T> {
             self.pending[key].accept_last_node();
             self.enqueue(now, key, Place { paused_until, ..place });
         }
-        requests.into_iter().for_each(|(errand, keys)| self.open(now, errand, &keys));
+        requests.into_iter().for_each(|((errand, _), keys)| self.open(now, errand, &keys));
         rows.len() - unsent.len()
     }
 
@@ -233,7 +234,8 @@ impl<T: Ticket> Submitter<T> {
         let asks_again =
             kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
         let connection = if asks_again { Connection::New } else { Connection::Shared };
-        self.actions.push(Action::Send { id, node, kind, transfers, wait, connection });
+        let question = self.requests[&id].question;
+        self.actions.push(Action::Send { id, node, kind, question, transfers, wait, connection });
     }
 
     /// A scout is one row, and waits for no window.

@@ -4,8 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    Absence, AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, SignedTransfer,
-    Timestamp,
+    Absence, AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, Question,
+    SignedTransfer, Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -70,7 +70,8 @@ impl ByHand {
             signed.transfer.expires_at = Timestamp(expiry_ms + u64::from(number));
             (u64::from(number), signed)
         };
-        let order = Order { kind, deadline: Duration::MAX, avoided: None };
+        let order =
+            Order { kind, question: Question::Absence, deadline: Duration::MAX, avoided: None };
         self.submitter.submit(order, fares.into_iter().map(fare));
     }
 
@@ -79,7 +80,12 @@ impl ByHand {
         let mut signed = self.proof.1.transfers[0];
         signed.transfer.amount = Amount(amount);
         signed.transfer.expires_at = Timestamp(DEBIT_LIFE_MS + u64::from(number));
-        let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+        let order = Order {
+            kind: Kind::Submit,
+            question: Question::Absence,
+            deadline: Duration::MAX,
+            avoided: None,
+        };
         self.submitter.submit(order, [(u64::from(number), signed)]);
     }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    Absence, AccountId, ChainSpec, Code, Signature, Timestamp, stream::Refusal,
+    Absence, AccountId, ChainSpec, Code, Question, Signature, Timestamp, stream::Refusal,
 };
 
 use crate::chain::Chain;
@@ -40,7 +40,10 @@ fn outcome_by(deadline_ms: u64, nodes: &[Node], seed: u64) -> (Outcome, u64, usi
     let spec = Arc::new(ChainSpec::new(genesis).unwrap());
     let mut submitter = Submitter::new(spec, nodes.len(), &Policy::default(), seed);
     let deadline = Duration::from_millis(deadline_ms);
-    submitter.submit(Order { kind: Kind::Submit, deadline, avoided: None }, [(0_u64, signed)]);
+    submitter.submit(
+        Order { kind: Kind::Submit, question: Question::Absence, deadline, avoided: None },
+        [(0_u64, signed)],
+    );
 
     let (mut look_ups, mut dealt) = (0, 0);
     for ms in (0..deadline_ms + LIFE_MS).step_by(STEP_MS) {

@@ -7,7 +7,7 @@ use std::{
 
 use tollway_client::{Answer, Outcome, submitter::*};
 use tollway_protocol::{
-    AccountId, Code, Timestamp,
+    AccountId, Code, Question, Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -136,9 +136,10 @@ impl FarLink {
             signed.transfer.id.0 = u128::from(number).to_le_bytes();
             signed.transfer.expires_at = Timestamp(expiry_ms);
             let deadline = Duration::from_millis(expiry_ms + 5000);
-            self.client
-                .submitter
-                .submit(Order { kind: fare.kind, deadline, avoided: None }, [(number, signed)]);
+            self.client.submitter.submit(
+                Order { kind: fare.kind, question: Question::Absence, deadline, avoided: None },
+                [(number, signed)],
+            );
             let is_ordered = fare.kind == Kind::LookUp;
             self.fares.push(Record { fare, expiry_ms, is_ordered, is_certified: false });
         }

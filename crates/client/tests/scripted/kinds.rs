@@ -11,7 +11,7 @@ use std::{
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
     AccountId, Action as Terms, Amount, Certificate, ChainSpec, Claim, Code, Payee, Position,
-    Timestamp, Transfer, TransferId, limits::TAP_WINDOW, stream::Refusal,
+    Question, Timestamp, Transfer, TransferId, limits::TAP_WINDOW, stream::Refusal,
 };
 
 use crate::chain::Chain;
@@ -102,7 +102,12 @@ impl Scene {
             id: TransferId::random(),
             expires_at: Timestamp(self.ms + 600_000),
         };
-        let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+        let order = Order {
+            kind: Kind::Submit,
+            question: Question::Absence,
+            deadline: Duration::MAX,
+            avoided: None,
+        };
         self.submitter.submit(order, [(caller.clone(), signed)]);
         caller
     }

@@ -9,7 +9,8 @@ use std::{
 
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
-    AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, SignedTransfer, Timestamp,
+    AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, Question, SignedTransfer,
+    Timestamp,
     stream::{Refusal, Row},
 };
 
@@ -130,7 +131,12 @@ impl Model {
                 }
                 signed.transfer.amount = Amount(number as u64 + 1);
                 signed.transfer.expires_at = now.clock.plus(Duration::from_secs(30));
-                let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+                let order = Order {
+                    kind: Kind::Submit,
+                    question: Question::Absence,
+                    deadline: Duration::MAX,
+                    avoided: None,
+                };
                 let client = number % self.clients.len();
                 self.clients[client].submit(order, [(number as u64, signed)]);
                 self.times.push((self.now_ms, None));

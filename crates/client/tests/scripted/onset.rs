@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_client::{Answer, Policy, submitter::*};
-use tollway_protocol::{AccountId, Amount, ChainSpec, Code, Timestamp, stream::Refusal};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Code, Question, Timestamp, stream::Refusal};
 
 use crate::chain::Chain;
 
@@ -47,7 +47,12 @@ fn hedged_at_ms(Case { queue_ms, life_ms, has_backlog }: Case) -> Option<u64> {
             signed.transfer.amount = Amount(ms + 1);
             (0_u64, signed)
         };
-        let order = Order { kind: Kind::Submit, deadline: Duration::MAX, avoided: None };
+        let order = Order {
+            kind: Kind::Submit,
+            question: Question::Absence,
+            deadline: Duration::MAX,
+            avoided: None,
+        };
         submitter.submit(order, (0..ROWS).filter(|_| ms % 120 == 0).map(transfer));
         for &(sent_ms, id) in requests.iter().filter(|_| ms % 500 == 0) {
             submitter.on_answer(now, id, certified(1 + (ms - sent_ms) as u32 / 500));

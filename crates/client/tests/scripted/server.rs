@@ -21,8 +21,8 @@ use tokio::{
 };
 use tollway_client::Client;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Height, Nonce, SignedTransfer, Timestamp, Transfer,
-    TransferId,
+    Absence, AccountId, Amount, ChainSpec, Code, Height, Nonce, Question, SignedTransfer,
+    Timestamp, Transfer, TransferId,
     api::{self, Hex},
     decode,
     stream::{Event, Refusal, Row, Submission},
@@ -234,9 +234,22 @@ impl World {
         }
     }
 
-    fn event(&self, node: usize, row: Row, signed: SignedTransfer) -> Option<Event> {
+    fn event(
+        &self,
+        node: usize,
+        question: Question,
+        row: Row,
+        signed: SignedTransfer,
+    ) -> Option<Event> {
+        let (chain, expiry) = (&self.chain, signed.transfer.expires_at);
+        let certain_after = match question {
+            Question::Absence => expiry,
+            Question::Vacancy => expiry.plus(chain.spec.longest_lifetime()),
+        };
         let expired = |validator| {
-            let absence = Some(self.chain.absence(validator, &[signed]));
+            let identity = chain.identity(validator);
+            let absence =
+                Some(Absence::sign_for(question, &chain.spec, validator, identity, &[signed]));
             Event::Expired { rows: vec![row], absence }
         };
         match (self.scripts[node], self.chain.position(&signed)) {
@@ -248,7 +261,7 @@ impl World {
                 let inclusion = self.chain.certificate(position).inclusion.into();
                 Some(Event::Certified { rows: vec![row], inclusion })
             }
-            _ => (signed.transfer.expires_at < self.chain.tip().time).then(|| expired(node as u16)),
+            _ => (certain_after < chain.tip().time).then(|| expired(node as u16)),
         }
     }
 }
@@ -256,7 +269,7 @@ impl World {
 async fn answer(
     State((stage, node)): State<(Stage, usize)>,
     Path(errand): Path<String>,
-    Query(wait): Query<api::Wait>,
+    Query(query): Query<api::LookUpQuery>,
     body: Bytes,
 ) -> Body {
     let (transfers, submits) =
@@ -283,11 +296,11 @@ async fn answer(
         _ = frames.send(Ok::<_, Infallible>(event.frame()));
     };
     send(Event::Refused(refusals));
-    let end = Instant::now() + Duration::from_millis(wait.wait_ms.unwrap());
+    let end = Instant::now() + Duration::from_millis(query.wait_ms.unwrap());
     tokio::spawn(async move {
         while !waiting.is_empty() && Instant::now() < end {
             waiting.retain(|&(row, signed)| {
-                stage.world().event(node, row, signed).map(&send).is_none()
+                stage.world().event(node, query.question(), row, signed).map(&send).is_none()
             });
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

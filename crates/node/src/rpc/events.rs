@@ -10,7 +10,7 @@ use commonware_macros::select;
 use futures::{StreamExt, channel::mpsc};
 use tollway_core::access::Privacy;
 use tollway_protocol::{
-    Code, Height, SignedTransfer,
+    Code, Height, Question, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -38,6 +38,7 @@ pub struct Events {
     /// In a submission: how many rows were accepted that were not pending already.
     pub new_transfers: usize,
     pub(super) privacy: Privacy,
+    question: Question,
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
     /// Rows that were found in the ledger. Their certificates are made only once `ready` is empty.
@@ -74,6 +75,7 @@ impl Events {
             queue_wait: None,
             new_transfers: 0,
             privacy: Privacy::Public,
+            question: Question::Absence,
             lookup,
             ready: VecDeque::new(),
             located: VecDeque::new(),
@@ -90,14 +92,19 @@ impl Events {
     /// Silence about a row says that it is not ordered, so it must be as fresh as any read (P4).
     pub(super) async fn look_up(
         lookup: &Arc<Lookup>,
+        question: Question,
         privacy: Privacy,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Self, Rejection> {
         let Lookup { node, rejections, .. } = &**lookup;
         let no_notices = mpsc::unbounded().1;
-        let mut events =
-            Self { is_look_up: true, privacy, ..Self::new(lookup.clone(), no_notices, wait) };
+        let mut events = Self {
+            is_look_up: true,
+            question,
+            privacy,
+            ..Self::new(lookup.clone(), no_notices, wait)
+        };
         events.watched = (0..).zip(transfers).collect();
         events.unchecked_from = (privacy == Privacy::Private).then_some(0);
         events.look().await;
@@ -151,14 +158,14 @@ impl Events {
                 return Some(event);
             }
             if let Some(located) = self.located.front() {
-                let outcome = self.lookup.certify(located, self.privacy).await;
+                let outcome = self.lookup.certify(located, self.question, self.privacy).await;
                 self.located.pop_front();
                 self.record(outcome);
                 continue;
             }
             if !self.absent.is_empty() {
                 let absent = std::mem::take(&mut self.absent);
-                return Some(self.lookup.declare_absent(absent, self.was_validator));
+                return Some(self.lookup.declare_absent(absent, self.question, self.was_validator));
             }
             let Node { host, tip, .. } = &*self.lookup.node;
             let (looked, is_watching) = (self.looked, !self.watched.is_empty());
@@ -207,7 +214,8 @@ impl Events {
                 self.announce(Event::Refused(forged));
             }
         }
-        let (height, outcome) = self.lookup.locate(&self.watched, self.privacy).await;
+        let (height, outcome) =
+            self.lookup.locate(&self.watched, self.question, self.privacy).await;
         (self.watched, self.looked) = (Vec::new(), height);
         self.record(outcome);
     }

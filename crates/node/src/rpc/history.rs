@@ -323,6 +323,11 @@ impl Excerpt {
         Self { batch, blank }
     }
 
+    /// That of its block.
+    pub fn time(&self) -> Timestamp {
+        self.blank.finality.header.time
+    }
+
     /// The slot and the transfer at `index` in the block, if this entry holds it.
     pub fn at(&self, index: u32) -> Option<(u16, &SignedTransfer)> {
         let slot = u16::try_from(index.checked_sub(self.blank.entry.first_index)?).ok()?;

@@ -3,13 +3,14 @@
 //! It takes two steps, so that a request holds few certificates that its client has not read.
 //! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
 
-use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::{access::Privacy, key_history::Standing, mempool::check_each};
 use tollway_ledger::{Ordered, State};
 use tollway_protocol::{
-    Absence, ChainSpec, Code, Height, Inclusion, Position, SignedTransfer, Transfer,
+    Absence, ChainSpec, Code, Height, Inclusion, Position, Question, SignedTransfer, Timestamp,
+    Transfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -77,6 +78,8 @@ struct Findings {
     /// Expired, and not searched for, since their keys seem not to speak for them.
     unsearched: Vec<Asked>,
     absent: Vec<Asked>,
+    /// Absent. A block of this time has each one's id, but not in a rival. An earlier block may have one.
+    reused: Vec<(Asked, Timestamp)>,
     unordered: Vec<Asked>,
     unreadable: Vec<Asked>,
 }
@@ -153,14 +156,19 @@ impl Lookup {
     }
 
     /// Also returns the height of the tip that it goes by, if there is one.
-    pub async fn locate(&self, rows: &[Asked], privacy: Privacy) -> (Option<Height>, Outcome) {
+    pub async fn locate(
+        &self,
+        rows: &[Asked],
+        question: Question,
+        privacy: Privacy,
+    ) -> (Option<Height>, Outcome) {
         let mut findings = Findings::default();
         let Some(tip) = self.node.tip.get() else {
             match privacy {
                 Privacy::Public => self.locate_on_disk(rows, &mut findings).await,
                 Privacy::Private => findings.unreadable.extend(rows),
             }
-            return (None, self.conclude(findings, privacy).await);
+            return (None, self.conclude(findings, question, privacy).await);
         };
         let rows = match privacy {
             Privacy::Public => rows,
@@ -174,7 +182,11 @@ impl Lookup {
             let ordered = self.node.live_ids.find_expiring(transfer.from, transfer.id, expires_at);
             let ordered = ordered.or_else(|| self.live_holder(&transfer));
             let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
-            if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
+            let may_be_taken_yet = question == Question::Vacancy
+                && tip.ordered.time <= expires_at.plus(self.node.spec.longest_lifetime());
+            if may_be_taken_yet && ordered.is_none() {
+                findings.unordered.push(asked);
+            } else if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
             } else if let Some(ordered) = ordered {
                 findings.locate(ordered.position, asked);
@@ -185,7 +197,7 @@ impl Lookup {
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        (Some(tip.ordered.height), self.conclude(findings, privacy).await)
+        (Some(tip.ordered.height), self.conclude(findings, question, privacy).await)
     }
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
@@ -210,14 +222,23 @@ impl Lookup {
     pub async fn certify(
         &self,
         Located { height, candidates }: &Located,
+        question: Question,
         privacy: Privacy,
     ) -> Outcome {
         let findings = self.compare(*height, candidates).await;
         self.certificates.inc_by(findings.certified.len() as u64);
-        self.conclude(findings, privacy).await
+        self.conclude(findings, question, privacy).await
     }
 
-    async fn conclude(&self, mut findings: Findings, privacy: Privacy) -> Outcome {
+    async fn conclude(
+        &self,
+        mut findings: Findings,
+        question: Question,
+        privacy: Privacy,
+    ) -> Outcome {
+        if question == Question::Vacancy {
+            self.search_after_expiry(&mut findings).await;
+        }
         self.confirm_absent(&mut findings, privacy).await;
         self.name_holders(&mut findings, privacy).await;
         if self.node.is_halted() {
@@ -239,26 +260,52 @@ impl Lookup {
 
     /// Live ids forget what has expired, so only the store can say that a transfer is in no block.
     async fn search(&self, expired: Vec<Asked>, findings: &mut Findings) {
-        let absent = self.search_before(expired, Duration::ZERO, findings).await;
+        let lifetime = self.node.spec.longest_lifetime();
+        let own = expired.into_iter().map(|asked| (asked, expiry_of(&asked)));
+        let absent = self.search_until(own.collect(), findings).await;
         // A transfer that was ordered up to one lifetime before those blocks may have held the id.
-        let absent = self.search_before(absent, self.node.spec.longest_lifetime(), findings).await;
+        let earlier = absent.into_iter().map(|asked| (asked, expiry_of(&asked).minus(lifetime)));
+        let absent = self.search_until(earlier.collect(), findings).await;
         findings.absent.extend(absent);
     }
 
-    /// Searches the blocks that could hold each row if it expired `earlier`. Returns those whose id is in none.
-    async fn search_before(
+    /// Leaves a row absent only if no [rival](Transfer::rivals) was ordered after its expiry, and none can be.
+    async fn search_after_expiry(&self, findings: &mut Findings) {
+        let (lifetime, tip) = (self.node.spec.longest_lifetime(), self.node.tip.get());
+        let mut rows = Vec::new();
+        for (asked, reused_at) in take(&mut findings.reused) {
+            // That use keeps every rival out of the later blocks.
+            rows.push((asked, Timestamp(reused_at.0 - 1)));
+        }
+        for asked @ (_, SignedTransfer { transfer, .. }) in take(&mut findings.absent) {
+            let last_rival_expiry = transfer.expires_at.plus(lifetime);
+            let Some(tip) = tip.as_ref().filter(|tip| tip.ordered.time <= last_rival_expiry) else {
+                rows.push((asked, last_rival_expiry));
+                continue;
+            };
+            match self.live_holder(&transfer) {
+                Some(Ordered { position, .. }) if position.height <= tip.ordered.height => {
+                    findings.locate(position, asked);
+                }
+                _ => findings.unordered.push(asked),
+            }
+        }
+        if !rows.is_empty() {
+            findings.absent = self.search_until(rows, findings).await;
+        }
+    }
+
+    /// Searches the blocks of one lifetime, up to the time beside each row. Returns those whose id is in none.
+    async fn search_until(
         &self,
-        rows: Vec<Asked>,
-        earlier: Duration,
+        rows: Vec<(Asked, Timestamp)>,
         findings: &mut Findings,
     ) -> Vec<Asked> {
-        let sought = |(_, SignedTransfer { transfer, .. }): &Asked| Transfer {
-            expires_at: transfer.expires_at.minus(earlier),
-            ..*transfer
-        };
+        let sought =
+            |&((_, signed), expires_at): &(Asked, _)| Transfer { expires_at, ..signed.transfer };
         let transfers: Vec<_> = rows.iter().map(sought).collect();
         let mut absent = Vec::new();
-        for (asked, found) in rows.into_iter().zip(self.history.search(&transfers).await) {
+        for ((asked, _), found) in rows.into_iter().zip(self.history.search(&transfers).await) {
             match found {
                 Finding::Found(position) => findings.locate(position, asked),
                 Finding::Absent => absent.push(asked),
@@ -370,14 +417,25 @@ impl Lookup {
 
     /// It signs only if it was a validator when the request began. A follower makes no check that it is
     /// fresh, so a joiner must not sign what it may have found as one.
-    pub fn declare_absent(&self, mut absent: Vec<Asked>, was_validator: bool) -> Event {
+    pub fn declare_absent(
+        &self,
+        mut absent: Vec<Asked>,
+        question: Question,
+        was_validator: bool,
+    ) -> Event {
         absent.sort_by_key(|&(row, _)| row);
         self.expired.inc_by(absent.len() as u64);
         let (rows, transfers): (Vec<_>, Vec<_>) = absent.into_iter().unzip();
         let node = &self.node;
-        let sign = |validator| Absence::sign(&node.spec, validator, &node.identity, &transfers);
+        let sign = |validator| {
+            Absence::sign_for(question, &node.spec, validator, &node.identity, &transfers)
+        };
         Event::Expired { rows, absence: node.validator().filter(|_| was_validator).map(sign) }
     }
+}
+
+fn expiry_of((_, signed): &Asked) -> Timestamp {
+    signed.transfer.expires_at
 }
 
 fn have_present_keys(state: &State, rows: &[Asked]) -> bool {
@@ -401,6 +459,7 @@ impl Findings {
             while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
                 let Candidate { asked: asked @ (row, signed), .. } =
                     candidates.next().expect("just seen");
+                let (own, expiry) = (signed.transfer, found.transfer.expires_at);
                 if *found == signed && slots.last() == Some(&slot) {
                     // A proof names a slot once, and the request has these bytes twice.
                     let inclusion = Box::new(excerpt.prove(vec![slot]));
@@ -412,12 +471,13 @@ impl Findings {
                     // The payment was made, and this is a wrong copy of it. Calling it absent
                     // would invite a second payment.
                     findings.refuse(asked, Code::Duplicate);
-                } else if !signed
-                    .transfer
-                    .overlaps(found.transfer.expires_at, spec.longest_lifetime())
-                {
+                } else if !own.overlaps(expiry, spec.longest_lifetime()) {
                     // Only the search of earlier blocks finds such a use, and it finds the last.
                     findings.absent.push(asked);
+                } else if excerpt.time() > own.expires_at
+                    && !own.rivals(expiry, spec.longest_lifetime())
+                {
+                    findings.reused.push((asked, excerpt.time()));
                 } else {
                     let inclusion = excerpt.prove(vec![slot]);
                     findings.duplicates.push(Duplicate { asked, holder: *found, inclusion });

@@ -28,8 +28,8 @@ use tollway_core::mempool::BlockTimes;
 pub use tollway_core::{Caller, Source, access::Privacy};
 use tollway_ledger::State;
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Nonce, Position, PublicKey, SignedTransfer, Timestamp,
-    Transfer, TransferId, api,
+    AccountId, Block, Code, Height, Nonce, Position, PublicKey, Question, SignedTransfer,
+    Timestamp, Transfer, TransferId, api,
 };
 
 pub use self::{
@@ -114,8 +114,19 @@ impl Gateway {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
+        self.ask(Question::Absence, privacy, transfers, wait).await
+    }
+
+    /// A look-up in which `question` says what it takes to call a transfer expired.
+    pub async fn ask(
+        &self,
+        question: Question,
+        privacy: Privacy,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        Events::look_up(&self.lookup, privacy, transfers, wait).await
+        Events::look_up(&self.lookup, question, privacy, transfers, wait).await
     }
 
     pub async fn transfer(

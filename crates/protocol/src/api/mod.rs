@@ -3,7 +3,7 @@
 //! | Request | Answer |
 //! |---|---|
 //! | `POST /v1/transfers?`[`Wait`] | Submits, then waits for certificates. [`Submission`] to [`Answer`], or binary. |
-//! | `POST /v1/certificates?`[`Wait`] | The same bodies and answers, but submits nothing: what became of these? |
+//! | `POST /v1/certificates?`[`LookUpQuery`] | The same bodies and answers, but submits nothing: what became of these? |
 //! | `GET /v1/transfers/{from}/{id}?`[`TransferQuery`] | [`TransferReport`] |
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
 //! | `GET /v1/accounts?`[`BalancesQuery`] | [`Balances`] |

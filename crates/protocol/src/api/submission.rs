@@ -5,7 +5,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Hex, Payee, Problem};
 use crate::{
-    AccountId, Amount, Certificate, Hash, Position, Signature, SignedTransfer, Timestamp,
+    AccountId, Amount, Certificate, Hash, Position, Question, Signature, SignedTransfer, Timestamp,
     TransferId, stream::Row,
 };
 
@@ -60,6 +60,31 @@ pub struct Wait {
     /// stays accepted when the wait is over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wait_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct LookUpQuery {
+    /// How long to wait for answers: 10 s by default, and 120 s at most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wait_ms: Option<u64>,
+    /// Also look for another signer's transfer that takes the id after the expiry. A transfer is then
+    /// `expired` only once none can, which takes one more longest lifetime.
+    #[serde(default)]
+    pub vacancy: bool,
+}
+
+impl LookUpQuery {
+    pub fn question(&self) -> Question {
+        if self.vacancy { Question::Vacancy } else { Question::Absence }
+    }
+}
+
+impl From<Wait> for LookUpQuery {
+    fn from(Wait { wait_ms }: Wait) -> Self {
+        Self { wait_ms, vacancy: false }
+    }
 }
 
 /// One transfer or many.

@@ -92,7 +92,7 @@ impl Rush {
     async fn load(&self, network: &LocalNetwork) -> Result<(Vec<Duration>, usize, Height)> {
         let (folder, riding) = (network.folder(), Arc::new(Riding::default()));
         let (client, seed) = (Client::new(folder.spec()?.into(), folder.apis())?, folder.seed()?);
-        let (intake, mut outcomes) = client.pipeline(Policy::default());
+        let (intake, mut outcomes) = client.as_sole_signer().pipeline(Policy::default());
         let (zero, script) = self.script(&client, seed)?;
         let (ready, mut signed) = mpsc::channel(TICKS_SIGNED_AHEAD);
         let holds = riding.clone();

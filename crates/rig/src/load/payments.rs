@@ -49,7 +49,7 @@ impl Payments {
                 ..policy
             },
         };
-        let (intake, outcomes) = client.pipeline(policy);
+        let (intake, outcomes) = client.as_sole_signer().pipeline(policy);
         let reader =
             tokio::spawn(read(outcomes, intake.clone(), prospect, signer.clone(), tally.clone()));
         Self { intake, reader }

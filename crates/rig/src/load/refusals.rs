@@ -35,7 +35,7 @@ pub async fn confirm(
     }
     let signed = same_bytes(signer, rows.iter().map(|row| row.transfer).collect()).await?;
     let timeout = last_expiry.since(SystemTime::now().into()) + QUIET;
-    let outcomes = client.resolve(&signed, timeout).await;
+    let outcomes = client.as_sole_signer().resolve(&signed, timeout).await;
     wind_down(payments, tally).await;
     let (now, mut tally) = (Instant::now().into_std(), tally.lock());
     for (row, outcome) in rows.into_iter().zip(outcomes) {

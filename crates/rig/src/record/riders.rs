@@ -29,7 +29,7 @@ impl Payer {
     /// The future notes the outcomes, and ends after the last one of the last payer.
     pub fn new(recorder: &Arc<Recorder>) -> (Self, impl Future<Output = ()> + use<>) {
         let policy = Policy { timeout: recorder.lifetime() + OUTCOME_GRACE, ..Policy::default() };
-        let (intake, outcomes) = recorder.client.pipeline(policy);
+        let (intake, outcomes) = recorder.client.as_sole_signer().pipeline(policy);
         (Self { recorder: recorder.clone(), intake }, note_outcomes(recorder.clone(), outcomes))
     }
 

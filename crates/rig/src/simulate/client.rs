@@ -15,7 +15,7 @@ use tollway_client::{
     submitter::{self, Action, Kind, Now, Order, Progress, RequestId, Submitter},
 };
 use tollway_node::rpc::Caller;
-use tollway_protocol::{Code, SignedTransfer};
+use tollway_protocol::{Code, Question, SignedTransfer};
 
 use super::{request::Request, waiting::Payment, world::World};
 use crate::check::{Exchange, Heard, Moment, Ticket, moment};
@@ -126,7 +126,8 @@ impl Driver {
         let life = waiters.iter().map(|it| it.signed.transfer.expires_at.since(clock)).max();
         let deadline = elapsed + life.unwrap_or_default() + OUTCOME_WAIT;
         let transfers = waiters.into_iter().map(|waiter| (waiter.signed, waiter));
-        let order = Order { kind: Kind::Submit, deadline, avoided: None };
+        let order =
+            Order { kind: Kind::Submit, question: Question::Absence, deadline, avoided: None };
         self.submitter.submit(order, transfers.map(|(signed, waiter)| (waiter, signed)));
     }
 

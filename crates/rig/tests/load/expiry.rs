@@ -79,7 +79,7 @@ async fn a_client_is_told_when_its_lifetime_was_too_short() {
     let site = launch(&Setup::default()).await;
     let payer = Payer::new(&site);
     let transfers = sign(&payer, 1, Duration::from_millis(900));
-    let outcomes = payer.client.deliver(&transfers, LONG_LIFETIME).await;
+    let outcomes = payer.client.as_sole_signer().deliver(&transfers, LONG_LIFETIME).await;
     let is_told =
         matches!(outcomes[0], Outcome::Expired { last_refusal: Some(Code::ExpiryTooNear) });
     assert!(is_told, "{outcomes:?}");

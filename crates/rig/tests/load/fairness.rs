@@ -60,7 +60,7 @@ impl Flood {
     /// Sends another transfer for each that gets an outcome. They outlive the small client's fares.
     pub async fn run(self: Arc<Self>, senders: Range<u32>) {
         let policy = Policy { capacity: BACKLOG, ..Policy::default() };
-        let (intake, mut outcomes) = self.payer.client.pipeline(policy);
+        let (intake, mut outcomes) = self.payer.client.as_sole_signer().pipeline(policy);
         let mut fares = senders.cycle().map(|from| (0, fare(&self.payer, from, 5 * FARE_LIFE)));
         let send = async {
             loop {

@@ -67,7 +67,7 @@ impl Clients {
         client: &Client,
         transfers: Vec<SignedTransfer>,
     ) -> Vec<Outcome> {
-        let outcomes = client.deliver(&transfers, TIMEOUT).await;
+        let outcomes = client.as_sole_signer().deliver(&transfers, TIMEOUT).await;
         let heights = outcomes.iter().filter_map(Outcome::position).map(|position| position.height);
         let mut record = self.record.lock();
         record.certified = heights.fold(record.certified, Height::max);

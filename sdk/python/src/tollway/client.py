@@ -149,7 +149,7 @@ class Client:
         await self._ask("learn_epochs", timeout)
 
     async def deliver(
-        self, transfers: Sequence[SignedTransfer], timeout: float = 60
+        self, transfers: Sequence[SignedTransfer], timeout: float = 120
     ) -> list[Outcome]:
         """Gets each transfer ordered if it can be, and returns their outcomes in the same order.
 
@@ -159,17 +159,18 @@ class Client:
         return await self._outcomes({"deliver": {"transfers": rows}}, len(rows), timeout, None)
 
     def deliver_each(
-        self, transfers: Iterable[SignedTransfer], timeout: float = 60
+        self, transfers: Iterable[SignedTransfer], timeout: float = 120
     ) -> AsyncGenerator[tuple[int, Declined | Outcome], None]:
         """As `deliver`, but yields each decline and outcome as it happens, with its index."""
         return self._updates({"deliver": {"transfers": _rows(transfers)}}, timeout)
 
     async def resolve(
-        self, transfers: Sequence[SignedTransfer], timeout: float = 60
+        self, transfers: Sequence[SignedTransfer], timeout: float = 120
     ) -> list[Outcome]:
         """Finds out what became of each transfer, and submits none.
 
-        One that is in no block has no certain outcome until it expires, and this waits for that.
+        One that is in no block is `Expired` only a longest lifetime after its expiry, once no
+        other signer can take its id. This waits for that.
         """
         updates = await self._ask("resolve", timeout, transfers=_rows(transfers))
         return [outcome for _, outcome in read_updates(updates)]

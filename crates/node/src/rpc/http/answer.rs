@@ -127,9 +127,8 @@ impl JsonAnswer {
     fn position_of_holder(&self, transfer: &Transfer) -> Option<Position> {
         let Node { live_ids, tip, spec, .. } = &*self.node;
         let Transfer { from, id, expires_at, .. } = *transfer;
-        let is_near = |latest: &Ordered| {
-            latest.expires_at.0.abs_diff(expires_at.0) <= spec.longest_lifetime().as_millis() as u64
-        };
+        let is_near =
+            |latest: &Ordered| transfer.rivals(latest.expires_at, spec.longest_lifetime());
         let exact = live_ids.find_expiring(from, id, expires_at);
         let holder = exact.or_else(|| live_ids.find(from, id).filter(is_near))?;
         let may_know = self.privacy == Privacy::Public

@@ -4,16 +4,17 @@ use std::{pin::pin, time::Duration};
 
 use axum::{
     body::{Body, HttpBody},
-    extract::{FromRequest, FromRequestParts, Request, State},
+    extract::{FromRequestParts, Request, State},
     http::{HeaderMap, header::CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use futures::StreamExt;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use tollway_protocol::{
-    Code, SignedTransfer,
+    Code, Question, SignedTransfer,
     access::Scope,
-    api::{Answer, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
+    api::{Answer, LookUpQuery, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
     decode,
     limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
     stream,
@@ -65,7 +66,7 @@ pub(super) async fn submit(
     let rows = announced_rows(&request);
     let Carrier(connection) = request.extensions().get().cloned().unwrap_or_default();
     let allowance: Allowance = request.extensions().get().cloned().unwrap_or_default();
-    let posted = Posted::from_request(request, &api).await.inspect_err(|it| count(it, rows))?;
+    let posted = Posted::read::<Wait>(request, &api).await.inspect_err(|it| count(it, rows))?;
     let reply = posted.reply(&api, &api.quotas.submitted_transfers);
     let reply = reply.inspect_err(|it| count(it, posted.transfers.len()))?;
     let events = api.gateway.submit(posted.holder.clone(), posted.transfers, posted.wait).await?;
@@ -82,20 +83,21 @@ pub(super) async fn submit(
 /// Submits nothing. A transfer is `pending` here if it is neither ordered nor expired. A node that
 /// cannot be sure of that, to within k blocks, says `not_ready`.
 #[utoipa::path(
-    post, path = "/v1/certificates", params(Wait), request_body = Submission,
+    post, path = "/v1/certificates", params(LookUpQuery), request_body = Submission,
     responses((status = 200, description = "A result for each transfer", body = Answer), Problems),
 )]
 pub(super) async fn certificates(
     State(api): State<Api>,
     reader: Result<Reader, Rejection>,
-    posted: Posted,
+    request: Request,
 ) -> Result<Response, Rejection> {
+    let posted = Posted::read::<LookUpQuery>(request, &api).await?;
     let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
     let privacy = match reader.and_then(|reader| reader.require(Scope::Ledger)) {
         Ok(()) => Privacy::Public,
         Err(_) => Privacy::Private,
     };
-    let events = api.gateway.look_up_with(privacy, posted.transfers, posted.wait).await?;
+    let events = api.gateway.ask(posted.question, privacy, posted.transfers, posted.wait).await?;
     Ok(reply.send(&api.gateway, events))
 }
 
@@ -103,6 +105,7 @@ pub(super) struct Posted {
     holder: Holder,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
+    question: Question,
     is_binary: bool,
 }
 
@@ -120,14 +123,14 @@ impl Posted {
         ];
         Ok(Reply { json: (!self.is_binary).then(|| self.transfers.clone()), permits })
     }
-}
 
-impl FromRequest<Api> for Posted {
-    type Rejection = Rejection;
-
-    async fn from_request(request: Request, api: &Api) -> Result<Self, Rejection> {
+    async fn read<Query>(request: Request, api: &Api) -> Result<Self, Rejection>
+    where
+        Query: DeserializeOwned + Into<LookUpQuery> + Send,
+    {
         let (mut head, body) = request.into_parts();
-        let Parameters(Wait { wait_ms }) = Parameters::from_request_parts(&mut head, api).await?;
+        let query: LookUpQuery =
+            Parameters::<Query>::from_request_parts(&mut head, api).await?.0.into();
         let Ok(holder) = Holder::from_request_parts(&mut head, api).await;
         let is_binary = is_binary(&head.headers);
 
@@ -140,8 +143,8 @@ impl FromRequest<Api> for Posted {
             return Err(Rejection::because(Code::WrongNetwork, format!("this network is {ours}")));
         }
         check_length(&transfers)?;
-        let wait = Duration::from_millis(wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
-        Ok(Self { holder, transfers, wait, is_binary })
+        let wait = Duration::from_millis(query.wait_ms.unwrap_or(WAIT_DEFAULT_MS).min(WAIT_MAX_MS));
+        Ok(Self { holder, transfers, wait, question: query.question(), is_binary })
     }
 }
 
