@@ -101,15 +101,3 @@ def record(net, *words):
     command.kill()
     require(len(epochs()) > known, f"the change was not recorded: {command.communicate()[0]}")
     return epochs()[-1]["first_height"]
-
-
-def choose(net, nodes):
-    """Stops every node and writes a `choice` of the last block that `nodes` have. Returns its height."""
-    best = max(nodes, key=net.height)
-    height = net.height(best)
-    block = until(lambda: net.ask(best, f"/v1/blocks/{height}")[1].get("hash"), 10, "the last block")
-    net.stop(*net.nodes)
-    for i in net.nodes:
-        net.wipe(i, "data/conflict" if i in nodes else "data")
-        net.set(i, "choice", f'{{ number = 1, height = {height}, hash = "{block}" }}')
-    return height

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    ChainSpec, Entry, Hash, Header, Position, SignedTransfer, encode,
+    ChainSpec, Entry, Epoch, Hash, Header, Position, SignedTransfer, encode,
     merkle::{Paths, root_from},
 };
 
@@ -49,6 +49,13 @@ impl Finality {
     }
 
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
+        self.verify_by(spec.epoch_at(self.finalized_header().height))?;
+        spec.note_proved(self);
+        Ok(&self.header)
+    }
+
+    /// Whether this epoch's validators signed it. Only [`Self::verify`] shows that it was theirs to sign.
+    pub fn verify_by(&self, epoch: &Epoch) -> Result<(), ProofError> {
         // Otherwise retired validators could prove any block, by a child that claims one of their heights.
         if self.finalized_header().height < self.header.height {
             return Err(ProofError::Headers);
@@ -60,11 +67,10 @@ impl Finality {
             }
             hash = descendant.hash();
         }
-        if spec.epoch_at(self.finalized_header().height).finalized(&self.finalization)? != hash {
+        if epoch.finalized(&self.finalization)? != hash {
             return Err(ProofError::Headers);
         }
-        spec.note_proved(self);
-        Ok(&self.header)
+        Ok(())
     }
 }
 

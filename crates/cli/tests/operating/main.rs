@@ -27,6 +27,7 @@ mod leaders;
 mod leaks;
 mod long_transfers;
 mod misbehaviour;
+mod moves;
 mod names;
 mod node;
 mod orders;

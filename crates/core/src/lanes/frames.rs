@@ -40,7 +40,12 @@ impl Lanes {
             && vouches.len() <= count
             && vouches.iter().all(|vouch| usize::from(vouch.lane) < count);
         let Some(sender) = self.roster.index_of(from).filter(|_| fits) else {
-            return self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
+            // After a handover it may be an honest node's, on a second chain where other validators took
+            // over. That peer has to stay connected until the two have compared chains.
+            if self.epoch.committee() == 0 {
+                self.actions.push(Action::Disconnect(from, "a frame that fits no validator"));
+            }
+            return;
         };
         let before = self.heard.insert(sender, Heard { capacity, stance, at: now });
         if before.is_none_or(|before| before.stance != stance) {

@@ -7,7 +7,8 @@
 use std::{num::NonZeroU8, time::Duration};
 
 use tollway_protocol::{
-    Block, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, Rules, StateSummary, Timestamp,
+    Block, Boundary, ChainSpec, EpochMark, Hash, Header, Height, LaneTip, Rules, StateSummary,
+    Timestamp,
 };
 
 use crate::term::Term;
@@ -63,6 +64,12 @@ impl Choice {
     /// Whether this committed block is, by its height alone, one that the choice gives up.
     pub fn abandons(&self, header: &Header) -> bool {
         header.height >= self.height && !self.trusts(header.view, header.hash())
+    }
+
+    /// Whether a block that the choice [gives up](Self::abandons) recorded this change.
+    pub fn undoes(&self, boundary: &Boundary) -> bool {
+        let recorded_at = boundary.first_height.minus(boundary.signed.change.notice_blocks.into());
+        recorded_at > self.height && self.abandons(boundary.finality.finalized_header())
     }
 
     /// That of [`Self::next_block`]. At a handover it does not use up an interval, since fares are waiting.

@@ -1,6 +1,6 @@
 //! Telling that two finalized blocks are not on one chain.
 
-use tollway_protocol::{Finality, Finalization, Header, Height};
+use tollway_protocol::{Epoch, Finality, Finalization, Header, Height, ValidatorIndex};
 
 use crate::chain::ancestry::finality;
 
@@ -18,6 +18,20 @@ impl Conflict {
     /// The heights of a node's stored blocks that say most about others' from `bottom` to `top`.
     pub fn heights_to_compare(bottom: Height, top: Height, stored: Height) -> [Height; 3] {
         [top, bottom.minus(1), stored].map(|height| height.min(stored))
+    }
+
+    /// Whether some of these `signers` of a block must be honest validators of the `current` committee, or
+    /// of a later one. Retired keys may all be stolen, and f honest validators of their time may have voted to
+    /// finalize a block that never committed.
+    pub fn has_honest_signer(
+        signing: &Epoch,
+        signers: impl Iterator<Item = ValidatorIndex>,
+        current: &Epoch,
+    ) -> bool {
+        let identities = signers.map(|signer| &signing.validators()[signer.index()].identity);
+        let sitting = identities.filter(|identity| current.index_of(identity).is_some());
+        signing.committee() >= current.committee()
+            || sitting.count() > current.faults().max(signing.faults())
     }
 
     /// Holds each of `ours`, the nearest first, against the nearest of `theirs`, which are

@@ -6,7 +6,10 @@ use std::future::pending;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Storage;
-use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Height, SignedChange, decode, encode};
+use tollway_core::sync::Choice;
+use tollway_protocol::{
+    Boundary, ChainSpec, Finality, Hash, Height, SignedChange, api, decode, encode,
+};
 
 use super::handover::successors;
 use crate::{
@@ -17,6 +20,7 @@ use crate::{
 };
 
 pub const PARTITION: &str = "epochs";
+const ASIDE_PARTITION: &str = "epochs-set-aside";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Name {
@@ -34,6 +38,12 @@ pub struct Saved {
     pub(crate) handover: Watch<Option<Finality>>,
     /// The committee that a checkpoint shows to have begun.
     pub(crate) least_committee: u64,
+    /// The checkpoint's changes, but for those that the operators' choice undoes.
+    pub(crate) checkpoint: Vec<Boundary>,
+    /// The number of the newest epoch in `data/epochs`.
+    pub(crate) saved_epoch: u32,
+    /// The changes there that the operators' choice undoes.
+    pub(crate) undone: Vec<Boundary>,
     pub label: CommitteeLabel,
 }
 
@@ -46,32 +56,33 @@ impl Saved {
         host: &Host,
         spec: &ChainSpec,
         checkpoint: Option<&ChainSpec>,
+        choice: Option<Choice>,
     ) -> Self {
         let files = Files(disk::partition(storage, PARTITION));
-        let load = async {
-            let saved = files.load(spec).await?;
-            saved.label.set(spec.sitting().committee());
-            let Some(checkpoint) = checkpoint.filter(|it| it.committees().count() > 1) else {
-                return Ok::<_, DiskError>(saved);
-            };
-            let known = spec.boundaries().count() as u32;
-            for boundary in checkpoint.boundaries() {
-                if let Err(error) = spec.extend(boundary.clone()) {
-                    host.fail(format_args!(
-                        "epochs.json and data/epochs are of different chains: {error}"
-                    ));
-                    return pending().await;
-                }
-                if boundary.signed.change.epoch > known {
-                    files.save_boundary(boundary).await?;
-                }
-            }
-            Ok(Self { least_committee: checkpoint.begun_epoch().committee(), ..saved })
-        };
-        match load.await {
+        let mut saved = match files.load_after(choice, spec).await {
             Ok(saved) => saved,
             Err(error) => disk::stop(host, "read data/epochs", error).await,
+        };
+        saved.label.set(spec.sitting().committee());
+        let Some(checkpoint) = checkpoint else { return saved };
+        let stands = |boundary: &&Boundary| !choice.is_some_and(|choice| choice.undoes(boundary));
+        saved.checkpoint = checkpoint.boundaries().take_while(stands).cloned().collect();
+        if !saved.checkpoint.iter().any(|boundary| boundary.signed.change.is_handover()) {
+            return saved;
         }
+        if let Err(error) = saved.checkpoint.iter().try_for_each(|it| spec.extend(it.clone())) {
+            host.fail(format_args!("epochs.json and data/epochs are of different chains: {error}"));
+            return pending().await;
+        }
+        // The chosen block may be in the notice of a handover that only the abandoned chain has had.
+        let begun = match (choice, api::Epochs::known_to(checkpoint).latest) {
+            (Some(choice), Some(latest)) if choice.abandons(&latest.0.header) => {
+                spec.epoch_at(choice.height)
+            }
+            _ => checkpoint.begun_epoch(),
+        };
+        let newest = spec.recorded_by(Height(u64::MAX));
+        Self { least_committee: begun.committee().min(newest.committee()), ..saved }
     }
 }
 
@@ -81,6 +92,14 @@ impl Files {
     /// Adds the saved epochs to `spec`, up to the first that is missing or damaged. Seats the last
     /// committee that has taken over.
     pub async fn load(&self, spec: &ChainSpec) -> Result<Saved, DiskError> {
+        self.load_after(None, spec).await
+    }
+
+    async fn load_after(
+        &self,
+        choice: Option<Choice>,
+        spec: &ChainSpec,
+    ) -> Result<Saved, DiskError> {
         let mut handovers = Vec::<Finality>::new();
         let (mut boundaries, mut changes) = (Vec::<Boundary>::new(), Vec::<SignedChange>::new());
         for name in self.0.names().await? {
@@ -91,6 +110,10 @@ impl Files {
                 Err(_) => {}
             }
         }
+        // A choice that gives up a handover of this node's is about to be refused, by that handover.
+        let choice = choice.filter(|it| !handovers.iter().any(|last| it.abandons(&last.header)));
+        let is_undone = |boundary: &mut Boundary| choice.is_some_and(|it| it.undoes(boundary));
+        let undone = boundaries.extract_if(.., is_undone).collect();
         boundaries.sort_by_key(|boundary| boundary.signed.change.epoch);
         for boundary in boundaries {
             let epoch = boundary.signed.change.epoch;
@@ -104,7 +127,24 @@ impl Files {
         let seated = handovers.into_iter().rev().find_map(|it| Some((successors(spec, &it)?, it)));
         let (epoch, handover) = seated.unzip();
         epoch.into_iter().for_each(|epoch| spec.seat(&epoch));
-        Ok(Saved { changes, handover: Watch::new(handover), ..Saved::default() })
+        let (handover, saved_epoch) = (Watch::new(handover), known - 1);
+        Ok(Saved { changes, handover, saved_epoch, undone, ..Saved::default() })
+    }
+
+    /// Otherwise an export, a backup or a later choice would take them for the chain's own.
+    pub async fn set_aside(
+        &self,
+        undone: &[Boundary],
+        storage: impl Storage,
+    ) -> Result<(), DiskError> {
+        let aside = Self(disk::partition(storage, ASIDE_PARTITION));
+        for boundary in undone {
+            let epoch = boundary.signed.change.epoch;
+            tracing::warn!(epoch, "`choice` undoes a change: moving it to data/{ASIDE_PARTITION}");
+            aside.save_boundary(boundary).await?;
+            self.0.remove(&encode(&Name::Boundary(boundary.signed.hash()))).await?;
+        }
+        Ok(())
     }
 
     pub async fn save_handover(&self, proof: &Finality) -> Result<(), DiskError> {

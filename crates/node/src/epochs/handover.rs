@@ -4,17 +4,20 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::sync::oneshot;
-use tollway_core::{chain::Chain, sync::Choice};
-use tollway_protocol::{Boundary, ChainSpec, CompactBlock, Epoch, EpochMark, Finality, Header};
+use tokio::sync::{Mutex, oneshot};
+use tollway_core::{
+    chain::{Chain, Event},
+    sync::Choice,
+};
+use tollway_protocol::{ChainSpec, CompactBlock, Epoch, Finality, Header};
 
 use super::{Epochs, Shared, is_short};
 use crate::{
     Leaders, Priority, Watch,
     disk::stop,
     limits,
-    p2p::{PeerId, Request, Response, Urgency},
-    sync::BlockSource,
+    p2p::{PeerId, Request, Response},
+    sync::{BlockSource, NO_HEADERS, Untied},
     watch::or_never,
 };
 
@@ -67,6 +70,7 @@ impl Epochs {
     /// From now on the node starts with the committee that follows `last`.
     pub async fn save_handover(&self, last: Finality) {
         let Shared { host, files, handover, .. } = &*self.0;
+        self.save_recorded_by(last.header.height).await;
         if let Err(error) = files.lock().await.save_handover(&last).await {
             stop(host, "save a handover", error).await
         }
@@ -75,9 +79,10 @@ impl Epochs {
 
     /// Each peer is asked apart, so that a liar holds up nothing.
     async fn hear_of_one(&self, source: &BlockSource, ahead: &Watch<BTreeSet<PeerId>>) -> Finality {
+        let turn = Mutex::new(());
         let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
         let ask = async |peer| {
-            let last = self.ask_for_handover(source, peer).await;
+            let last = self.ask_for_handover(source, peer, &turn).await;
             if last.is_none() {
                 self.0.host.sleep(limits::COMPARISON_INTERVAL).await;
             }
@@ -100,37 +105,25 @@ impl Epochs {
         }
     }
 
-    /// The marks that the chosen block commits to by hashes alone. `None` if no peer has that block.
-    async fn unknown_marks_of(
+    /// `turn` keeps several peers' answers from each fetching the same headers.
+    async fn ask_for_handover(
         &self,
         source: &BlockSource,
-        choice: Choice,
-    ) -> Option<Vec<EpochMark>> {
-        let mut next = source.fetcher.compact(choice.hash, Urgency::Recent).await?.mark();
-        let mut marks = Vec::new();
-        while let Some(mark) = next.filter(|&mark| !self.knows(mark)) {
-            marks.push(mark);
-            next = self.find_change(mark.change).await?.change.replaces;
-        }
-        Some(marks)
-    }
-
-    async fn ask_for_handover(&self, source: &BlockSource, peer: PeerId) -> Option<Finality> {
-        let Shared { host, spec, peers, .. } = &*self.0;
+        peer: PeerId,
+        turn: &Mutex<()>,
+    ) -> Option<Finality> {
+        let Shared { host, spec, peers, chain, .. } = &*self.0;
         let ask = |request| peers.ask(peer, request, limits::FETCH_TIMEOUT);
-        let (sitting, choice) = (spec.sitting().committee(), source.conflicts.operators_choice);
+        let tie = async |proof: Finality| {
+            let _turn = turn.lock().await;
+            let tied = source.conflicts.may_follow(&proof).await;
+            if tied == Err(Untied::NoHeaders) && !chain.snapshot().is_current() {
+                chain.apply(Event::Progress(NO_HEADERS.into())).await;
+            }
+            tied.ok().map(|()| proof)
+        };
+        let sitting = spec.sitting().committee();
         let Response::Compared(last) = ask(Request::Handover(sitting)).await? else { return None };
-        // The proofs of a chain that the operators gave up are as good as those of the chosen one.
-        let chosen = match choice {
-            Some(choice) if choice.abandons(&last.header) => return None,
-            Some(choice) => self.unknown_marks_of(source, choice).await.unwrap_or_default(),
-            None => Vec::new(),
-        };
-        let is_chosen = |boundary: &Boundary| {
-            let header = boundary.finality.finalized_header();
-            chosen.contains(&boundary.mark())
-                || choice.is_none_or(|choice| choice.trusts(header.view, header.hash()))
-        };
         while self.newest().first_height() <= last.header.height {
             let next = self.newest().number() + 1;
             let Response::Boundary(boundary) = ask(Request::Boundary(next)).await? else {
@@ -139,13 +132,13 @@ impl Epochs {
             if self.newest().number() >= next {
                 continue;
             }
-            if boundary.signed.change.epoch != next || !is_short(&boundary) || !is_chosen(&boundary)
-            {
+            if boundary.signed.change.epoch != next || !is_short(&boundary) {
                 return None;
             }
             let spec = spec.clone();
             let verify = move || boundary.verify(&spec).is_ok().then_some(*boundary);
             let boundary = host.compute(Priority::Intake, verify).await?;
+            tie(boundary.finality.clone()).await?;
             // In a task of its own, since another peer's answer drops this one half way through a write.
             let (this, (done, added)) = (self.clone(), oneshot::channel());
             host.spawn("add_epoch", async move {
@@ -156,6 +149,6 @@ impl Epochs {
         }
         let spec = spec.clone();
         let verify = move || (successors(&spec, &last)?.committee() > sitting).then_some(*last);
-        host.compute(Priority::Intake, verify).await
+        tie(host.compute(Priority::Intake, verify).await?).await
     }
 }

@@ -29,7 +29,7 @@ use crate::{
     sync::Finalizations,
 };
 
-const FOREIGN: &str = "data/epochs holds a change that this node's chain has not recorded: move that \
+pub const FOREIGN: &str = "data/epochs holds a change that this node's chain has not recorded: move that \
     folder and any epochs.json aside, and the node fetches its own chain's changes again";
 
 #[derive(Clone)]
@@ -46,6 +46,8 @@ struct Shared {
     handover: Watch<Option<Finality>>,
     /// Locked while one is written, so that a second writer never removes a file that is relied on.
     files: Mutex<Files>,
+    /// The number of the newest epoch on disk. Later ones in the spec are a checkpoint's.
+    saved_epoch: Watch<u32>,
     /// The changes on disk whose epochs have no boundary yet.
     saved: Watch<BTreeMap<Hash, SignedChange>>,
     /// The last valid change that this node was sent.
@@ -60,7 +62,7 @@ impl Epochs {
         chain: ChainHandle,
         deriver: Deriver,
         files: Files,
-        Saved { changes, handover, .. }: Saved,
+        Saved { changes, handover, saved_epoch, .. }: Saved,
     ) -> Self {
         let saved = Watch::new(changes.into_iter().map(|signed| (signed.hash(), signed)).collect());
         let (spec, files) = (chain.snapshot().spec().clone(), Mutex::new(files));
@@ -73,6 +75,7 @@ impl Epochs {
             deriver: Watch::new(deriver),
             handover,
             files,
+            saved_epoch: Watch::new(saved_epoch),
             saved,
             offered,
             omitted_in,
@@ -167,7 +170,26 @@ impl Epochs {
                 self.add(boundary).await;
             }
         }
+        self.save_recorded_by(block.header.height).await;
         self.stop_unless_supported(spec.epoch_at(block.header.height)).await;
+    }
+
+    /// A checkpoint may be another chain's, so its epochs are saved only as this node's chain reaches them.
+    async fn save_recorded_by(&self, height: Height) {
+        let Shared { host, spec, files, saved_epoch, .. } = &*self.0;
+        let recorded = spec.recorded_by(height).number();
+        if saved_epoch.get() >= recorded {
+            return;
+        }
+        let files = files.lock().await;
+        while saved_epoch.get() < recorded {
+            let epoch = saved_epoch.get() + 1;
+            let boundary = self.boundary(epoch).expect("it is in the spec");
+            if let Err(error) = files.save_boundary(&boundary).await {
+                stop(host, "save an epoch", error).await
+            }
+            saved_epoch.set(epoch);
+        }
     }
 
     async fn stop_unless_supported(&self, epoch: &Epoch) {
@@ -309,8 +331,9 @@ impl Epochs {
     }
 
     async fn add(&self, boundary: Boundary) {
-        let Shared { host, spec, files, saved, .. } = &*self.0;
+        let Shared { host, spec, files, saved, saved_epoch, .. } = &*self.0;
         let (epoch, first_height) = (boundary.signed.change.epoch, boundary.first_height);
+        self.save_recorded_by(first_height).await;
         let files = files.lock().await;
         if self.knows(boundary.mark()) {
             return;
@@ -323,6 +346,7 @@ impl Epochs {
             host.fail(format_args!("{error}. {FOREIGN}"));
             return pending().await;
         }
+        saved_epoch.set(epoch);
         tracing::info!(epoch, %first_height, "the chain has recorded a change");
         let settled = saved.update(|saved| {
             Vec::from_iter(saved.extract_if(.., |_, signed| signed.change.epoch <= epoch))

@@ -94,6 +94,10 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         let folder = |name| disk::partition(context.child("choice"), name);
         let handover = setup.epochs.handover.get().map(|last| last.header);
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, handover, folder).await;
+        let aside = epoch_files.set_aside(&setup.epochs.undone, context.child("undone"));
+        if let Err(error) = aside.await {
+            disk::stop(&host, "set a change aside", error).await
+        }
     }
 
     let live_ids = Arc::new(LiveIds::default());

@@ -165,7 +165,7 @@ fn run_until_stopped(
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
-setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint)).await;
+            setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
             let refusals = refusals::Refusals::default();
             let link = transport::connect(transport, &host, latest_config, &setup, refusals.clone())?;

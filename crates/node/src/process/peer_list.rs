@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tollway_protocol::{ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
+use tollway_protocol::{Boundary, ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
 
 use super::{Address, Config};
 use crate::{Setup, Watch, limits::LEAVER_KEPT};
@@ -17,6 +17,7 @@ pub struct PeerList {
     config: Watch<Arc<Config>>,
     spec: Arc<ChainSpec>,
     handover: Watch<Option<Finality>>,
+    checkpoint: Vec<Boundary>,
     me: PublicKey,
     last: Option<Inputs>,
 }
@@ -34,7 +35,8 @@ struct Inputs {
 impl PeerList {
     pub fn new(config: Watch<Arc<Config>>, setup: &Setup) -> Self {
         let (spec, handover) = (setup.spec.clone(), setup.epochs.handover.clone());
-        Self { config, spec, handover, me: setup.secret.identity.public(), last: None }
+        let checkpoint = setup.epochs.checkpoint.clone();
+        Self { config, spec, handover, checkpoint, me: setup.secret.identity.public(), last: None }
     }
 
     pub fn if_changed(&mut self, now: Timestamp) -> Option<Vec<Listed>> {
@@ -75,7 +77,8 @@ impl PeerList {
             earlier.any(|it| it.index_of(identity).is_some() && it.index_of(me).is_none())
         };
         let followers = config.followers.iter().map(|it| it.identity).filter(|it| !is_retired(it));
-        let (mut addresses, mut listed) = (addresses(config, spec), Vec::<Listed>::new());
+        let (mut addresses, mut listed) =
+            (addresses(config, spec, &self.checkpoint), Vec::<Listed>::new());
         for identity in followers.chain([*me]).chain(validators.iter().copied()) {
             if listed.iter().all(|earlier| earlier.identity != identity) {
                 let address = addresses.remove(&identity);
@@ -94,12 +97,19 @@ impl PeerList {
 }
 
 /// A change of address comes before node.toml, and that before the address with which a validator joined.
-fn addresses(config: &Config, spec: &ChainSpec) -> BTreeMap<PublicKey, Address> {
+fn addresses(
+    config: &Config,
+    spec: &ChainSpec,
+    checkpoint: &[Boundary],
+) -> BTreeMap<PublicKey, Address> {
     let validators = config.validators.iter().map(|peer| (peer.identity, peer.address.clone()));
     let followers =
         config.followers.iter().filter_map(|it| Some((it.identity, it.address.clone()?)));
     let mut addresses = BTreeMap::from_iter(validators.chain(followers));
-    for edit in spec.boundaries().flat_map(|boundary| &boundary.signed.change.edits) {
+    // A node that is behind can learn of the later changes only at the addresses that they name.
+    let newest = spec.newest_epoch().mark();
+    let later = checkpoint.iter().skip_while(|boundary| boundary.signed.change.replaces != newest);
+    for edit in spec.boundaries().chain(later).flat_map(|boundary| &boundary.signed.change.edits) {
         match edit {
             Edit::Join(joiner) if !addresses.contains_key(&joiner.keys.identity) => {
                 addresses.extend(joiner.address.parse().ok().map(|it| (joiner.keys.identity, it)));

@@ -289,8 +289,6 @@ impl Syncer {
         if self.source.conflicts.is_halted() {
             return false;
         }
-        // A snapshot from before a choice of one chain would be fetched only to be refused.
-        let above = self.source.conflicts.choice().map_or(above, |choice| above.max(choice.height));
         let BlockSource { host, peers, chain, conflicts, .. } = self.source.clone();
         let note = move |activity| drop(chain.apply(Event::Progress(activity)));
         let start = || Fetch::start(&self.snapshots, peers, conflicts, above, note);

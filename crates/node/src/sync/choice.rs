@@ -20,7 +20,7 @@ use commonware_cryptography::sha256;
 use commonware_macros::select;
 use commonware_parallel::Sequential;
 use commonware_utils::non_empty;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use tollway_core::{
     chain::Chain,
     sync::{Choice, limits::FENCE_ROUND},
@@ -31,6 +31,7 @@ use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lin
 use crate::{
     Host, Priority, Watch,
     disk::Disk,
+    epochs::FOREIGN,
     limits,
     p2p::{Request, Response},
     store::Store,
@@ -52,6 +53,7 @@ pub async fn stop_if_abandoned(
 ) {
     let top = store.history().map(|kept| *kept.end()).unwrap_or_default();
     let stored = store.header(top).await.map(|(header, _)| header);
+    let top_hash = stored.as_ref().map(Header::hash);
     let carrier = snapshots.newest_finality().map(|proof| proof.header);
     // The log's newest files may be unreadable for now, or gone.
     let noted = match lineage::last_headers(&*folder(lineage::PARTITION), host, spec).await {
@@ -78,6 +80,15 @@ pub async fn stop_if_abandoned(
         ));
         pending().await
     }
+    // A change that the spec lacks is fetched again.
+    if let Some(block) =
+        OptionFuture::from(top_hash.map(|hash| store.compact(hash))).await.flatten()
+        && !spec.agrees_with(&block)
+        && spec.epochs().any(|epoch| epoch.mark() == block.mark())
+    {
+        host.fail(FOREIGN);
+        pending().await
+    }
 }
 
 #[derive(Clone)]
@@ -92,11 +103,12 @@ pub struct Resumer {
 }
 
 impl Resumer {
-    /// Returns once this node knows of a finalization in the choice's view or later.
-    pub async fn pass(&self, choice: Choice) {
+    /// Returns once this node knows of a finalization in the choice's view or later. If it comes to sign,
+    /// it awaits `before_signing` first.
+    pub async fn pass(&self, choice: Choice, before_signing: impl Future<Output = ()>) {
         select! {
             _ = self.finalized.after(choice.view() - 1) => {},
-            () = self.sign(choice) => {},
+            () = self.sign(choice, before_signing) => {},
             () = self.collect() => {},
         }
     }
@@ -111,7 +123,7 @@ impl Resumer {
 
     /// Signs only on top of a block that this node has committed and executed, so a mistaken or false
     /// hash in the configuration gets no vote. Never returns.
-    async fn sign(&self, choice: Choice) {
+    async fn sign(&self, choice: Choice, before_signing: impl Future<Output = ()>) {
         let BlockSource { host, spec, store, chain, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
         let with_base = |chain: &Chain| {
@@ -143,6 +155,7 @@ impl Resumer {
         let round = epoch.round(choice.view());
         let proposal = Proposal::new(round, epoch.round(chosen.view).view(), block.hash().into());
         store.put(block.into()).await;
+        before_signing.await;
         self.vote.set(Finalize::sign(signer, proposal));
         if choice.handover_view.is_none() {
             tracing::info!(after = %choice.height, "signed the operators' choice of a chain");

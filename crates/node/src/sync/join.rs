@@ -1,6 +1,6 @@
 //! Takes a starting node through the stages of [`Join`], and then runs its engine.
 
-use std::future::pending;
+use std::{collections::BTreeSet, future::pending};
 
 use commonware_codec::Decode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
@@ -14,7 +14,7 @@ use tollway_core::{
 };
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
 
-use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, Witness, fence};
+use super::{BlockSource, Finalizations, Freshness, Journal, Resumer, UnusedKey, Witness, fence};
 use crate::{
     Priority, Runtime, Watch,
     epochs::Epochs,
@@ -51,7 +51,7 @@ impl Joiner {
             impl FnOnce(Option<EngineFinalization>, Watch<VoteGuard>, Inbox) -> Handle<()>,
         >,
     ) {
-        let BlockSource { host, peers, conflicts, .. } = &self.source;
+        let BlockSource { host, spec, peers, conflicts, .. } = &self.source;
         let mut certificates = peers.take_inbox(Channel::Certificates);
         let until_over = || self.is_over.until(|&is_over| is_over);
         let ready = async {
@@ -59,9 +59,16 @@ impl Joiner {
                 journal = self.read_or_give_up(&context, journal).await;
             }
             if let Some(choice) = conflicts.choice() {
+                let mark_key = async {
+                    if let (None, Some(me)) = (choice.handover_view, peers.own_index()) {
+                        let identity = peers.epoch().validators()[me.index()].identity;
+                        let mark = UnusedKey::above(choice.view(), spec, identity);
+                        journal.mark_if_lost(mark, &context, host).await;
+                    }
+                };
+                self.resumer.pass(choice, mark_key).await;
                 // The vote that passes a choice is cast outside the engine, so no journal has it.
                 journal.close_views_up_to(choice.view());
-                self.resumer.pass(choice).await;
             }
             let Some(start_engine) = start_engine else {
                 self.finalized.changed(0).await;
@@ -182,10 +189,13 @@ impl Joiner {
     async fn overhear(&self, certificates: &mut Inbox) {
         let BlockSource { host, spec, peers, .. } = &self.source;
         let bounds = spec.sitting().vote_verifier().certificate_codec_config();
+        // These may be honest nodes of a chain on which other validators took over. They stay connected,
+        // or no comparison would show that chain.
+        let mut ignored = BTreeSet::new();
         while let Some((peer, bytes)) = certificates.next().await {
             let certificate = Certificate::<VoteScheme, sha256::Digest>::decode_cfg(bytes, &bounds);
             let Ok(Certificate::Finalization(finalization)) = certificate else { continue };
-            if finalization.view().get() <= self.finalized.view() {
+            if finalization.view().get() <= self.finalized.view() || ignored.contains(&peer) {
                 continue;
             }
             let (spec, encoded) = (spec.clone(), Finalization::from(&finalization));
@@ -194,6 +204,7 @@ impl Joiner {
                     self.witness.saw(&Finalization::from(&finalization));
                     self.finalized.learn(&finalization);
                 }
+                Err(_) if peers.epoch().committee() > 0 => drop(ignored.insert(peer)),
                 Err(_) => peers.block(peer, "a false finalization"),
             }
         }

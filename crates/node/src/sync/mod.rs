@@ -25,7 +25,7 @@ pub use backfill::Backfill;
 pub use catch_up::Syncer;
 pub use choice::{Resumer, stop_if_abandoned};
 pub use commit::Committer;
-pub use conflict::Conflicts;
+pub use conflict::{Conflicts, NO_HEADERS, Untied};
 pub use fence::{Journal, UnusedKey, Witness};
 pub use finalized::Finalizations;
 pub use freshness::Freshness;

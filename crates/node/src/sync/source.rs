@@ -134,7 +134,9 @@ impl BlockSource {
         let lowest = top.minus(limits::FETCH_HEADERS_MAX.into());
         let ancestry = self.fetch_headers(top, Anchor::Finalized(lowest..=top)).await?;
         let (finalized, _) = &ancestry[0];
-        self.conflicts.trusts(finalized.view, finalized.hash()).then_some(ancestry)
+        let is_ours = self.conflicts.trusts(finalized.view, finalized.hash())
+            || self.conflicts.lineage.header(finalized.height).await.as_ref() == Some(finalized);
+        is_ours.then_some(ancestry)
     }
 
     /// A peer's headers down to `lowest`, from `top` or from where its chain leaves this node's. The

@@ -66,6 +66,12 @@ impl Image {
         self
     }
 
+    #[cfg(test)]
+    pub fn with(mut self, files: Self) -> Self {
+        self.0.extend(files.0);
+        self
+    }
+
     /// In the first byte of each of the partition's files.
     #[cfg(test)]
     pub fn with_flipped_bits(mut self, partition: &str) -> Self {

@@ -185,9 +185,10 @@ async fn run_node(
     let machine = &world.machines[context.process.machine];
     let room_wanted_bytes = machine.room_wanted_bytes.clone();
     let spec = Arc::new(world.spec.at_genesis());
-    let checkpoint = machine.checkpoint.lock().clone();
+    let (checkpoint, choice) = (machine.checkpoint.lock().clone(), *machine.choice.lock());
     let epochs =
-        SavedEpochs::load(context.child("epochs"), &host, &spec, checkpoint.as_deref()).await;
+        SavedEpochs::load(context.child("epochs"), &host, &spec, checkpoint.as_deref(), choice)
+            .await;
     let link = epochs.label.apply(link);
     let mut link = Link { outbox: Arc::new(Tap { outbox: link.outbox, ..tap }), ..link };
     let setup = Setup {
@@ -204,7 +205,7 @@ async fn run_node(
         snapshot_interval: world.plan.snapshot_interval,
         may_begin: true,
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
-        choice: *machine.choice.lock(),
+        choice,
     };
     let mut liar = None;
     if world.plan.liars.contains(&peer.index()) {

@@ -4,20 +4,23 @@
 //! commits and accepts nothing more, and gives no balances, until its operator removes the evidence.
 //! Once the operators have made a [`Choice`], proofs of the other chain are only reported.
 
+mod comparisons;
+mod past;
 mod snapshots;
 #[cfg(test)]
 mod tests;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::future::join_all;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::sync::Mutex;
 use tollway_core::sync::{Choice, Conflict};
 use tollway_protocol::{
     ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
 };
 
-pub use self::snapshots::Untied;
+use self::past::Past;
+pub use self::snapshots::{NO_HEADERS, Untied};
 use super::lineage::{self, Lineage};
 use crate::{
     Host, Priority, Watch,
@@ -52,6 +55,7 @@ pub struct Conflicts {
     descendant: Watch<Option<(Height, Header)>>,
     /// The last block whose descent no peer let this node finish, and the lowest ancestor that it reached.
     unfinished: Watch<Option<(Header, Header)>>,
+    past: Arc<Mutex<Past>>,
     /// Set once the node has halted, to a height at or above which the chains differ.
     halted: Watch<Option<Height>>,
     pub operators_choice: Option<Choice>,
@@ -90,6 +94,7 @@ impl Conflicts {
             lineage: Lineage::start(host, spec, peers, store, folder(lineage::PARTITION)).await,
             descendant: Watch::default(),
             unfinished: Watch::default(),
+            past: Arc::default(),
             halted: Watch::default(),
             operators_choice: choice,
             handover: Watch::default(),
@@ -160,23 +165,16 @@ impl Conflicts {
         self.trusts(if is_of_retired_keys { 0 } else { finalized.view }, finalized.hash())
     }
 
+    /// Whether it could be of a chain that the operators gave up.
+    fn is_from_before_choice(&self, proof: &Finality) -> bool {
+        let finalized = proof.finalized_header();
+        self.operators_choice.is_some_and(|choice| !choice.trusts(finalized.view, finalized.hash()))
+    }
+
     /// Whether proven headers, consecutive and the highest first, may be on this node's chain. If
     /// they cannot be, the node halts. Call it before anything is taken from them.
     pub async fn fits_own_chain(&self, ancestry: &[(Header, Option<Finalization>)]) -> bool {
         self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
-    }
-
-    /// Checks a peer's block, and returns this node's at or below that height, or else its highest.
-    pub async fn answer_comparison(&self, peer: PeerId, theirs: Finality) -> Option<Finality> {
-        let height = theirs.header.height;
-        if !self.check_shown(peer, theirs).await {
-            self.peers.block(peer, "a false proof of a conflicting block");
-            return None;
-        }
-        match self.own_finality(height).await {
-            Some(ours) => Some(ours),
-            None => self.own_finality(Height(u64::MAX)).await,
-        }
     }
 
     /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
@@ -196,61 +194,6 @@ impl Conflicts {
             }
         }
         None
-    }
-
-    /// Compares chains with one peer after another. Nothing else would show a chain that is shorter
-    /// than this node's, or that has stopped. A halted node shows its side to every peer.
-    async fn compare_chains(self) {
-        loop {
-            self.host.sleep(limits::COMPARISON_INTERVAL).await;
-            let halted = self.halted.get();
-            let Some(ours) = self.own_finality(halted.unwrap_or(Height(u64::MAX))).await else {
-                continue;
-            };
-            let asked = if halted.is_some() { usize::MAX } else { 1 };
-            let peers = self.peers.shuffled().into_iter().take(asked);
-            join_all(peers.map(|peer| self.compare_with(peer, &ours))).await;
-        }
-    }
-
-    async fn compare_with(&self, peer: PeerId, ours: &Finality) {
-        let request = Request::Compare(Box::new(ours.clone()));
-        let answer = self.peers.ask(peer, request, limits::COMPARISON_INTERVAL).await;
-        if let Some(Response::Compared(theirs)) = answer {
-            self.check_shown(peer, *theirs).await;
-        }
-    }
-
-    /// Halts if a block that a peer shows is finalized and conflicts, unless the operators have
-    /// settled that conflict. False if the proof is forged, which is checked only for a block that
-    /// would conflict.
-    async fn check_shown(&self, peer: PeerId, theirs: Finality) -> bool {
-        let conflict = self.find(&[(theirs.header.clone(), None)]).await;
-        let Some(conflict) = conflict.filter(|_| !self.is_halted()) else { return true };
-        if !self.trusts_proof(&theirs) {
-            return self.report_abandoned(peer, theirs).await;
-        }
-        let proof = self.verified(theirs).await;
-        proof.map(|proof| self.report(Conflict { proof: Some(proof), ..conflict })).is_some()
-    }
-
-    /// False if the proof is forged. Only a peer's first is verified and logged: it may have
-    /// millions, and showing them is no offence that it could be disconnected for.
-    async fn report_abandoned(&self, peer: PeerId, proof: Finality) -> bool {
-        if !self.reported.read(|reported| reported.contains(&peer)) {
-            let Some(Finality { header, .. }) = self.verified(proof).await else { return false };
-            let (height, hash) = (header.height, header.hash());
-            tracing::warn!(%peer, %height, %hash, "ignoring a peer's proof of the abandoned chain");
-            self.reported.update(|reported| reported.insert(peer));
-        }
-        self.abandoned_proofs.inc();
-        true
-    }
-
-    async fn verified(&self, proof: Finality) -> Option<Finality> {
-        let spec = self.spec.clone();
-        let verify = move || proof.verify(&spec).is_ok().then_some(proof);
-        self.host.compute(Priority::Intake, verify).await
     }
 
     /// For the next block of a current node this compares just its parent, and reads no disk.

@@ -1,4 +1,4 @@
-//! Ties a snapshot to the node's own chain. Starting from one skips the blocks that would show a fork.
+//! Ties a snapshot or a handover to the node's own chain. Either skips the blocks that would show a fork.
 
 use std::iter;
 
@@ -7,6 +7,9 @@ use tollway_protocol::{Finality, Finalization, Header};
 
 use super::Conflicts;
 use crate::sync::Snapshots;
+
+pub const NO_HEADERS: &str = "no peer has the headers that would show its blocks to be of their chain: \
+    start a node that has them, or move `data` aside";
 
 /// Why a node may not go on from a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,9 +58,40 @@ impl Conflicts {
 
     /// Whether a peer's snapshot that the proven `carrier` commits to is of this node's chain.
     pub async fn may_skip_to(&self, carrier: &Finality) -> Result<(), Untied> {
-        let ancestry = ancestry(carrier);
+        if self.is_retired() {
+            return Err(Untied::OtherChain);
+        }
+        if !self.trusts_proof(carrier) {
+            self.find_in_past(carrier.finalized_header()).await?;
+        }
+        self.tie_proof(carrier).await
+    }
+
+    /// Whether a change or a handover with this verified proof may be saved. Another chain's would keep
+    /// this node's own from being chosen or exported.
+    pub async fn may_follow(&self, proof: &Finality) -> Result<(), Untied> {
+        if self.is_halted() {
+            return Err(Untied::OtherChain);
+        }
+        if self.is_from_before_choice(proof) {
+            return self.find_in_past(&proof.header).await;
+        }
+        // It only leads the node towards its checkpoint.
+        if !self.may_halt_for(proof) {
+            return Ok(());
+        }
+        let height = proof.header.height;
+        let is_passed = self.store.history().is_some_and(|kept| height < *kept.end());
+        if is_passed && self.lineage.header(height).await.is_none() {
+            self.lineage.until_refilled().await;
+        }
+        self.tie_proof(proof).await
+    }
+
+    async fn tie_proof(&self, proof: &Finality) -> Result<(), Untied> {
+        let ancestry = ancestry(proof);
         // The proof itself is compared first, so that a conflict which it shows is saved with it.
-        if !self.trusts_proof(carrier) || !self.fits_own_chain(&ancestry).await {
+        if !self.fits_own_chain(&ancestry).await {
             return Err(Untied::OtherChain);
         }
         self.tie(&ancestry).await?;
@@ -72,7 +106,7 @@ impl Conflicts {
             let height = carrier.header.carried.height;
             tracing::warn!(%height, "a saved snapshot is another chain's: doing without it");
             snapshots.disown(height);
-            if self.trusts_proof(&carrier) {
+            if self.may_halt_for(&carrier) {
                 self.report(conflict);
             }
         }

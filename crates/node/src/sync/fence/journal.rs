@@ -162,6 +162,19 @@ impl Journal {
         }
     }
 
+    /// For a validator that signs the operators' choice. Its chain ends at the chosen block, as an old disk's
+    /// would, so an empty journal counts as an old one does: until a later vote is shown.
+    pub async fn mark_if_lost(&mut self, mark: UnusedKey, context: &impl Runtime, host: &Host) {
+        let is_lost = self.votes.0.is_empty() && self.mark.is_none() && !self.is_unreadable;
+        if !is_lost || self.lost_vote.is_some_and(|vote| vote.view > mark.above_view) {
+            return;
+        }
+        if let Err(error) = mark.write(context).await {
+            stop(host, "write data/not-voted", error).await
+        }
+        self.mark = Some(mark);
+    }
+
     /// The mark of an unused key is false from the first vote on.
     pub async fn drop_mark_after(first_vote: impl Future, context: impl Runtime, host: Host) {
         first_vote.await;

@@ -9,11 +9,8 @@ use super::Snapshots;
 use crate::{
     Watch, limits,
     p2p::Peers,
-    sync::conflict::{Conflicts, Untied},
+    sync::conflict::{Conflicts, NO_HEADERS, Untied},
 };
-
-const NO_HEADERS: &str = "no peer has the headers that would show its blocks to be of their chain: \
-    start a node that has them, or move `data` aside";
 
 /// Dropping it ends the download, and frees its chunks.
 pub struct Fetch {

@@ -14,25 +14,25 @@ use crate::simulate::{Plan, disk::Image, run::run, wires::Traffic};
 
 const LIMIT: Duration = Duration::from_secs(40);
 
-fn with_joiners(joiners: usize) -> Plan {
+pub(super) fn with_joiners(joiners: usize) -> Plan {
     Plan { joiners, ..calm_network(0, Rules::default()) }
 }
 
 impl Scene {
-    async fn replace(&self, through: usize, leaver: usize) {
+    pub(super) async fn replace(&self, through: usize, leaver: usize) {
         if self.0.spec.newest_epoch().number() == 0 {
             self.change(through, Vec::new()).await;
         }
         self.change(through, self.0.replacement(leaver as u16)).await;
     }
 
-    async fn votes_within(&self, limit: Duration, node: usize) -> bool {
+    pub(super) async fn votes_within(&self, limit: Duration, node: usize) -> bool {
         let gateway = || self.0.machines[node].gateway();
         self.within(limit, || gateway().is_some_and(|it| it.status().voting)).await
     }
 
     /// Replaces validator 1, and returns every disk as it was before that and after. All nodes are stopped.
-    async fn disks_around_a_handover(&self) -> [Vec<Image>; 2] {
+    pub(super) async fn disks_around_a_handover(&self) -> [Vec<Image>; 2] {
         let Self(world) = self;
         let stop_all = || Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
         self.change(0, Vec::new()).await;
@@ -46,14 +46,14 @@ impl Scene {
     }
 
     /// What a client that has seen the last block would save.
-    fn checkpoint(&self) -> Arc<ChainSpec> {
+    pub(super) fn checkpoint(&self) -> Arc<ChainSpec> {
         let node = self.gateway(0).node;
         let proof = node.blocks().commit_at(node.tip.get().expect("it is current").ordered.height);
         proof.expect("it is the last").finality.verify(&self.0.spec).unwrap();
         self.0.spec.clone()
     }
 
-    fn wipe(&self, node: usize) {
+    pub(super) fn wipe(&self, node: usize) {
         self.0.machines[node].stop(&self.0, false);
         self.0.machines[node].start(&self.0, Image::default());
     }

@@ -5,6 +5,7 @@ mod clocks;
 mod epochs;
 mod far_nodes;
 mod fares;
+mod forks;
 mod full_disks;
 mod handovers;
 mod ids;

@@ -1,0 +1,326 @@
+//! Second chains, choices and returns, across changes of validators.
+
+use std::{num::NonZeroU8, ops::Range, time::Duration};
+
+use tollway_node::{Choice, Watch};
+use tollway_protocol::{Change, Edit, Limits};
+
+use super::{handovers::with_joiners, scene::Scene, shares};
+use crate::simulate::{Plan, disk::Image};
+
+const LIMIT: Duration = Duration::from_secs(40);
+
+/// Each chain has its own epochs, so these go by a node's spec and not by the world's.
+#[derive(Clone, Copy, Debug)]
+enum Handover {
+    Limits,
+    Add { joiner: u16 },
+    Replace { leaver: u16, joiner: u16 },
+}
+
+impl Scene {
+    /// Waits until node 0 has recorded it. Returns the height of the old committee's last block.
+    async fn record(&self, handover: Handover, notice_blocks: u32) -> u64 {
+        let (Self(world), spec) = (self, self.gateway(0).node.spec.clone());
+        let ended = spec.newest_epoch();
+        let edits = match handover {
+            Handover::Limits => vec![Edit::Limits(Limits::from(ended.rules()))],
+            Handover::Add { joiner } => vec![world.seed.joining(&spec, joiner, String::new())],
+            Handover::Replace { leaver, joiner } => vec![
+                Edit::Leave(spec.genesis().validators[usize::from(leaver)].identity),
+                world.seed.joining(&spec, joiner, String::new()),
+            ],
+        };
+        let change = Change::ending(ended, notice_blocks, world.now().plus(LIMIT), edits);
+        world.machines[0].offer(world, world.seed.approve(&spec, ended, change)).await;
+        assert!(self.within(LIMIT, || spec.newest_epoch().number() > ended.number()).await);
+        spec.newest_epoch().first_height().0 - 1
+    }
+
+    async fn hand_over(&self, handover: Handover) {
+        let last = self.record(handover, 1).await;
+        assert!(self.within(LIMIT, || self.height(0) > last + 3).await);
+    }
+
+    async fn grow(&self, blocks: u64) {
+        assert!(self.pays_within(LIMIT, 0).await);
+        let goal = self.height(0) + blocks;
+        assert!(self.within(2 * LIMIT, || self.height(0) >= goal).await);
+    }
+
+    fn stop_nodes(&self, nodes: Range<usize>) -> Vec<Image> {
+        self.0.machines[nodes].iter().map(|machine| machine.stop(&self.0, false)).collect()
+    }
+
+    fn start_nodes(&self, nodes: Range<usize>, disks: &[Image]) {
+        nodes.for_each(|node| self.0.machines[node].start(&self.0, disks[node].clone()));
+    }
+
+    /// Appoints the operators, and copies every disk.
+    async fn copy_disks(&self) -> Vec<Image> {
+        self.change(0, Vec::new()).await;
+        let disks = self.stop_nodes(0..self.0.machines.len());
+        self.start_nodes(0..disks.len(), &disks);
+        disks
+    }
+
+    fn has_halted(&self, node: usize) -> bool {
+        self.0.machines[node].gateway().is_some_and(|it| it.status().conflicting_chain)
+    }
+
+    /// Gives every machine the choice of this node's last block, for its next start.
+    async fn choose_last_block(&self, node: usize) {
+        let store = self.gateway(node).node.store.clone();
+        let (last, _) = store.header(*store.history().unwrap().end()).await.unwrap();
+        let (number, height, hash) = (NonZeroU8::MIN, last.height, last.hash());
+        for machine in &self.0.machines {
+            *machine.choice.lock() = Some(Choice { number, height, hash, handover_view: None });
+        }
+    }
+
+    /// Stops the chain, and chooses its last block. Returns the validators' disks.
+    async fn stop_and_choose(&self) -> Vec<Image> {
+        let later = self.stop_nodes(2..4);
+        self.0.sleep(4 * self.0.interval()).await;
+        self.choose_last_block(0).await;
+        [self.stop_nodes(0..2), later].concat()
+    }
+
+    async fn prune_all_so_far(&self) {
+        self.grow(10).await;
+        let (top, store) = (self.height(0), self.gateway(0).node.store.clone());
+        assert!(self.within(4 * LIMIT, || store.history().unwrap().start().0 > top).await);
+    }
+
+    /// Stops validator 3 of five nodes until the others have pruned what follows its blocks. Returns the old disks.
+    async fn leave_3_behind(&self) -> Vec<Image> {
+        let disks = self.copy_disks().await;
+        self.stop_nodes(3..4);
+        self.prune_all_so_far().await;
+        disks
+    }
+
+    fn hand_out_checkpoint(&self) {
+        self.0.learn_epochs(&self.gateway(0).node.spec);
+        let checkpoint = self.checkpoint();
+        self.0.machines.iter().for_each(|it| *it.checkpoint.lock() = Some(checkpoint.clone()));
+    }
+}
+
+/// Validator 3 keeps the first chain, and the others make a second. Each has so many blocks, and then its handover.
+fn chains_halt_and_the_second_is_chosen(chains: [(u64, Option<Handover>); 2]) {
+    Scene::play(with_joiners(2), async |scene @ Scene(world)| {
+        let (copies, mut ends) = (scene.copy_disks().await, Vec::new());
+        for (blocks, handover) in chains {
+            scene.grow(blocks).await;
+            if let Some(handover) = handover {
+                scene.hand_over(handover).await;
+            }
+            if ends.is_empty() {
+                ends = scene.stop_nodes(0..6);
+                scene.start_nodes(0..3, &copies);
+                scene.start_nodes(5..6, &copies);
+            }
+        }
+        let epochs = |node| scene.gateway(node).node.spec.epochs().count();
+        let own_epochs = epochs(0);
+        scene.start_nodes(3..4, &ends);
+        let halted = || [0, 1, 2, 3].map(|node| scene.has_halted(node));
+        assert!(scene.within(LIMIT, || halted() == [true; 4]).await, "{chains:?}: {:?}", halted());
+        world.sleep(Duration::from_secs(3)).await;
+        assert_eq!([0, 1, 2].map(epochs), [own_epochs; 3], "{chains:?}");
+        assert_eq!(epochs(3), 2 + chains[0].1.iter().count(), "{chains:?}");
+
+        let highest = [0, 1, 2, 5].into_iter().max_by_key(|&node| scene.height(node)).unwrap();
+        scene.choose_last_block(highest).await;
+        scene.wipe(3);
+        for machine in [0, 1, 2, 5].map(|node| &world.machines[node]) {
+            machine.start(world, machine.stop(world, false).without("conflict"));
+        }
+        assert!(scene.pays_within(LIMIT, 0).await, "{chains:?}");
+        assert!(scene.votes_within(LIMIT, 3).await, "{chains:?}");
+    });
+}
+
+#[test]
+fn a_second_chain_that_has_had_a_handover_halts_and_can_be_chosen() {
+    for handover in [Handover::Limits, Handover::Replace { leaver: 1, joiner: 5 }] {
+        for (first, second) in [(2, 20), (20, 2)] {
+            chains_halt_and_the_second_is_chosen([(first, None), (second, Some(handover))]);
+        }
+    }
+}
+
+#[test]
+fn no_node_saves_the_handover_of_another_chain() {
+    for (first, second) in [(2, 20), (20, 2)] {
+        chains_halt_and_the_second_is_chosen([(first, Some(Handover::Limits)), (second, None)]);
+    }
+}
+
+#[test]
+fn two_chains_halt_though_each_has_had_its_own_handover() {
+    let replace = |joiner| Handover::Replace { leaver: 1, joiner };
+    let (limits, add) = (Handover::Limits, Handover::Add { joiner: 5 });
+    for [one, other] in [[limits; 2], [replace(4), replace(5)], [limits, add]] {
+        for (first, second) in [(2, 20), (20, 2), (4, 4)] {
+            chains_halt_and_the_second_is_chosen([(first, Some(one)), (second, Some(other))]);
+        }
+    }
+}
+
+/// Old disks stand for stolen keys. Validator 3 still sits, and stands for a liar.
+#[test]
+fn a_chain_that_retired_keys_have_signed_with_f_liars_halts_no_sitting_validator() {
+    Scene::play(with_joiners(2), async |scene @ Scene(world)| {
+        let copies = scene.copy_disks().await;
+        scene.grow(2).await;
+        for (leaver, joiner) in [(1, 4), (2, 5)] {
+            scene.hand_over(Handover::Replace { leaver, joiner }).await;
+        }
+        let disks = scene.stop_nodes(0..6);
+        scene.start_nodes(1..4, &copies);
+        assert!(scene.pays_within(LIMIT, 1).await);
+        scene.start_nodes(0..1, &disks);
+        scene.start_nodes(4..6, &disks);
+        world.sleep(Duration::from_secs(15)).await;
+        for node in [0, 4, 5] {
+            assert!(scene.pays_within(LIMIT, node).await);
+            let metrics = scene.gateway(node).node.host.metrics_text();
+            assert!(!metrics.contains("abandoned_chain_proofs_total 0"), "it was shown no proof");
+        }
+    });
+}
+
+#[test]
+fn a_choice_undoes_a_handover_whatever_has_become_of_its_checkpoint() {
+    for (keeps_checkpoint, has_saved_it) in [(false, false), (true, false), (false, true)] {
+        Scene::play(with_joiners(1), async |scene @ Scene(world)| {
+            let copies = scene.copy_disks().await;
+            scene.grow(10).await;
+            let last = scene.record(Handover::Replace { leaver: 1, joiner: 4 }, 4).await;
+            let epochs = world.machines[0].process().unwrap().disk.lock().image().only("epochs");
+            scene.grow(8).await;
+            scene.hand_out_checkpoint();
+            scene.stop_nodes(0..5);
+            scene.start_nodes(0..4, &copies);
+            world.sleep(Duration::from_secs(5)).await;
+
+            scene.choose_last_block((0..4).max_by_key(|&node| scene.height(node)).unwrap()).await;
+            for machine in &world.machines[..4] {
+                machine.checkpoint.lock().take_if(|_| !keeps_checkpoint);
+                let disk = machine.stop(world, false);
+                // As 0.2.0 did at any start.
+                machine.start(world, if has_saved_it { disk.with(epochs.clone()) } else { disk });
+            }
+            assert!(scene.within(LIMIT, || scene.height(0) > last + 5).await);
+            scene.hand_over(Handover::Limits).await;
+            let disks = scene.stop_nodes(0..4);
+            assert_eq!(disks[0].names("epochs-set-aside").next().is_some(), has_saved_it);
+            scene.start_nodes(0..4, &disks);
+            assert!(scene.pays_within(LIMIT, 0).await);
+        });
+    }
+}
+
+#[test]
+fn a_block_in_the_notice_of_a_handover_can_be_chosen_beside_a_later_checkpoint() {
+    Scene::play(with_joiners(0), async |scene| {
+        scene.change(0, Vec::new()).await;
+        let last = scene.record(Handover::Limits, 10).await;
+        let copies = scene.stop_and_choose().await;
+        let choices = Vec::from_iter(scene.0.machines.iter().map(|it| it.choice.lock().take()));
+        scene.start_nodes(0..4, &copies);
+        scene.grow(14).await;
+        scene.hand_out_checkpoint();
+        scene.stop_nodes(0..4);
+        scene.0.machines.iter().zip(choices).for_each(|(it, choice)| *it.choice.lock() = choice);
+        scene.start_nodes(0..4, &copies);
+        assert!(scene.within(LIMIT, || scene.height(0) > last + 5).await);
+    });
+}
+
+#[test]
+fn validators_on_disks_from_before_a_handover_go_on_after_a_choice() {
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        world.machines.iter().for_each(|it| *it.last_vote.lock() = Some(Watch::default()));
+        let copies = scene.copy_disks().await;
+        scene.grow(2).await;
+        scene.hand_over(Handover::Limits).await;
+        scene.stop_nodes(0..3);
+        scene.start_nodes(0..3, &copies);
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        scene.start_nodes(0..4, &scene.stop_and_choose().await);
+        assert!(scene.pays_within(LIMIT, 0).await);
+    });
+}
+
+/// A backup has no journal.
+#[test]
+fn validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss() {
+    for keeps_notes in [false, true] {
+        Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+            for machine in &world.machines {
+                *machine.last_vote.lock() = keeps_notes.then(Watch::default);
+            }
+            let lose_journals = || {
+                for machine in &world.machines[2..4] {
+                    machine.start(world, machine.stop(world, false).without("votes"));
+                }
+            };
+            scene.copy_disks().await;
+            scene.grow(4).await;
+            lose_journals();
+            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+            let disks = scene.stop_and_choose().await;
+            scene.start_nodes(0..4, &disks);
+            scene.grow(4).await;
+
+            lose_journals();
+            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+            scene.stop_nodes(2..4);
+            scene.start_nodes(2..4, &disks);
+            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        });
+    }
+}
+
+#[test]
+fn a_validator_whose_next_blocks_are_pruned_returns_to_a_chain_that_waits_at_a_handover() {
+    Scene::play(Plan { joiners: 1, ..shares::plan(0) }, async |scene| {
+        let disks = scene.leave_3_behind().await;
+        let last = scene.record(Handover::Replace { leaver: 2, joiner: 4 }, 4).await;
+        scene.stop_nodes(4..5);
+        assert!(scene.within(LIMIT, || scene.height(0) == last).await);
+        scene.start_nodes(3..4, &disks);
+        assert!(scene.pays_within(LIMIT, 0).await);
+    });
+}
+
+#[test]
+fn a_validator_whose_next_blocks_are_pruned_returns_to_a_chain_that_waits_at_a_choice() {
+    Scene::play(Plan { joiners: 1, ..shares::plan(0) }, async |scene @ Scene(world)| {
+        let disks = scene.leave_3_behind().await;
+        scene.stop_nodes(2..3);
+        world.sleep(4 * world.interval()).await;
+        scene.choose_last_block(0).await;
+        scene.start_nodes(0..2, &scene.stop_nodes(0..2));
+        scene.start_nodes(3..4, &disks);
+        assert!(scene.pays_within(LIMIT, 0).await);
+    });
+}
+
+#[test]
+fn an_empty_node_follows_handovers_before_and_after_a_choice_whose_block_is_pruned() {
+    Scene::play(shares::plan(0), async |scene| {
+        scene.change(0, Vec::new()).await;
+        scene.hand_over(Handover::Limits).await;
+        scene.start_nodes(0..4, &scene.stop_and_choose().await);
+        scene.grow(2).await;
+        scene.hand_over(Handover::Limits).await;
+        scene.start_nodes(0..4, &scene.stop_nodes(0..4));
+        scene.prune_all_so_far().await;
+        scene.wipe(3);
+        assert!(scene.votes_within(LIMIT, 3).await);
+    });
+}
