@@ -10,15 +10,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use serde::Serialize;
 use tokio::{
     process::{ChildStdin, Command},
     task::JoinSet,
     time::{sleep, timeout},
 };
-use tollway_client::Client;
+use tollway_client::{Client, Node};
 use tollway_node::process::{self, ClusterNode, Config, Folder, StopSignals};
+use tollway_protocol::PublicKey;
 
 use crate::{
     credentials::CredentialOption,
@@ -102,12 +103,14 @@ async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Resu
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };
     let lacks_followers = cluster.nodes.len() == client.spec().genesis().validators.len();
+    let mut identities = Vec::new();
     for node in cluster.nodes {
+        identities.push(setup::node_folder::identity(&dir.join(&node.dir))?);
         let pid = nodes.start(dir.join(&node.dir), lacks_followers.then_some("--statements"))?;
         running.nodes.push(RunningNode { pid, node });
     }
     tokio::select! {
-        () = all_ready(&client) => {}
+        () = all_ready(&client, &identities) => {}
         Some(ending) = nodes.next_ending() => bail!("{ending}"),
     }
     output.print(&running)?;
@@ -124,10 +127,17 @@ async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Resu
     bail!("every node has stopped")
 }
 
-async fn all_ready(client: &Client) {
-    for node in client.nodes() {
-        while node.ready().await.is_err() {
+/// A validator that has left may be nobody's peer, and is then never ready.
+async fn all_ready(client: &Client, identities: &[PublicKey]) {
+    let spec = client.spec();
+    let has_left = |identity| {
+        spec.newest_epoch().index_of(identity).is_none()
+            && spec.committees().any(|committee| committee.index_of(identity).is_some())
+    };
+    for (node, identity) in client.nodes().iter().zip(identities) {
+        while !has_left(identity) && node.ready().await.is_err() {
             sleep(POLL_INTERVAL).await;
+            join_all(client.nodes().iter().map(Node::learn_epochs)).await;
         }
     }
 }

@@ -22,9 +22,8 @@ use tokio::{
 use tollway_node::process::{
     Config,
     backup::{Examiner, NodeFiles},
-    secret_file,
 };
-use tollway_protocol::{PublicKey, ValidatorSecret};
+use tollway_protocol::PublicKey;
 
 pub use self::{
     restore::restore,
@@ -71,12 +70,12 @@ struct Node {
 impl Node {
     fn open(Options { dir, .. }: &Options) -> Result<Self> {
         let config = Config::read(dir)?;
-        let secret = ValidatorSecret::from_seed(secret_file::read(&dir.join(&config.key))?);
+        let identity = crate::setup::node_folder::identity(dir)?;
         let lock = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
         ensure!(lock.try_lock().is_ok(), "another backup or restore of this node is running");
         Ok(Self {
             config,
-            identity: secret.identity.public(),
+            identity,
             files: NodeFiles::of(dir),
             examiner: Arc::new(Examiner::of(dir)?),
             memory: Semaphore::new(MEBIBYTES_AT_ONCE as usize),

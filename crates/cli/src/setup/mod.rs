@@ -4,7 +4,7 @@ pub mod accounts;
 pub mod ceremony;
 mod funding;
 pub mod init;
-mod node_folder;
+pub mod node_folder;
 mod rules;
 
 use std::{fs, io::ErrorKind, path::Path};

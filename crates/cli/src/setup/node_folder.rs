@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use tollway_node::process::{
     Access, Address, Api, Config, History, Peer, Retention, durable, secret_file,
 };
-use tollway_protocol::PublicKey;
+use tollway_protocol::{PublicKey, ValidatorSecret};
 
 pub const KEY_FILE: &str = "node.key";
 
@@ -95,4 +95,9 @@ pub fn every_interface(address: &Address) -> IpAddr {
         Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         Ok(IpAddr::V6(_)) | Err(_) => Ipv6Addr::UNSPECIFIED.into(),
     }
+}
+
+pub fn identity(dir: &Path) -> Result<PublicKey> {
+    let seed = secret_file::read(&dir.join(Config::read(dir)?.key))?;
+    Ok(ValidatorSecret::from_seed(seed).identity.public())
 }

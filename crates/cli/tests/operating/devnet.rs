@@ -8,7 +8,7 @@ use tollway_rig::{
     probe::Probe,
 };
 
-use crate::program::{eventually, exit_of, fail, succeed, tollway};
+use crate::program::{eventually, exit_of, fail, running_network, succeed, tollway};
 
 fn arguments(ports: &Ports) -> String {
     format!("devnet --accounts 100 --block-interval-ms 100 --base-port {}", ports.first())
@@ -94,4 +94,16 @@ async fn a_devnet_that_cannot_be_what_was_asked_for_never_says_that_it_is_runnin
     }
     fail(root.path(), "devnet --followers 1", "4 validators and 0 followers");
     assert_eq!(devnet.exit().unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_does_not_wait_for_a_validator_that_left_two_handovers_ago() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    succeed(root.path(), "change --dir network --remove 0 --notice 1s --force");
+    succeed(root.path(), "change --dir network --block-transfers-max 30000 --force");
+    (0..4).for_each(|node| network.kill(node));
+    fs::remove_file(network.folder().path().join("epochs.json")).unwrap();
+    let (_devnet, _) = start(root.path(), "devnet --dir network").await;
+    succeed(root.path(), "pay --dir network --from 1 --to 2 --amount 100");
 }
