@@ -141,9 +141,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
             ..node_folder::config("..".into(), listen, api, validators.clone())
         };
         node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
-        if usize::from(node) < validators.len() {
-            data_folder::mark_key_as_unused(&dir.join(&name), UnusedKey::new(&spec, node.into()))?;
-        }
+        let identity = ValidatorSecret::from_seed(seed.node_seed(node)).identity.public();
+        data_folder::mark_key_as_unused(&dir.join(&name), UnusedKey::of_joiner(&spec, identity))?;
         config.write(&dir.join(&name))?;
         let api = format!("http://{}", Address::new(&address.host(), api.port())?);
         nodes.push(ClusterNode { dir: name, api });

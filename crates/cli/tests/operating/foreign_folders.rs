@@ -64,6 +64,7 @@ async fn a_follower_takes_over_a_copy_of_anothers_folder_once_its_label_is_remov
     network.wait_for(FOLLOWER, |status| status.executed_height > Height(3)).await.unwrap();
     (0..=FOLLOWER).for_each(|node| network.kill(node));
     let further = FOLLOWER + 1;
+    fs::remove_dir_all(network.data_path(further)).unwrap();
     fs::rename(network.data_path(FOLLOWER), network.data_path(further)).unwrap();
     fs::remove_file(network.data_path(further).join("owner")).unwrap();
     network.start(further).unwrap();

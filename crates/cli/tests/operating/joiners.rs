@@ -1,9 +1,9 @@
-//! A new validator beside one that does not know of its joining.
+//! A handover that the new validator, or an old one, has missed.
 
 use std::{fs, time::Instant};
 
 use tempfile::tempdir;
-use tollway_node::process::Config;
+use tollway_node::{UnusedKey, process::Config};
 use tollway_protocol::Validator;
 
 use crate::program::{eventually, running_network, succeed};
@@ -40,4 +40,32 @@ async fn a_joiner_reaches_a_validator_that_missed_its_handover_whatever_their_ke
         (u128::from(silent_ms) < returned_at.elapsed().as_millis()).then_some(())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_that_is_down_at_its_handover_completes_a_bare_quorum() {
+    for was_emptied in [false, true] {
+        let root = tempdir().unwrap();
+        let mut network = running_network(root.path(), "--followers 1").await;
+        if was_emptied {
+            network.kill(4);
+            network.erase(4).unwrap();
+            network.start(4).unwrap();
+            let marks = network.data_path(4).join(UnusedKey::PARTITION);
+            eventually("it notes that it has not voted", async || {
+                fs::read_dir(&marks).ok()?.next()?.ok()
+            })
+            .await;
+        }
+        network.kill(4);
+        succeed(root.path(), "change --dir network --add-node 4 --remove 1 --notice 1s --force");
+        let pay = "pay --dir network --from 1 --to 2 --amount 100";
+        succeed(root.path(), pay);
+
+        network.kill(3);
+        network.start(4).unwrap();
+        let votes = async || network.probe(4).status().await.is_ok_and(|status| status.voting);
+        network.until("the joiner votes", votes).await.unwrap();
+        succeed(root.path(), pay);
+    }
 }

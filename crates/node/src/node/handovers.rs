@@ -2,7 +2,7 @@
 
 use std::future::pending;
 
-use futures::future::join;
+use futures::future::join3;
 use tollway_core::sync::Join;
 use tollway_protocol::{Finality, Validator};
 
@@ -37,8 +37,9 @@ impl Handovers {
                 seat.is_over.set(true);
                 last
             };
-            let ((), last) =
-                join(seats.take_part(context.child("join"), node, journal), until_over).await;
+            let taking_part = seats.take_part(context.child("join"), node, journal);
+            let ((), (), last) =
+                join3(taking_part, node.mark_followers_key(&context, &seat), until_over).await;
             node.join.set(Join::Asking);
             seat.host.end().await;
             journal = self.hand_over(context, &seat, last).await;

@@ -1,6 +1,7 @@
 //! A running node, as one handle on all its parts for its gateway.
 
 mod handovers;
+mod joiner;
 mod quorum;
 mod risks;
 mod seat;

@@ -51,10 +51,28 @@ impl UnusedKey {
         me: Option<ValidatorIndex>,
     ) -> Result<Option<Self>, DiskError> {
         let identity = me.map(|me| spec.sitting().validators()[me.index()].identity);
+        Self::find(storage, spec.id(), identity).await
+    }
+
+    async fn find(
+        storage: &impl Storage,
+        network: Hash,
+        identity: Option<PublicKey>,
+    ) -> Result<Option<Self>, DiskError> {
         let names = names(storage, Self::PARTITION).await?;
         let marks = names.iter().filter_map(|name| decode::<Self>(name).ok());
-        let ours = marks.filter(|it| it.network == spec.id() && Some(it.identity) == identity);
+        let ours = marks.filter(|it| it.network == network && Some(it.identity) == identity);
         Ok(ours.max_by_key(|mark| mark.above_view))
+    }
+
+    pub(crate) async fn write_unless_marked(
+        &self,
+        storage: &impl Storage,
+    ) -> Result<(), DiskError> {
+        match Self::find(storage, self.network, Some(self.identity)).await? {
+            Some(_) => Ok(()),
+            None => self.write(storage).await,
+        }
     }
 
     /// Replaces any other mark.
