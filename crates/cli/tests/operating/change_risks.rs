@@ -149,3 +149,12 @@ async fn a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version(
     }
     succeed(root.path(), "change --dir network --protocol-version 3");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_move_is_refused_until_the_first_validator_has_moved() {
+    let (root, unused) = (tempdir().unwrap(), tollway_rig::local::Ports::claim(1).unwrap());
+    let _network = running_network(root.path(), "--seed 1").await;
+    let moving = |node, port| format!("change --dir network --move {node}=127.0.0.1:{port}");
+    succeed(root.path(), &(moving(0, unused.first()) + " --force"));
+    fail(root.path(), &moving(1, unused.first() + 1), "the chain would stop");
+}

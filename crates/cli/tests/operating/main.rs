@@ -4,6 +4,7 @@ mod audit;
 mod backup;
 mod backup_faults;
 mod bad_sectors;
+mod broken_links;
 mod bulk;
 mod ceremony;
 mod change_risks;

@@ -185,6 +185,11 @@ impl Lease {
         self.by_validator(now).map(|answer| answer.is_some_and(|it| it.is_voting)).collect()
     }
 
+    /// By validator: whether it has lately answered at all.
+    pub fn answering(&self, now: SystemTime) -> Vec<bool> {
+        self.by_validator(now).map(|answer| answer.is_some()).collect()
+    }
+
     /// Whether a quorum has answered questions of the last `span`, even too late for the lease.
     pub fn is_answered(&self, span: Duration, now: SystemTime) -> bool {
         let answered = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + span);

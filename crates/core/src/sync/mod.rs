@@ -14,6 +14,7 @@ mod freshness;
 mod history;
 mod join;
 pub mod limits;
+pub mod links;
 mod promise;
 pub mod voters;
 mod votes;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use tollway_protocol::{Edit, PublicKey};
 
+use super::links::BrokenLinks;
 use crate::history::Thresholds;
 
 /// What a node answered when it was called.
@@ -22,6 +23,8 @@ pub enum Absence {
     NotCaughtUp,
     /// Peers drop its old address as soon as the change is recorded.
     Moving,
+    /// It does not reach this other validator.
+    Unlinked(PublicKey),
 }
 
 pub fn validators_after(sitting: &[PublicKey], edits: &[Edit]) -> Vec<PublicKey> {
@@ -41,6 +44,7 @@ pub fn missing_voters(
     sitting: &[PublicKey],
     edits: &[Edit],
     answers: &BTreeMap<PublicKey, Answer>,
+    links: &BrokenLinks,
 ) -> Vec<(PublicKey, Absence)> {
     for committee in [&validators_after(sitting, edits)[..], sitting] {
         let absence = |validator: &PublicKey| {
@@ -54,7 +58,10 @@ pub fn missing_voters(
                 Some(Answer::Unable) => Some(Absence::NotCaughtUp),
             }
         };
-        let absent = Vec::from_iter(committee.iter().filter_map(|it| Some((*it, absence(it)?))));
+        let mut absent =
+            Vec::from_iter(committee.iter().filter_map(|it| Some((*it, absence(it)?))));
+        let unlinked = links.left_out(committee.iter().copied().filter(|it| absence(it).is_none()));
+        absent.extend(unlinked.into_iter().map(|(voter, other)| (voter, Absence::Unlinked(other))));
         if absent.len() > Thresholds::among(committee.len()).faults() {
             return absent;
         }
@@ -93,7 +100,11 @@ mod tests {
                 });
             let expected =
                 Vec::from_iter(expected.into_iter().map(|(number, why)| (key(number), why)));
-            assert_eq!(missing_voters(&sitting, &edits, &answers.collect()), expected, "{states}");
+            assert_eq!(
+                missing_voters(&sitting, &edits, &answers.collect(), &BrokenLinks::default()),
+                expected,
+                "{states}"
+            );
         }
     }
 }

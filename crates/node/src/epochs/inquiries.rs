@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use tokio::sync::Mutex;
-use tollway_core::sync::voters::Answer;
+use tollway_core::sync::{links::BrokenLinks, voters::Answer};
 use tollway_protocol::PublicKey;
 
 pub enum Verdict {
@@ -23,4 +23,5 @@ pub struct Inquiries {
 pub struct RollCall {
     pub began: SystemTime,
     pub answers: BTreeMap<PublicKey, Answer>,
+    pub links: BrokenLinks,
 }

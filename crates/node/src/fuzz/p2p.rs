@@ -75,6 +75,7 @@ fn requests() {
         Request::Stripe { height: Height(3), code: Code::among(7), number: 1 },
         Request::Finalizations { first: Height(3), count: 2 },
         Request::EnteredView,
+        Request::Links,
         Request::WriteSet { block: Hash::ZERO, offset: 1, length: 2 },
         Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),
@@ -92,6 +93,7 @@ fn responses() {
         Response::CompactBlock(block.compact().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::WriteSet(bytes.clone()),
+        Response::Links { committee: 1, answering: vec![true, false] },
         Response::Headers(vec![(block.header().clone(), tip.clone())]),
         Response::Choice { finalization: tip.clone(), vote: Some(bytes.clone()) },
         Response::VoteReport(VoteReport {

@@ -2,6 +2,7 @@
 
 mod handovers;
 mod joiner;
+mod links;
 mod quorum;
 mod risks;
 mod seat;

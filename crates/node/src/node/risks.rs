@@ -122,7 +122,9 @@ impl Node {
     ) -> Option<String> {
         let began = self.host.clock();
         let missing = loop {
-            let missing = missing_voters(sitting, edits, &self.call_roll(inquiries).await.answers);
+            let edits = [edits, &self.unnoticed_moves()].concat();
+            let call = self.call_roll(inquiries).await;
+            let missing = missing_voters(sitting, &edits, &call.answers, &call.links);
             if missing.is_empty() {
                 return None;
             }
@@ -137,9 +139,23 @@ impl Node {
                 Absence::NotVoting => format!("{name} is not voting"),
                 Absence::NotCaughtUp => format!("{name} has not caught up"),
                 Absence::Moving => format!("{name} is out of reach until it has moved"),
+                Absence::Unlinked(other) => {
+                    format!("{name} and {} do not reach each other", self.name(other))
+                }
             }
         }));
         Some(format!("the chain would stop, since {}", reasons.join(", and ")))
+    }
+
+    /// Moves that were recorded so lately that validators may still count answers from the old address.
+    fn unnoticed_moves(&self) -> Vec<Edit> {
+        let (now, span) = (self.host.now(), self.seat().freshness.period() + COMPARISON_INTERVAL);
+        let recent = self
+            .spec
+            .boundaries()
+            .filter(|boundary| now.since(boundary.finality.header.time) < span);
+        let edits = recent.flat_map(|boundary| &boundary.signed.change.edits);
+        edits.filter(|edit| matches!(edit, Edit::Address { .. })).cloned().collect()
     }
 
     /// Answers that were asked for after this call began. Callers that wait together share them.
@@ -157,9 +173,10 @@ impl Node {
             let answer = if self.is_able(peer, top).await? { Answer::Able } else { Answer::Unable };
             Some((directory.identity_of(peer), answer))
         };
-        let answers = join_all(directory.peers().into_iter().map(call)).await;
-        last.insert(Arc::new(RollCall { began, answers: answers.into_iter().flatten().collect() }))
-            .clone()
+        let calls = join_all(directory.peers().into_iter().map(call));
+        let (answers, links) = join(calls, self.broken_links()).await;
+        let answers = answers.into_iter().flatten().collect();
+        last.insert(Arc::new(RollCall { began, answers, links })).clone()
     }
 
     /// Whether a validator is voting, or a follower has the block at `top`. `None` if it does not answer.

@@ -100,6 +100,8 @@ pub enum Request {
     },
     /// The last block before the peer's committee, if that is a later one than this.
     Handover(u64),
+    /// Which validators have lately answered the peer.
+    Links,
 }
 
 impl Request {
@@ -110,6 +112,7 @@ impl Request {
             Self::VoteReport
                 | Self::EnteredView
                 | Self::Progress
+                | Self::Links
                 | Self::SignedHeight(_)
                 | Self::Cut(_)
         )
@@ -152,6 +155,7 @@ impl Request {
             | Self::EnteredView
             | Self::Progress
             | Self::SignedHeight(_)
+            | Self::Links
             | Self::FirstBlock
             | Self::Holdings
             | Self::ManifestHash(..)
@@ -195,6 +199,11 @@ pub enum Response {
     /// Ascending.
     Finalizations(Vec<(Height, Finalization)>),
     WriteSet(Bytes),
+    /// By place in that committee.
+    Links {
+        committee: u64,
+        answering: Vec<bool>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

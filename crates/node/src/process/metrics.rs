@@ -13,7 +13,7 @@ use prometheus_client::{
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
-use tollway_core::history::DiskForecast;
+use tollway_core::{history::DiskForecast, sync::links::BrokenLinks};
 use tollway_protocol::Height;
 
 use super::{
@@ -22,7 +22,7 @@ use super::{
     refusals::Refusals,
     share_folder,
 };
-use crate::{Node, limits};
+use crate::{Node, Watch, limits};
 
 /// What the process uses, under the names that Prometheus tools expect.
 #[derive(Debug)]
@@ -75,17 +75,25 @@ pub async fn forecast_disks(node: Node, dir: PathBuf) {
     }
 }
 
+/// Keeps `links` up to date, for `tollway_validators_voting`.
+pub async fn watch_links(node: Node, links: Watch<BrokenLinks>) {
+    loop {
+        links.set(node.broken_links().await);
+        node.host.sleep(limits::COMPARISON_INTERVAL).await;
+    }
+}
+
 /// What alert rules need to know of the network, so that they hold for any network.
-pub struct NetworkMetrics(pub Node, pub Refusals);
+pub struct NetworkMetrics(pub Node, pub Refusals, pub Watch<BrokenLinks>);
 
 impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Self(node, refusals) = self;
+        let Self(node, refusals, links) = self;
         let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let (spec, is_validator) = (&node.spec, node.validator().is_some().into());
-        let voting = node.validators_voting();
+        let voting = node.validators_voting_together(&links.get());
         let losses = node.history.thresholds().losses();
         let segments = node.history.shelves.segments();
         let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
@@ -94,7 +102,7 @@ impl Collector for NetworkMetrics {
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
             ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
-            ("tollway_validators_voting", "Validators that say that their votes count", voting),
+            ("tollway_validators_voting", "Validators that vote and reach one another", voting),
             ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
             ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
             ("tollway_peers_refusing", "Listed peers that refuse the handshake", refusals.count()),

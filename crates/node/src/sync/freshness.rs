@@ -152,6 +152,17 @@ impl Freshness {
         self.lease.read(|lease| lease.voting(now))
     }
 
+    /// Whether each validator has lately answered this node.
+    pub fn answering(&self) -> Vec<bool> {
+        let now = self.host.clock();
+        self.lease.read(|lease| lease.answering(now))
+    }
+
+    /// For how long an answer counts.
+    pub fn period(&self) -> Duration {
+        self.lease.read(Lease::period)
+    }
+
     /// Whether a quorum has lately shown that it hears this node, however slow the links.
     pub fn is_heard(&self) -> bool {
         let now = self.host.clock();

@@ -75,6 +75,10 @@ impl Server {
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
+                Request::Links => Response::Links {
+                    committee: seat.epoch().committee(),
+                    answering: freshness.answering(),
+                },
                 Request::SignedHeight(challenge) => {
                     surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
                 }
@@ -174,6 +178,7 @@ impl Server {
             Request::VoteReport
             | Request::EnteredView
             | Request::Progress
+            | Request::Links
             | Request::SignedHeight(_)
             | Request::Cut(_) => None,
         }
