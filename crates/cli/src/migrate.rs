@@ -24,11 +24,14 @@ use tollway_node::{
         read_json, secret_file,
     },
 };
-use tollway_protocol::{AccountId, ChainSpec, Genesis, Hash, Height, Payee, ValidatorSecret};
+use tollway_protocol::{
+    AccountId, ChainSpec, Genesis, Hash, Height, Payee, PublicKey, ValidatorSecret,
+};
 
 use crate::{
     export::Table,
     setup::{accounts::Accounts, create_folder, found},
+    state_proof::ACCOUNTS_FILE,
 };
 
 /// In the network's folder: the old genesis, and the history.
@@ -68,11 +71,16 @@ pub fn run(options: &Options) -> Result<Migrated> {
     let genesis: Genesis = read_json(&folder.path().join("genesis.json"))?;
     if genesis.version == 1 || format_of(&data)? == Some(1) || dir.join(DRAFTS).try_exists()? {
         let spec = renew_network(&folder, genesis.version == 1, options)?;
+        write_first_accounts(&folder)?;
         renew_data(dir, &config, &spec)?;
         let history = folder.path().join(OLD_NETWORK);
         return Ok(Migrated::NewChain { network: spec.id(), history });
     }
     let _lock = lock_folder(&data).context("the node has to be stopped first")?;
+    // Earlier releases migrated without it.
+    if folder.path().join(OLD_NETWORK).is_dir() {
+        write_first_accounts(&folder)?;
+    }
     let has_changed = format_3::migrate(&data, folder.spec()?.id())
         .with_context(|| format!("cannot migrate {}", data.display()))?;
     Ok(if has_changed { Migrated::SameChain } else { Migrated::UpToDate })
@@ -175,6 +183,23 @@ fn accounts(OldChain { state, .. }: &OldChain) -> Result<Accounts> {
     Ok(Accounts { keys: keys.into_flattened().into(), balances, is_export: false })
 }
 
+/// The list that `join` checks the new genesis against.
+fn write_first_accounts(folder: &Folder) -> Result<()> {
+    let (out, spec) = (folder.path().join(OLD_NETWORK), folder.spec()?);
+    if out.join(ACCOUNTS_FILE).try_exists()? {
+        return Ok(());
+    }
+    let (keys, balances) =
+        (folder.account_keys(spec.genesis())?, folder.account_balances(spec.genesis())?);
+    let mut table = Table::create(&out, ACCOUNTS_FILE, "key,balance,account")?;
+    for (account, (key, balance)) in
+        keys.as_chunks().0.iter().zip(balances.as_chunks().0).enumerate()
+    {
+        writeln!(table.rows, "{},{},{account}", PublicKey(*key), u64::from_le_bytes(*balance))?;
+    }
+    table.finish()
+}
+
 /// The files that the old program's `export` wrote.
 fn write_history(chain: &OldChain, out: &Path) -> Result<()> {
     let mut blocks =
@@ -255,7 +280,8 @@ impl fmt::Display for Migrated {
                 formatter,
                 "Carried every account and rule over to a new chain, {network}.\n\
                  Every operator must see that id. Give clients the new genesis.json.\n\
-                 The old chain's blocks and transfers are in {}, and its data is in {OLD_DATA}.",
+                 The old chain's blocks and transfers are in {}, and its data is in {OLD_DATA}.\n\
+                 A node that joins later needs the {ACCOUNTS_FILE} that is beside those blocks.",
                 history.display()
             ),
         }

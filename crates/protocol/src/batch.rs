@@ -1,5 +1,7 @@
 //! A batch: the transfers that one gateway sends on together.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -56,6 +58,17 @@ impl Batch {
         let kept = self.transfers.iter().copied().enumerate().filter(is_kept);
         let kept: Vec<_> = kept.map(|(_, signed)| signed).collect();
         (!kept.is_empty()).then(|| Self::new(&kept))
+    }
+
+    /// Whether the transfers at these slots still have the hashes that they were checked by. Memory can fail.
+    pub fn is_intact(&self, slots: Range<usize>) -> bool {
+        let (mut bytes, mut ends) = (Vec::new(), vec![0]);
+        for transfer in &self.transfers[slots.clone()] {
+            transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
+            ends.push(bytes.len());
+        }
+        let encoded = Vec::from_iter(ends.windows(2).map(|ends| &bytes[ends[0]..ends[1]]));
+        Hash::of_each(&encoded) == self.tree.leaves()[slots]
     }
 
     pub fn digest(&self) -> Hash {

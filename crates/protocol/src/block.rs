@@ -190,6 +190,17 @@ impl Block {
         self.batches.iter().flat_map(|batch| batch.transfers())
     }
 
+    /// [`Batch::is_intact`] for those of the transfers at these indexes that it has.
+    pub fn is_intact(&self, indexes: std::ops::Range<u32>) -> bool {
+        let Some((first, _)) = self.locate(indexes.start) else { return true };
+        let parts = self.parts().skip(first);
+        parts.take_while(|(entry, _)| entry.first_index < indexes.end).all(|(entry, batch)| {
+            let slot =
+                |index: u32| index.saturating_sub(entry.first_index).min(entry.length.into());
+            batch.is_intact(slot(indexes.start) as usize..slot(indexes.end) as usize)
+        })
+    }
+
     /// The number of the entry that holds the transfer at `index`, and its slot in that batch.
     pub fn locate(&self, index: u32) -> Option<(usize, u16)> {
         let entries = &self.compact.entries;

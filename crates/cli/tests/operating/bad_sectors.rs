@@ -80,3 +80,15 @@ async fn two_validators_whose_disks_are_late_keep_their_journals() {
     fs::remove_dir_all(root.path().join("bad")).unwrap();
     all_go_on(&network).await;
 }
+
+#[tokio::test]
+async fn labels_that_cannot_be_read_and_have_no_copies_stop_no_node() {
+    let root = tempdir().unwrap();
+    let mut network = begin(root.path()).await;
+    network.kill(1);
+    for copy in ["owner-copy", "blocks-label"] {
+        fs::remove_dir_all(network.data_path(1).join(copy)).unwrap();
+    }
+    start_with_bad_sectors(root.path(), &mut network, 1, &["owner", "blocks/6c6162656c"]);
+    all_go_on(&network).await;
+}

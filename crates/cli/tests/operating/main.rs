@@ -22,6 +22,7 @@ mod genesis_alone;
 mod history;
 mod init;
 mod joiners;
+mod last_blocks;
 mod last_resort;
 mod launch;
 mod leaders;

@@ -1,9 +1,11 @@
-//! What each release stored opens whole. `tests/released/write` made the archives.
+//! What each release stored opens whole. `tests/released/write` made the archives that are named after
+//! one. The tests of the others say how they came about.
 
 use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
 use tempfile::tempdir;
+use tollway_node::process::{Cluster, migrate::format_of, read_json};
 use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 
@@ -11,9 +13,6 @@ use crate::program::{eventually, fail, network, succeed};
 
 const VALIDATORS: usize = 4;
 const FOLLOWER: usize = 4;
-
-/// The first port of every archived network.
-const ARCHIVED_PORT: u16 = 1200;
 
 #[tokio::test]
 async fn a_network_that_0_1_0_wrote_opens_whole_and_goes_on() {
@@ -100,6 +99,93 @@ fn a_lone_node_of_format_1_is_migrated_only_through_the_height_that_operators_na
     assert_eq!(read("network/format-1/balances.csv"), read("export/balances.csv"));
 }
 
+/// A tenth of a second after account 2 was paid 500, every disk lost what it had not synced.
+#[test]
+fn migrating_format_1_keeps_the_payment_that_only_the_journals_of_votes_prove() {
+    let root = tempdir().unwrap();
+    let (root, _network) = (root.path(), unpack(root.path(), "format-1-after-a-power-cut"));
+    (0..VALIDATORS).for_each(|node| assert_eq!(migrate(root, node), "new_chain"));
+    let balances = fs::read_to_string(root.join("network/format-1/balances.csv")).unwrap();
+    assert!(balances.contains("\n2,10500\n"), "{balances}");
+}
+
+#[test]
+fn migrating_format_1_writes_the_list_of_the_new_genesiss_accounts() {
+    let root = tempdir().unwrap();
+    let (root, _network) = (root.path(), unpack(root.path(), "format-1"));
+    succeed(root, "keygen --dir new --address example.org:9000");
+    let list = "network/format-1/accounts.csv";
+    // The second time, it is as an earlier release left it.
+    for name in ["first", "second"] {
+        migrate(root, 0);
+        succeed(
+            root,
+            &format!("genesis --dir {name} --name {name} --accounts {list} new/card.json"),
+        );
+        let [listed, migrated]: [Value; 2] =
+            [name, "network"].map(|it| read_json(&root.join(it).join("genesis.json")).unwrap());
+        for field in ["account_keys", "state"] {
+            assert_eq!(listed.get(field).unwrap(), &migrated[field]);
+        }
+        fs::remove_file(root.join(list)).unwrap();
+    }
+}
+
+/// It was stopped after its first payment, and its journals have views that were skipped.
+#[tokio::test]
+async fn a_chain_of_format_3_that_has_just_skipped_a_view_goes_on() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), unpack(root.path(), "format-3-of-a-few-blocks"));
+    for node in 0..VALIDATORS {
+        assert_eq!(migrate(root, node), "same_chain");
+        network.start(node).unwrap();
+    }
+    network.wait_for(0, |status| status.ordered_height > Height(7)).await.unwrap();
+}
+
+/// Those releases open only a folder whose label, or else its copy, names format 4.
+#[tokio::test]
+async fn a_start_relabels_the_folder_so_that_earlier_releases_refuse_it() {
+    let root = tempdir().unwrap();
+    let mut network = unpack(root.path(), "0.1.0");
+    let data = network.data_path(0);
+    let copy = fs::read_dir(data.join("blocks-label")).unwrap().next().unwrap().unwrap().path();
+    assert_eq!(migrate(root.path(), 0), "up_to_date");
+    assert_eq!(format_of(&data).unwrap(), Some(4));
+    network.start(0).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    assert_eq!(format_of(&data).unwrap(), Some(5));
+    assert!(!copy.exists());
+}
+
+/// Its follower ran 0.2.0 for a while, and was put back on 0.1.0. Account 1 then paid.
+#[tokio::test]
+async fn a_payment_that_0_1_0_entered_in_a_later_releases_statements_is_found_by_its_id() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), unpack(root.path(), "0.1.0-after-a-trial-of-0.2.0"));
+    network.start_all().unwrap();
+    let probe = network.probe(FOLLOWER);
+    eventually("the follower is ready", async || probe.get("/v1/ready").await.ok()).await;
+    let line = eventually("it gives the payment's line", async || {
+        let page: Value = probe.json("/v1/accounts/1/statement").await.ok()?;
+        page["lines"].get(0).cloned()
+    })
+    .await;
+    // Until then the payment is among the recent blocks, which are searched without the statements.
+    let lifetime_ms = network.folder().spec().unwrap().longest_lifetime().as_millis() as u64;
+    eventually("two lifetimes have passed on the chain", async || {
+        let height = probe.status().await.ok()?.ordered_height;
+        let last: Value = probe.json(&format!("/v1/blocks/{height}")).await.ok()?;
+        (last["time_ms"].as_u64().unwrap() > line["time_ms"].as_u64().unwrap() + 2 * lifetime_ms)
+            .then_some(())
+    })
+    .await;
+    succeed(
+        root,
+        &format!("prove 1 --dir network --id {}", line["movement"]["id"].as_str().unwrap()),
+    );
+}
+
 fn migrate(root: &Path, node: usize) -> Value {
     succeed(root, &format!("migrate --dir network/node-{node}"))["outcome"].take()
 }
@@ -159,15 +245,20 @@ fn unpack(root: &Path, release: &str) -> LocalNetwork {
     let network = network(root, "--followers 1");
     fs::remove_dir_all(network.folder().path()).unwrap();
     extract(root, release);
+    if root.join("net").exists() {
+        fs::rename(root.join("net"), network.folder().path()).unwrap();
+    }
 
-    let (_, first_api_port) = network.folder().api(0).rsplit_once(':').unwrap();
-    let first_port = first_api_port.parse::<u16>().unwrap() - 1;
-    let configs = (0..=FOLLOWER).map(|node| network.folder().node_path(node).join("node.toml"));
+    let archived: Cluster = read_json(&network.folder().path().join("cluster.json")).unwrap();
+    let [archived_port, first_port] = [&*archived.nodes[0].api, network.folder().api(0)]
+        .map(|api| api.rsplit_once(':').unwrap().1.parse::<u16>().unwrap() - 1);
+    let configs =
+        (0..archived.nodes.len()).map(|node| network.folder().node_path(node).join("node.toml"));
     for file in configs.chain([network.folder().path().join("cluster.json")]) {
         let mut text = fs::read_to_string(&file).unwrap();
         for offset in 0..2 * (VALIDATORS as u16 + 1) {
             let [old, new] =
-                [ARCHIVED_PORT, first_port].map(|port| format!(":{}\"", port + offset));
+                [archived_port, first_port].map(|port| format!(":{}\"", port + offset));
             text = text.replace(&old, &new);
         }
         fs::write(&file, text).unwrap();

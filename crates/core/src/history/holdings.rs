@@ -76,6 +76,13 @@ impl Census {
             .map(|stretch| stretch.heights)
     }
 
+    /// The lowest height in these runs that f + 1 honest validators are not sure to hold.
+    pub fn first_unheld(&self, runs: &[Run], validators: usize) -> Option<Height> {
+        let faults = Thresholds::among(validators).faults();
+        let mut stretches = runs.iter().flat_map(|run| self.stretches(run));
+        stretches.find(|stretch| stretch.holders <= 2 * faults).map(|it| *it.heights.start())
+    }
+
     pub fn at(&self, height: Height) -> Stretch {
         self.stretches(&(height..=height)).remove(0)
     }
@@ -147,6 +154,20 @@ mod tests {
         let runs =
             |runs: &[(u64, u64)]| runs.iter().map(|&(a, b)| (Height(a), Height(b))).collect();
         Holdings { blocks: runs(blocks), shares: runs(shares) }
+    }
+
+    #[test]
+    fn a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do() {
+        let validators = vec![
+            holdings(&[(1, 90)], &[]),
+            holdings(&[(41, 90)], &[(1, 40)]),
+            holdings(&[(11, 80)], &[]),
+        ];
+        let census = Census { validators, followers: vec![holdings(&[(1, 90)], &[]); 3] };
+        for (first, last, unheld) in [(1, 90, Some(1)), (11, 90, Some(81)), (11, 80, None)] {
+            assert_eq!(census.first_unheld(&[Height(first)..=Height(last)], 4), unheld.map(Height));
+        }
+        assert_eq!(Census::default().first_unheld(&[Height(5)..=Height(9)], 1), Some(Height(5)));
     }
 
     #[test]

@@ -15,16 +15,12 @@ use crate::limits;
 pub struct Keeper {
     pub reader: Arc<Reader>,
     pub shelves: Arc<Shelves>,
-    /// Whether blocks ever leave the log.
-    pub prunes: bool,
 }
 
 impl Keeper {
     pub async fn run(self) {
         loop {
-            if self.prunes {
-                self.release_blocks().await;
-            }
+            self.release_blocks().await;
             for shelf in self.shelves.all() {
                 self.drop_second_shares(&shelf).await;
                 for older in self.shelves.all() {
@@ -98,13 +94,11 @@ impl Keeper {
         }
     }
 
-    /// Goes up the log, as far as a quorum agrees.
+    /// Goes up the log, as far as a quorum agrees. It does so under any retention, since the cure for a full
+    /// disk is to lower that. The notes stay, since pruned blocks that share a file with others are back after a start.
     async fn release_blocks(&self) {
         let store = &self.reader.store;
         let mut next = store.lowest(Height(1));
-        for shelf in self.shelves.all() {
-            shelf.forget_agreed_below(next.unwrap_or_default()).await;
-        }
         while let Some(height) = next {
             let Some(shelf) = self.shelves.due_at(height) else {
                 next = store.lowest(self.shelves.next_due(height));

@@ -10,10 +10,12 @@
 //! | `remake` | Has a peer compute them, and does so for peers |
 //! | `keeper` | Compares manifests, allows deletions, and scrubs |
 //! | `reader`, `gather`, `proofs`, `search` | Read any height, from whoever has shares |
+//! | `offline` | Reads a stopped node's shares |
 
 pub mod format;
 mod gather;
 mod keeper;
+mod offline;
 mod poll;
 mod proofs;
 mod reader;
@@ -32,8 +34,10 @@ use std::sync::Arc;
 
 use tollway_protocol::Height;
 
-use self::{keeper::Keeper, poll::Poll, sealer::Sealer, shelf::Shelf};
+use self::{keeper::Keeper, sealer::Sealer, shelf::Shelf};
 pub use self::{
+    offline::OfflineShares,
+    poll::Poll,
     reader::{Reader, groups},
     share_check::is_sound_share,
     shelf::Name as ShareName,
@@ -44,8 +48,8 @@ use crate::{Setup, chain::ChainHandle, lanes::Fetcher};
 /// Starts the poll, and the work on whatever shares the node has to keep, now or later.
 pub fn start(reader: &Arc<Reader>, fetcher: &Fetcher, chain: &ChainHandle, setup: &Setup) {
     let (host, first_height) = (&reader.host, setup.first_height.max(Height(1)));
-    let (shelves, prunes) = (reader.shelves.clone(), setup.retention.is_some());
-    let keeper = Keeper { reader: reader.clone(), shelves: shelves.clone(), prunes };
+    let shelves = reader.shelves.clone();
+    let keeper = Keeper { reader: reader.clone(), shelves: shelves.clone() };
     host.spawn("poll", reader.poll.clone().run(chain.clone(), first_height, keeper.clone()));
     if !shelves.has_disk() {
         return;

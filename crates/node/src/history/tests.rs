@@ -489,7 +489,7 @@ fn a_node_whose_peers_have_nothing_reads_copies_of_other_validators_shares() {
             }
             let shelf = open(&bed.host, &bed.spec, disk()).await;
             let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Wiped).await;
-            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0, prunes: true };
+            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0 };
             keeper.place(shelf.1).await;
             assert_eq!(reader.find(&[transfer(3, 250), transfer(3, 300)]).await, expected);
             assert_eq!(reader.block(Height(3)).await.is_some(), copied == 2);
@@ -515,7 +515,7 @@ fn blocks_and_second_shares_go_only_on_enough_answers_with_the_same_manifest() {
             let conduct = move |peer| if peer <= honest { Conduct::Honest } else { others };
             let reader = reader(&bed, Some(shelf.clone()), conduct).await;
             bed.commit(&reader.store, chain(&bed.spec)[SEALED - 1].header()).await;
-            let keeper = Keeper { reader, shelves: shelf.0.clone(), prunes: true };
+            let keeper = Keeper { reader, shelves: shelf.0.clone() };
             bed.host.timeout(Duration::from_secs(20), keeper.run()).await;
             let may_prune = !shelf.agreed_at(Height(1)).is_empty();
             assert_eq!(
@@ -541,7 +541,7 @@ fn scrubbing_finds_a_flipped_bit_in_any_part_of_either_share() {
             flip_a_bit(&*disk(), suffix, place).await;
             let shelf = open().await;
             let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Honest).await;
-            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0.clone(), prunes: true };
+            let keeper = Keeper { reader: reader.clone(), shelves: shelf.0.clone() };
             keeper.clone().place(Arc::clone(&shelf)).await;
             assert!(!reader.claim().shares.is_empty());
             bed.host.timeout(limits::SCRUB_PAUSE_MAX, keeper.scrub(Arc::clone(&shelf))).await;
@@ -565,9 +565,7 @@ fn a_share_of_another_chain_is_neither_claimed_nor_removed() {
         seal(&open(&bed.host, &other, disk()).await, &other).await;
         let shelf = open(&bed.host, &bed.spec, disk()).await;
         let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Honest).await;
-        Keeper { reader: reader.clone(), shelves: shelf.0.clone(), prunes: true }
-            .place(Arc::clone(&shelf))
-            .await;
+        Keeper { reader: reader.clone(), shelves: shelf.0.clone() }.place(Arc::clone(&shelf)).await;
         assert_eq!(reader.claim().shares, []);
         seal(&shelf, &bed.spec).await;
         assert_eq!(reader.claim().shares, [(shelf.code, Height(1), Height(SEALED as u64))]);

@@ -27,8 +27,8 @@ use crate::{
     rpc::KEY_CHANGES_PARTITION,
     store::Store,
     sync::{
-        Backfill, BlockSource, Committer, Conflicts, Finalizations, Proofs, Retention, Server,
-        Snapshots, Syncer, Upkeep, stop_if_abandoned,
+        Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Proofs, Retention,
+        Server, Snapshots, Syncer, Upkeep, stop_if_abandoned,
     },
 };
 
@@ -86,8 +86,14 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let shelves =
         Shelves::open(&host, &spec, setup.shares.take(), seating, identity.public()).await;
     let retention = Retention::new(log.store.clone(), Some(shelves.clone()), &setup);
-    if (setup.room_wanted_bytes)() > 0 {
-        retention.prune(&snapshots).await;
+    let custody = Custody {
+        peers: peers.clone(),
+        store: log.store.clone(),
+        shelves: shelves.clone(),
+        notes: disk::partition(context.child("custody"), Custody::PARTITION).into(),
+    };
+    if (setup.room_wanted_bytes)() > 0 && retention.first_unexpired() > Some(Height(1)) {
+        retention.prune(&snapshots, custody.first_needed_at_start(&host).await).await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {
@@ -198,7 +204,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         write_sets: executor.write_sets.clone(),
     };
     let retention = node.retention.clone();
-    let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone() };
+    let census = history.poll.census.clone();
+    let upkeep =
+        Upkeep { source: source.clone(), snapshots, retention: retention.clone(), custody, census };
     host.spawn("serve", server.run());
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.snapshot_and_prune(interval));

@@ -67,13 +67,7 @@ fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
             Some(owner) => (Some(owner), true),
             None => (copied_owner(data), false),
         },
-        Err(error) => match copied_owner(data) {
-            Some(owner) => (Some(owner), false),
-            None => bail!(
-                "cannot read {}: {error}. If the folder is this node's, remove that file",
-                path.display()
-            ),
-        },
+        Err(_) => (copied_owner(data), false),
     };
     match owner {
         Some(owner) if owner == identity => Ok(is_sound),
@@ -120,10 +114,9 @@ mod tests {
         // Every read fails as one of a bad sector does, since nothing is mapped at address 0.
         let spoil = || std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
         spoil();
-        assert!(claim(data, me).is_err(), "nothing says whose folder it is");
-
-        fs::remove_file(&path).unwrap();
         claim(data, me).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), label(me), "it had no copy");
+
         fs::remove_file(&path).unwrap();
         spoil();
         assert!(claim(data, other).unwrap_err().to_string().contains("belongs to node"));

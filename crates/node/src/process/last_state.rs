@@ -7,10 +7,9 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    fs,
     num::NonZeroUsize,
     ops::ControlFlow,
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     thread,
 };
@@ -21,17 +20,17 @@ use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_core::{chain::unsigned, sync::Conflict};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{
-    Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Header,
-    Height,
+    Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash,
+    Header, Height,
 };
 
-use super::{Config, Folder, data_files, os};
+use super::{Config, Folder, backup::NodeFiles, data_files, os, share_folder, stopped_journal};
 use crate::{
-    Host, Pools, Priority, Runtime, Workers,
+    Host, Pools, Priority, Workers,
     epochs::{self, files::Files},
+    history::OfflineShares,
     store::Store,
-    sync::{Journal, Snapshots, highest_header},
-    vote_store::FileName,
+    sync::{Journal, Snapshots, header_file_ends},
 };
 
 pub struct LastState {
@@ -47,7 +46,7 @@ pub struct LastState {
     pub later_blocks: Vec<(Height, u32)>,
     /// The highest block that the node knows to be committed, whether or not it can execute it.
     pub committed_height: Height,
-    /// Whether its journal of votes proves a later block, which it does not hold.
+    /// Whether it has seen a later block committed, of which it lacks the contents or the proof.
     pub lacks_later_block: bool,
 }
 
@@ -59,6 +58,10 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let data = dir.join("data");
     ensure!(data.is_dir(), "{} is not there", data.display());
     let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
+    ensure!(
+        !NodeFiles::of(dir).has_arrivals(),
+        "restored files are waiting for the node's next start: run `tollway restore` again to put them in place"
+    );
     let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
     // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
@@ -66,9 +69,10 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     let runtime = runtime::Config::new().with_storage_directory(scratch.path());
     runtime::Runner::new(runtime).start(async |context| {
         let host = Host::new(context.child("host"), workers);
+        host.data_folder().set(Some(data.clone()));
         let read = async {
             let folder_of = |partition: &str| data_files::read_only(data.join(partition));
-            Files(folder_of(epochs::files::PARTITION)).load(&spec).await?;
+            let saved = Files(folder_of(epochs::files::PARTITION)).load(&spec).await?;
             let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
             let snapshots =
                 Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
@@ -79,19 +83,37 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 }
                 None => (genesis(&folder, &spec, keys)?, None),
             };
-            let mut journaled = Journaled::default();
-            let votes = data.join(Journal::partition(&spec));
-            for names in journal_parts(folder_of(&Journal::partition(&spec)).names().await?) {
-                let files = Vec::from_iter(names.iter().map(|name| votes.join(hex::encode(name))));
-                let finalizations = finalizations_in(&files, scratch.path(), &context, &spec);
-                if journaled.add(&spec, &store, &finalizations.await?).await.is_break() {
+            let mut proofs = Proofs::default();
+            for files in stopped_journal::parts(&data.join(Journal::partition(&spec)), 0).await? {
+                let found = stopped_journal::finalizations_in(&files, scratch.path(), &context, &spec);
+                if proofs.add_journal(&spec, &store, &found.await?).await.is_break() {
                     break;
                 }
             }
-            let mut last = replay(&host, spec, &store, &journaled, start, through).await?;
+            let boundaries = spec.boundaries().map(|boundary| boundary.finality.clone());
+            for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
+                proofs.add_saved(&store, proof).await;
+            }
+            let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir));
+            let mut shares = shares.await.context("cannot list the node's shares")?;
+            let sealed = shares.compare_with(&store).await;
+            let sources = Sources { store: &store, proofs: &proofs, shares };
+            let mut last = replay(&host, spec, sources, start, through).await?;
+            last.committed_height = last.committed_height.max(top).max(sealed.committed_height);
             // The log cannot show that its newest file is gone.
-            let top = top.max(highest_header(folder_of, &host, &last.spec).await);
-            last.committed_height = last.committed_height.max(top);
+            for (height, header) in header_file_ends(folder_of, &host, &last.spec).await {
+                match cut_off_transfers(&store, header, last.committed_height).await {
+                    Some(transfers) => last.lacks_later_block |= transfers > 0,
+                    None => last.committed_height = last.committed_height.max(height),
+                }
+            }
+            last.lacks_later_block |= sealed.unverified_height > last.committed_height;
+            if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
+                bail!(
+                    "shares/{name} is damaged, unreadable or another network's, and may prove a later \
+                     block. Try again, or another node. To do without it, move it aside"
+                );
+            }
             if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
                 bail!(
                     "the snapshot of block {height} is damaged or cannot be read, and the rest only \
@@ -110,62 +132,36 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
     })
 }
 
-/// The journal's files in the sets that are read together, the latest views first. Damage to one set hides
-/// nothing in another.
-fn journal_parts(names: Vec<Vec<u8>>) -> Vec<Vec<Vec<u8>>> {
-    let mut parts = vec![Vec::new()];
-    for name in names.into_iter().rev() {
-        match FileName::parse(&name) {
-            Some(FileName::Copy(_)) => parts[0].push(name),
-            Some(FileName::View(_)) => parts.push(vec![name]),
-            None => {}
+/// A power cut can keep a commit's header, and lose its proof. No client has heard of such a block from
+/// this node, and no node may be able to export it, so it must not be named as the one to export through.
+///
+/// If the log has every block from `proved` up to that header, this returns their number of transfers.
+async fn cut_off_transfers(store: &Store, header: Option<Header>, proved: Height) -> Option<u64> {
+    let (mut hash, mut transfers) = (header.filter(|it| it.height > proved)?.hash(), 0);
+    loop {
+        let header = store.compact(hash).await?.header;
+        transfers += u64::from(header.transfers);
+        if header.height == proved.next() {
+            return Some(transfers);
         }
+        hash = header.parent;
     }
-    parts
 }
 
-/// Reads copies of the files, since the runtime writes to a file whose header it does not like.
-async fn finalizations_in(
-    files: &[PathBuf],
-    scratch: &Path,
-    context: &impl Runtime,
-    spec: &ChainSpec,
-) -> Result<Vec<EngineFinalization>> {
-    let Some(first) = files.first().and_then(|file| file.file_name()) else { return Ok(vec![]) };
-    let doubt = || {
-        format!(
-            "{} is damaged or cannot be read, and may prove a later block. Try again, or another \
-             node. To do without it, move it aside",
-            match files {
-                [file] => file.display(),
-                _ => files[0].parent().unwrap_or(&files[0]).display(),
-            }
-        )
-    };
-    let partition = format!("votes-{}", first.display());
-    let folder = scratch.join(&partition);
-    for file in files {
-        let (name, bytes) =
-            (file.file_name().unwrap_or_default(), fs::read(file).with_context(doubt)?);
-        let copied = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), bytes));
-        copied.context("cannot write to the temporary folder")?;
-    }
-    Journal::finalizations(context, &partition, spec).await.with_context(doubt)
-}
-
-/// What a validator's journal proves. A finalization is there before its commit is in the log, and a
-/// start would commit the block from it.
+/// What the finalizations outside the log prove. A start would commit the stored blocks from them.
 #[derive(Default)]
-struct Journaled {
+struct Proofs {
     /// The stored blocks that the log has no proof of.
-    proofs: BTreeMap<Height, Finality>,
+    of_stored: BTreeMap<Height, Finality>,
+    /// The highest block that they prove, stored or not.
+    height: Height,
     /// The latest view that finalized a block which is not stored.
     lacking_view: Option<u64>,
 }
 
-impl Journaled {
+impl Proofs {
     /// Takes the latest views first, and breaks once it has reached what the log proves.
-    async fn add(
+    async fn add_journal(
         &mut self,
         spec: &ChainSpec,
         store: &Store,
@@ -173,32 +169,62 @@ impl Journaled {
     ) -> ControlFlow<()> {
         for decoded in journal.iter().rev() {
             let finalization = Finalization::from(decoded);
-            let Ok(mut hash) = spec.sitting().finalized(&finalization) else {
+            let Ok(hash) = spec.sitting().finalized(&finalization) else {
                 continue;
             };
-            let mut descendants = VecDeque::new();
-            while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
-                if self.proofs.contains_key(&header.height) {
-                    break;
-                }
-                if store.finality(header.height).await.is_some() {
-                    return ControlFlow::Break(());
-                }
-                let finality = Finality {
-                    header: header.clone(),
-                    descendants: descendants.iter().cloned().collect(),
-                    finalization: finalization.clone(),
-                };
-                self.proofs.insert(header.height, finality);
-                hash = header.parent;
-                descendants.push_front(header);
-            }
-            if self.proofs.is_empty() {
+            self.add_stored(store, hash, VecDeque::new(), &finalization).await?;
+            if self.of_stored.is_empty() {
                 self.lacking_view.get_or_insert(decoded.view().get());
             }
         }
         ControlFlow::Continue(())
     }
+
+    /// For a verified proof from `data/epochs` or a snapshot.
+    async fn add_saved(&mut self, store: &Store, proof: Finality) {
+        self.height = self.height.max(proof.finalized_header().height);
+        let mut headers = VecDeque::from_iter(proof.descendants.iter().cloned());
+        headers.push_front(proof.header);
+        while let Some(header) = headers.pop_front() {
+            let _ =
+                self.add_stored(store, header.hash(), headers.clone(), &proof.finalization).await;
+        }
+    }
+
+    /// Goes down from the block with this hash, and breaks at one that the log proves.
+    async fn add_stored(
+        &mut self,
+        store: &Store,
+        mut hash: Hash,
+        mut descendants: VecDeque<Header>,
+        finalization: &Finalization,
+    ) -> ControlFlow<()> {
+        while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
+            if self.of_stored.contains_key(&header.height) {
+                break;
+            }
+            if store.finality(header.height).await.is_some() {
+                return ControlFlow::Break(());
+            }
+            let finality = Finality {
+                header: header.clone(),
+                descendants: descendants.iter().cloned().collect(),
+                finalization: finalization.clone(),
+            };
+            self.of_stored.insert(header.height, finality);
+            self.height = self.height.max(header.height);
+            hash = header.parent;
+            descendants.push_front(header);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Where blocks and their proofs may be.
+struct Sources<'a> {
+    store: &'a Store,
+    proofs: &'a Proofs,
+    shares: OfflineShares,
 }
 
 /// A snapshot's proof holds on any chain that the same validators have signed.
@@ -236,23 +262,34 @@ pub(super) fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> R
 async fn replay(
     host: &Host,
     spec: Arc<ChainSpec>,
-    store: &Store,
-    journaled: &Journaled,
+    Sources { store, proofs, mut shares }: Sources<'_>,
     mut settled: (State, Option<Finality>),
     through: Option<Height>,
 ) -> Result<LastState> {
     let proof = async |height| {
         let logged = store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
-        logged.or_else(|| journaled.proofs.get(&height).cloned())
+        logged.or_else(|| proofs.of_stored.get(&height).cloned())
     };
     let first_height = settled.0.height();
     let mut state = settled.0.clone();
     let mut wanted = (through == Some(first_height)).then(|| settled.clone());
     let (mut unsettled, mut executed) = (VecDeque::new(), Vec::new());
     let mut last = store.header(first_height).await.map(|(header, _)| header);
-    while let Some(finality) = proof(state.height().next()).await
-        && let Some(block) = block_of(store, &finality.header, last.as_ref()).await
-    {
+    let mut settled_block_proof = proof(first_height).await;
+    let mut wanted_block_proof = settled_block_proof.clone();
+    loop {
+        let (block, finality) = if let Some(finality) = proof(state.height().next()).await
+            && let Some(block) = block_of(store, &finality.header, last.as_ref()).await
+        {
+            (block, finality)
+        } else if let Some(parent) = &last
+            && let Some((block, finality)) = shares.block_after(parent).await
+            && spec.agrees_with(block.compact())
+        {
+            (block, finality)
+        } else {
+            break;
+        };
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
         // A commit may be on disk before the change that its block records, as the proof of an earlier one.
@@ -272,13 +309,16 @@ async fn replay(
         state = after.with_context(|| format!("cannot execute block {height}"))?;
         executed.push((height, header.transfers));
         last = Some(header.clone());
-        unsettled.push_back(state.clone());
+        unsettled.push_back((state.clone(), finality.clone()));
         if through == Some(height) {
+            wanted_block_proof = Some(finality.clone());
             wanted = Some((state.clone(), None));
         }
-        if let Some(carried) = unsettled.pop_front_if(|it| it.height() == header.carried.height) {
+        if let Some((carried, own)) =
+            unsettled.pop_front_if(|(it, _)| it.height() == header.carried.height)
+        {
             ensure!(*carried.summary() == header.carried, "block {height} carries another root");
-            settled = (carried, Some(finality));
+            (settled, settled_block_proof) = ((carried, Some(finality)), Some(own));
             if through == Some(header.carried.height) {
                 wanted = Some(settled.clone());
             }
@@ -293,7 +333,6 @@ async fn replay(
     );
     let stored = store.history().map(|kept| *kept.end());
     let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
-    let proved_height = journaled.proofs.keys().next_back().copied();
     let last_view = last.map_or(0, |header| header.view);
     let (state, carrier) = match through {
         None => settled,
@@ -303,9 +342,9 @@ async fn replay(
     };
     executed.retain(|&(height, _)| height > state.height());
     Ok(LastState {
-        block: proof(state.height()).await,
-        committed_height: committed_height.max(proved_height).unwrap_or_default(),
-        lacks_later_block: journaled.lacking_view.is_some_and(|view| view > last_view),
+        block: if through.is_some() { wanted_block_proof } else { settled_block_proof },
+        committed_height: committed_height.unwrap_or_default().max(proofs.height),
+        lacks_later_block: proofs.lacking_view.is_some_and(|view| view > last_view),
         later_blocks: executed,
         settled_height,
         carrier,

@@ -28,6 +28,7 @@ mod retention;
 pub mod secret_file;
 pub mod share_folder;
 mod sockets;
+mod stopped_journal;
 mod transport;
 
 use std::{

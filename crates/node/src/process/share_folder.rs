@@ -15,7 +15,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::{sync::OnceCell, task::spawn_blocking};
 
-use super::durable;
+use super::{
+    backup::{NodeFiles, Section},
+    data_files, durable,
+};
 use crate::disk::{self, Cache, Disk, DiskError, Io};
 
 pub const FOLDER: &str = "shares";
@@ -38,6 +41,15 @@ pub(super) fn open(dir: &Path) -> Result<Box<dyn Disk>> {
     // A link that leads nowhere fails here. Its volume may only be late, and a rebuild is dear.
     durable::create_folder(&path).with_context(|| format!("cannot use {}", path.display()))?;
     Ok(Box::new(Folder(path)))
+}
+
+/// For a command that only looks, and opens only the files that it has listed.
+pub(super) fn open_to_read(dir: &Path) -> Box<dyn Disk> {
+    let path = NodeFiles::of(dir).folder(Section::Shares);
+    if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+        return data_files::read_only(path);
+    }
+    Box::new(Folder(path))
 }
 
 /// For a node that gets the folder only if it becomes a validator.

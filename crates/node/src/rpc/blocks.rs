@@ -3,7 +3,7 @@
 //! The feed keeps no state. A page comes from the block at the cursor or not at all, so it cannot
 //! skip one.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use tollway_protocol::{
     AccountId, Block, Code, Finality, Height, Position, Receipt, Rules, SignedTransfer,
@@ -63,12 +63,17 @@ pub async fn contents(history: &History, height: Height) -> Result<Option<Arc<Bl
     history.block(height).await.map(Some)
 }
 
-/// `None` for genesis.
+/// `None` for genesis. The caller may use only the transfers at `indexes`.
 pub async fn executed(
     history: &History,
     height: Height,
+    indexes: Range<u32>,
 ) -> Result<Option<ExecutedBlock>, Rejection> {
-    let Some(block) = contents(history, height).await? else { return Ok(None) };
+    tips::reaching(&history.node, height).await?;
+    if height == Height::GENESIS {
+        return Ok(None);
+    }
+    let block = history.block_for(height, indexes).await?;
     let tip = history.node.tip.get();
     let Execution { rules, accounts, openings, .. } =
         history.execution(height, tip.as_deref()).await?;
@@ -77,10 +82,10 @@ pub async fn executed(
 
 pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejection> {
     let FeedQuery { height, index, limit } = query;
-    let executed = executed(history, height).await?;
+    let limit = limit.unwrap_or(FEED_ENTRIES_MAX).clamp(1, FEED_ENTRIES_MAX);
+    let executed = executed(history, height, index..index.saturating_add(limit)).await?;
     let block = summary(history, height).await?;
     check_cursor(Position { height, index }, block.transfers)?;
-    let limit = limit.unwrap_or(FEED_ENTRIES_MAX).clamp(1, FEED_ENTRIES_MAX);
     let receipts = executed.iter().flat_map(ExecutedBlock::receipts);
     let entries: Vec<_> = receipts
         .skip(index as usize)
@@ -97,11 +102,13 @@ pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, 
     let (node, start) = (&history.node, query.start());
     let limit = query.limit.unwrap_or(FEED_ENTRIES_MAX).clamp(1, FEED_ENTRIES_MAX) as usize;
     let due_at = node.host.clock() + node.spec.epoch_at(start.height).rules().block_interval();
-    let read = async |height| {
-        let executed = executed(history, height).await?.expect("it is above genesis");
+    let read = async |Position { height, index }| {
+        let examined = if query.account.is_some() { u32::MAX } else { limit as u32 };
+        let executed = executed(history, height, index..index.saturating_add(examined)).await?;
+        let executed = executed.expect("it is above genesis");
         Ok::<_, Rejection>((executed, history.finality(height).await?))
     };
-    let (mut block, mut finality) = read(start.height).await?;
+    let (mut block, mut finality) = read(start).await?;
     check_cursor(start, finality.header.transfers)?;
     let (mut headers, mut entries, mut next) = (Vec::new(), Vec::new(), start);
     loop {
@@ -125,7 +132,7 @@ pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, 
         if !goes_on {
             break;
         }
-        let Ok(following) = read(next.height).await else { break };
+        let Ok(following) = read(next).await else { break };
         (block, finality) = following;
     }
     let blocks = headers.iter().map(Into::into).collect();

@@ -1,6 +1,9 @@
 //! Reads committed blocks for clients: the last few from the chain, older ones from [`crate::old_blocks`].
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use rangemap::RangeSet;
 use tollway_protocol::{
@@ -69,7 +72,21 @@ impl History {
     }
 
     pub async fn block(&self, height: Height) -> Result<Arc<Block>, Rejection> {
-        self.of_block(height, |block| block).await
+        self.block_for(height, 0..u32::MAX).await
+    }
+
+    /// Only the transfers at `indexes` are checked for damage in memory.
+    pub async fn block_for(
+        &self,
+        height: Height,
+        indexes: Range<u32>,
+    ) -> Result<Arc<Block>, Rejection> {
+        let block = self.of_block(height, |block| block).await?;
+        if block.is_intact(indexes.clone()) {
+            return Ok(block);
+        }
+        let reloaded = self.node.store.reload(block.header()).await;
+        reloaded.filter(|block| block.is_intact(indexes)).ok_or_else(|| self.why_missing(height))
     }
 
     /// Only `part` is kept for the request, which may have to wait long for its next turn.
@@ -173,7 +190,14 @@ impl History {
         extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
     ) -> Result<T, Rejection> {
         self.require_proved(height).await?;
-        let Some(Commit { block, finality }) = self.in_memory(height).await else {
+        let mut commit = self.in_memory(height).await;
+        let is_damaged = |Commit { block, .. }: &mut Commit| {
+            !indexes.iter().all(|&index| block.is_intact(index..index.saturating_add(1)))
+        };
+        if let Some(damaged) = commit.take_if(is_damaged) {
+            self.node.store.reload(damaged.block.header()).await;
+        }
+        let Some(Commit { block, finality }) = commit else {
             let indexes = indexes.to_vec();
             let read = self.read(height, async move |node| {
                 read_excerpts(&node, height, &indexes, extract).await

@@ -91,6 +91,7 @@ impl Unstarted {
         let start = async {
             store.log.finish_loading(leftovers).await?;
             if let Some(copies) = copies {
+                open::raise_label(store.log.files.disk(), store.log.spec.id()).await?;
                 open::copy_label(&*copies, store.log.spec.id()).await?;
             }
             Writer::start(store.log.clone(), jobs, next_number).await
@@ -141,8 +142,8 @@ impl Store {
             let copies = disk::partition(context.child("label"), open::COPY_PARTITION);
             let marks = disk::partition(context.child("damage"), damage::PARTITION);
             let disk = disk::partition(context, PARTITION);
-            open::restore_label(&*disk, &*copies, spec.id()).await?;
-            let loaded = Self::try_load(disk, sizes, host.clone(), spec).await?;
+            let has_label = open::restore_label(&*disk, &*copies, spec.id()).await?;
+            let loaded = Self::load_records(disk, has_label, sizes, host.clone(), spec).await?;
             loaded.store.log.check_one_chain(&loaded.leftovers).await?;
             Ok(Unstarted { copies: Some(copies), marks: Some(marks), ..loaded })
         };
@@ -186,6 +187,16 @@ impl Store {
         spec: Arc<ChainSpec>,
     ) -> Result<Unstarted, OpenError> {
         let has_label = open::check_label(&*disk, spec.id()).await?;
+        Self::load_records(disk, has_label, sizes, host, spec).await
+    }
+
+    async fn load_records(
+        disk: Box<dyn Disk>,
+        has_label: bool,
+        sizes: Sizes,
+        host: Host,
+        spec: Arc<ChainSpec>,
+    ) -> Result<Unstarted, OpenError> {
         let names = open::list(&*disk, spec.id()).await?;
         let next_number = names.last().map_or(0, |last| last.number.saturating_add(1));
         // It only shares out a hint's credit, and no height is known until the log has been read.
@@ -456,6 +467,20 @@ impl Store {
         let _hold = self.hold(header.height).await;
         let _permit = self.log.reads.acquire().await;
         self.log.block(header.hash()).await
+    }
+
+    /// Reads a block from the disk, in place of a copy in memory that is damaged.
+    pub async fn reload(&self, header: &Header) -> Option<Arc<Block>> {
+        tracing::error!(height = %header.height, "a block is damaged in memory: test the memory");
+        let _hold = self.hold(header.height).await;
+        self.log.state.lock().recent.remove(header.hash());
+        self.block(header.hash()).await
+    }
+
+    /// For a node that has reason to doubt its memory.
+    pub fn forget_cached_blocks(&self) {
+        let forgotten = std::mem::take(&mut self.log.state.lock().recent);
+        drop(forgotten);
     }
 
     /// The committed block at this height, if that needs no disk.

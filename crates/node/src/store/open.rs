@@ -9,7 +9,7 @@ use crate::disk::{self, Cache, Disk, DiskError};
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(
-        "it is in data format {0}, and this program reads only format {FORMAT_VERSION}. For an earlier one, run `tollway migrate`"
+        "it is in data format {0}, and this program reads only format {RELABELLED_VERSION} or {FORMAT_VERSION}. For an earlier one, run `tollway migrate`"
     )]
     Version(u16),
     #[error("it belongs to another network, {0}")]
@@ -39,8 +39,13 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
-/// Raised with every change to what the store writes. The label itself never changes shape.
-pub const FORMAT_VERSION: u16 = 4;
+/// Raised with every change to anything in `data` that an earlier program would misread or harm. The label
+/// itself never changes shape.
+pub const FORMAT_VERSION: u16 = 5;
+
+/// Its block log is the same, so a start only changes the label. That keeps out release 0.1.0, which deletes
+/// a journal of votes that it cannot read.
+pub const RELABELLED_VERSION: u16 = 4;
 
 /// Labels a log that is between two formats, so that no program opens it.
 pub const MIGRATING: u16 = 0;
@@ -64,6 +69,10 @@ impl Label {
         (checksum == label.checksum()).then_some(label)
     }
 
+    pub fn is_supported(&self) -> bool {
+        [RELABELLED_VERSION, FORMAT_VERSION].contains(&self.version)
+    }
+
     fn checksum(&self) -> Hash {
         Hash::tagged("tollway/store", self)
     }
@@ -71,19 +80,35 @@ impl Label {
 
 /// Refuses a log of another version or network. False if the label is missing or damaged.
 pub async fn check_label(disk: &dyn Disk, network: Hash) -> Result<bool, OpenError> {
-    if !disk.names().await?.iter().any(|name| name == LABEL_NAME) {
-        return Ok(false);
-    }
-    let wanted = Label { version: FORMAT_VERSION, network }.to_bytes().len();
-    let bytes = match disk.open(LABEL_NAME).await {
-        Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await,
-        Err(error) if disk::is_damage(&error) => return Ok(false),
-        Err(error) => Err(error),
-    };
-    match Label::from_bytes(&bytes.map_err(OpenError::UnreadableLabel)?) {
-        Some(label) if label.version != FORMAT_VERSION => Err(OpenError::Version(label.version)),
+    match read_label(disk).await? {
+        Some(label) if !label.is_supported() => Err(OpenError::Version(label.version)),
         Some(label) if label.network != network => Err(OpenError::Network(label.network)),
         label => Ok(label.is_some()),
+    }
+}
+
+async fn read_label(disk: &dyn Disk) -> Result<Option<Label>, OpenError> {
+    if !disk.has(LABEL_NAME).await? {
+        return Ok(None);
+    }
+    let wanted = Label { version: FORMAT_VERSION, network: Hash::ZERO }.to_bytes().len();
+    let bytes = match disk.open(LABEL_NAME).await {
+        Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await,
+        Err(error) if disk::is_damage(&error) => return Ok(None),
+        Err(error) => Err(error),
+    };
+    Ok(Label::from_bytes(&bytes.map_err(OpenError::UnreadableLabel)?))
+}
+
+/// For a log that has passed its check. It writes in place, so that no crash leaves the log without a label.
+pub async fn raise_label(disk: &dyn Disk, network: Hash) -> Result<(), DiskError> {
+    match read_label(disk).await {
+        Ok(Some(Label { version: FORMAT_VERSION, .. })) => Ok(()),
+        Ok(Some(_)) => {
+            let label = Label { version: FORMAT_VERSION, network }.to_bytes();
+            disk.open(LABEL_NAME).await?.0.write_durably(0, label.into()).await
+        }
+        Ok(None) | Err(_) => write_label(disk, network).await,
     }
 }
 
@@ -98,28 +123,37 @@ pub async fn write_label(disk: &dyn Disk, network: Hash) -> Result<(), DiskError
 /// The folder with an empty file that is named after the label. Overwriting files cannot damage that.
 pub const COPY_PARTITION: &str = "blocks-label";
 
-fn copy_name(network: Hash) -> Vec<u8> {
-    Label { version: FORMAT_VERSION, network }.checksum().0.into()
+fn copy_name(version: u16, network: Hash) -> Vec<u8> {
+    Label { version, network }.checksum().0.into()
 }
 
 /// Writes a lost or unreadable label again, if its copy shows that the log was of this version and network.
+/// False if neither of them says whose log it is.
 pub async fn restore_label(
     disk: &dyn Disk,
     copies: &dyn Disk,
     network: Hash,
-) -> Result<(), OpenError> {
-    let has_copy = copies.names().await?.contains(&copy_name(network));
+) -> Result<bool, OpenError> {
+    let copies = copies.names().await?;
+    let is_copied = |version| copies.contains(&copy_name(version, network));
+    let has_copy = is_copied(FORMAT_VERSION) || is_copied(RELABELLED_VERSION);
     match check_label(disk, network).await {
         Ok(false) | Err(OpenError::UnreadableLabel(_)) if has_copy => {
-            Ok(write_label(disk, network).await?)
+            write_label(disk, network).await?;
+            Ok(true)
         }
-        checked => checked.map(drop),
+        Err(OpenError::UnreadableLabel(_)) if copies.is_empty() => Ok(false),
+        checked => checked,
     }
 }
 
 pub async fn copy_label(copies: &dyn Disk, network: Hash) -> Result<(), DiskError> {
-    let name = copy_name(network);
-    if !copies.names().await?.contains(&name) {
+    let [name, earlier] = [FORMAT_VERSION, RELABELLED_VERSION].map(|it| copy_name(it, network));
+    let names = copies.names().await?;
+    if names.contains(&earlier) {
+        copies.remove(&earlier).await?;
+    }
+    if !names.contains(&name) {
         copies.open(&name).await?.0.sync().await?;
     }
     Ok(())

@@ -101,6 +101,12 @@ impl Recent {
         self.seen.iter().find(|(seen, _)| *seen == hash)?.1.upgrade()
     }
 
+    pub fn remove(&mut self, hash: Hash) {
+        self.seen.retain(|(seen, _)| *seen != hash);
+        self.held.retain(|block| block.hash() != hash);
+        self.held_bytes = self.held.iter().map(|block| bytes(block)).sum();
+    }
+
     /// Returns the evicted blocks, for the caller to free outside its lock.
     pub fn insert(&mut self, block: Arc<Block>) -> Vec<Arc<Block>> {
         self.seen.push_front((block.hash(), Arc::downgrade(&block)));

@@ -242,6 +242,7 @@ impl Syncer {
         host.save_evidence(name, evidence).await;
 
         chain.apply(Event::Reset).await;
+        self.source.store.forget_cached_blocks();
         self.note("repairing a divergence".into());
         let is_again = self.catch_up.on_divergence(settled);
         if is_again {

@@ -45,12 +45,12 @@ impl Retention {
         }
     }
 
-    /// `None` while the node is a follower, on whose copies nothing rests.
+    /// `None` while the node is a follower.
     fn shelves(&self) -> Option<&Shelves> {
         self.shelves.as_deref().filter(|shelves| shelves.is_seated())
     }
 
-    /// Whether it deletes blocks by their age alone, sealed or not.
+    /// Whether it deletes blocks without keeping shares of them.
     pub fn prunes(&self) -> bool {
         self.period.is_some() && self.shelves().is_none()
     }
@@ -166,14 +166,15 @@ impl Retention {
     }
 
     /// Keeps what has not expired, and whatever a start from any kept snapshot would need.
-    pub async fn prune(&self, snapshots: &Snapshots) {
+    /// It also keeps all from `first_needed` up.
+    pub async fn prune(&self, snapshots: &Snapshots, first_needed: Option<Height>) {
         let Some(unexpired) = self.first_unexpired() else { return };
         let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
         let mut below = unexpired.min(oldest_snapshot).minus(1);
         if let Some(shelves) = self.shelves() {
             below = self.first_unreleased(shelves, below).await;
         }
-        self.store.prune(below).await;
+        self.store.prune(first_needed.map_or(below, |needed| below.min(needed))).await;
     }
 
     /// The height, at most `wanted`, below which a quorum has sealed all that the log has, and a lifetime

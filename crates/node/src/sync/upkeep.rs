@@ -3,16 +3,18 @@
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use tollway_core::sync::is_snapshot_due;
+use tollway_core::{history::Census, sync::is_snapshot_due};
 
-use super::{BlockSource, Retention, Snapshots};
-use crate::limits;
+use super::{BlockSource, Custody, Retention, Snapshots};
+use crate::{Watch, limits};
 
 #[derive(Clone)]
 pub struct Upkeep {
     pub source: BlockSource,
     pub snapshots: Snapshots,
     pub retention: Retention,
+    pub custody: Custody,
+    pub census: Watch<Arc<Census>>,
 }
 
 impl Upkeep {
@@ -42,7 +44,8 @@ impl Upkeep {
                     upkeep.source.chain.report_damage(damage);
                 }
                 if let Ok(_turn) = pruning.try_lock_owned() {
-                    upkeep.retention.prune(&upkeep.snapshots).await;
+                    let needed = upkeep.custody.first_needed(&upkeep.census.get()).await;
+                    upkeep.retention.prune(&upkeep.snapshots, needed).await;
                 }
             });
         }

@@ -10,6 +10,8 @@ mod connections;
 mod edits;
 mod fuzz;
 mod long_json;
+#[cfg(target_os = "linux")]
+mod memory;
 mod payments;
 mod privacy;
 mod reads;

@@ -176,3 +176,23 @@ async fn with_a_long_refill() -> Result<Trial> {
     trial.network.set_round_trip(rig, Duration::from_millis(100))?;
     Ok(trial)
 }
+
+/// These validators delete blocks by their age and keep no shares, as those of release 0.1.0 did.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_keeps_the_only_copy_of_a_block_whatever_its_retention() -> Result<()> {
+    let mut trial = Trial::begin(3, &["--followers", "1", "--retention", "1s"]).await?;
+    let early = trial.certified();
+    prunes(&trial, 0..4, early).await?;
+
+    trial.network.kill(FOLLOWER);
+    let folder = trial.network.folder().node_path(FOLLOWER);
+    let mut config = Config::read(&folder)?;
+    config.history.retention = "1s".parse()?;
+    config.write(&folder)?;
+    trial.network.start(FOLLOWER)?;
+    // It prunes after every 20.
+    let goal = trial.certified().plus(100);
+    trial.network.wait_for(FOLLOWER, |status| status.executed_height >= goal).await?;
+    trial.nodes[FOLLOWER].block_transfers(early).await?;
+    trial.audit().await
+}

@@ -94,14 +94,17 @@ impl Manifest {
     /// `None` also if the block is said to be longer than its header allows, so that a false manifest
     /// cannot make a reader fetch much.
     pub fn place_of(&self, header: &Header) -> Option<Place> {
-        let number = header.height.0.checked_sub(self.segment.first.0)? as usize;
+        let batches_max = header.transfers as usize * TRANSFER_WEIGHT_MAX * TRANSFER_BYTES_MAX;
+        self.claimed_place(header.height).filter(|Place { head, batches }| {
+            (1..=Head::bytes_max(header)).contains(&head.len()) && batches.len() <= batches_max
+        })
+    }
+
+    /// For a reader that has no header to compare it with.
+    pub fn claimed_place(&self, height: Height) -> Option<Place> {
+        let number = height.0.checked_sub(self.segment.first.0)? as usize;
         let extent = self.blocks.get(number)?;
         let (head, batches) = (extent.head_bytes as usize, extent.batches_bytes as usize);
-        if !(1..=Head::bytes_max(header)).contains(&head)
-            || batches > header.transfers as usize * TRANSFER_WEIGHT_MAX * TRANSFER_BYTES_MAX
-        {
-            return None;
-        }
         let middle = length_of(&self.blocks[..number]) + head;
         Some(Place { head: middle - head..middle, batches: middle..middle + batches })
     }

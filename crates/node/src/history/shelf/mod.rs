@@ -171,15 +171,6 @@ impl Shelf {
         }
     }
 
-    /// Removes the notes for segments whose blocks are all gone.
-    pub async fn forget_agreed_below(&self, height: Height) {
-        let spent =
-            Vec::from_iter(self.catalogue.lock().agreed.extract_if(..before(height), |_| true));
-        for name in spent.into_iter().filter_map(|segment| self.name_of(segment, Kind::Agreed)) {
-            self.remove(name).await;
-        }
-    }
-
     pub async fn drop_second(&self, segment: SegmentId) {
         let _turn = self.changing.lock().await;
         let was_kept = self.catalogue.lock().with_second.remove(&segment);

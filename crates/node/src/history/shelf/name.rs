@@ -49,11 +49,20 @@ impl Name {
         near.any(|it| (it.code, it.kind) == (self.code, self.kind) && it.is_sound(files))
     }
 
+    pub fn is_unfinished_mark(self) -> bool {
+        self.kind == Kind::Unfinished
+    }
+
+    /// Its number, if it is a share.
+    pub fn number(self) -> Option<usize> {
+        let Kind::Share(number) = self.kind else { return None };
+        Some(number)
+    }
+
     /// Its code and seat, if it is a share.
     pub fn seat(self, genesis_validators: usize) -> Option<(Code, usize)> {
-        let Kind::Share(number) = self.kind else { return None };
         let code = self.code.unwrap_or(Code::among(genesis_validators));
-        Some((code, number.checked_rem(code.seats())?))
+        Some((code, self.number()?.checked_rem(code.seats())?))
     }
 
     /// The first share of the same seat.

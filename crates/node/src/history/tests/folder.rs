@@ -123,7 +123,7 @@ async fn endings(bed: &Testbed) -> Vec<String> {
 async fn start(bed: &Testbed, disk: Box<dyn Disk>) -> (Own, Arc<Reader>) {
     let shelf = open(&bed.host, &bed.spec, disk).await;
     let reader = reader(bed, Some(shelf.clone()), |_| Conduct::Wiped).await;
-    let keeper = Keeper { reader: reader.clone(), shelves: shelf.0.clone(), prunes: true };
+    let keeper = Keeper { reader: reader.clone(), shelves: shelf.0.clone() };
     keeper.look_after(shelf.1.clone());
     settle(bed).await;
     (shelf, reader)

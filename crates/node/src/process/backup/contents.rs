@@ -10,7 +10,7 @@ use tollway_ledger::{GenesisKeys, Restore};
 use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
 
 use super::{
-    HEADER_BYTES, NodeFiles, Section,
+    HEADER_BYTES, NodeFiles, OwnFile, Section,
     blocks::{self, Blocks},
     headers::Slots,
 };
@@ -130,6 +130,12 @@ impl Examiner {
     /// A file of the block log with every sound record of both copies. `None` if `kept` has them all.
     pub fn unite(&self, name: &str, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
         blocks::unite(self.segment(Section::Blocks, name)?, kept, offered)
+    }
+
+    /// Whether the node's file may have records that cannot be read now, and that a copy of which so many
+    /// bytes are known to be whole lacks. It must then stay, since a node reads it again and again.
+    pub fn may_hide_more(&self, section: Section, name: &str, own: &OwnFile, whole: u64) -> bool {
+        self.is_of_records(section, name) && own.unread_end > whole
     }
 
     /// What should take the place of a node's `own` file, if the backup's copy has more.

@@ -9,9 +9,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use tollway_protocol::PublicKey;
 
-use super::{Contents, Examiner, HeaderFile, Merger, NodeFiles, Section, names_in, share_names};
+use super::{
+    Contents, Examiner, HeaderFile, Merger, NodeFiles, OwnFile, Section, names_in, share_names,
+};
 use crate::{
     UnusedKey,
     history::{ShareName, format::SegmentId},
@@ -172,16 +175,19 @@ impl NodeFiles {
         for name in names_in(&from)?.into_iter().filter(|name| !name.starts_with('.')) {
             let (restored, path) = (from.join(&name), to.join(&name));
             if path.try_exists()? {
-                let (own, saved) = (fs::read(&path).ok(), fs::read(&restored)?.into());
-                let readable = own.as_deref().unwrap_or_default();
-                let Some(mended) = examiner.mend(section, &name, readable, &saved) else {
+                let (own, saved) = (OwnFile::read(&path), Bytes::from(fs::read(&restored)?));
+                if examiner.may_hide_more(section, &name, &own, saved.len() as u64) {
+                    tracing::warn!(file = %path.display(), "not restoring a file that cannot be read");
+                    continue;
+                }
+                let Some(mended) = examiner.mend(section, &name, &own.bytes, &saved) else {
                     continue;
                 };
                 if mended != saved {
                     let mut file = NewFile::begin(&restored, Readers::Anyone)?;
                     file.write_all(&mended).and_then(|()| file.replace())?;
                 }
-                if !own.is_some_and(|own| mended.starts_with(&own)) {
+                if own.unread_end > 0 || !mended.starts_with(&own.bytes) {
                     self.set_aside(section, &name)?;
                 }
             }
@@ -212,7 +218,7 @@ impl NodeFiles {
         Ok(File::open(&self.shares)?.sync_all()?)
     }
 
-    fn has_arrivals(&self) -> bool {
+    pub(in crate::process) fn has_arrivals(&self) -> bool {
         self.data.join(ARRIVED).exists() || self.shares.join(ARRIVED).exists()
     }
 

@@ -8,6 +8,7 @@ mod contents;
 mod headers;
 mod install;
 mod inventory;
+mod own_file;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ pub use self::{
     headers::{HeaderFile, Merger, TwoChains},
     install::ShareListing,
     inventory::{Entry, Flaw, Inventory, Release},
+    own_file::OwnFile,
 };
 use super::{data_files::HEADER_BYTES, share_folder};
 use crate::history::ShareName;

@@ -1,4 +1,4 @@
-//! Format 3 differs from 4 only in the names of the block log's files, which did not depend on the network.
+//! Format 3 differs from later ones only in the names of the block log's files, which did not depend on the network.
 
 use std::{fs, io::Write, path::Path};
 
@@ -19,7 +19,7 @@ pub fn migrate(data: &Path, network: Hash) -> Result<bool> {
     let label = label(data)?;
     if let Some(Label { version, network: owner }) = label {
         ensure!(owner == network, OpenError::Network(owner));
-        if version == FORMAT_VERSION {
+        if label.as_ref().is_some_and(Label::is_supported) {
             return Ok(false);
         }
         ensure!(version == 3 || version == MIGRATING, OpenError::Version(version));

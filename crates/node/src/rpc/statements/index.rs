@@ -4,13 +4,16 @@
 use std::{collections::BTreeSet, fs, io, ops::Bound, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
+use rangemap::RangeSet;
 use rustix::io::Errno;
 use tollway_protocol::{
     AccountId, Hash, Height, Position, Timestamp, TransferId,
     api::{Movement, STATEMENT_LINES_MAX, Statement, StatementLine, StatementQuery},
     decode, encode,
 };
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::covered::{Covered, Extent, Hole};
 use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES, STATEMENT_SWEEP_LINES};
@@ -33,6 +36,12 @@ const NEWEST_KEY: [u8; 5] = [0xff; 5];
 
 /// The accounts whose lines and transfers are entered, or none for all.
 const ACCOUNTS_KEY: [u8; 6] = [0xff; 6];
+
+/// How far [`Index::mend_ids`] has got: the key of the last line, or nothing once it is done.
+const MENDED_KEY: [u8; 7] = [0xff; 7];
+
+/// The value of an id that it wrote. Any other was written together with all the ids of its block.
+const MENDED_ID: [u8; 1] = [1];
 
 /// No index sees this many writes. The database panics when it runs out of numbers for them.
 const WRITES_MAX: u64 = 1 << 62;
@@ -146,6 +155,42 @@ impl Index {
         Ok(batch.commit()?)
     }
 
+    /// Takes one step of the pass that gives every line its id, and returns whether that is done.
+    ///
+    /// Release 0.1.0 entered blocks without ids, even in an index that had them. To write that afresh would
+    /// lose the lines whose blocks are gone. `whole` collects the blocks that were found to have theirs.
+    pub fn mend_ids(&self, whole: &mut RangeSet<u64>) -> Result<bool> {
+        let after = match self.lines.get(MENDED_KEY)? {
+            Some(reached) if reached.is_empty() => return Ok(true),
+            Some(reached) => Bound::Excluded(reached.to_vec()),
+            None => Bound::Unbounded,
+        };
+        let rows = self.lines.range((after, Bound::Excluded(IDS.0.to_be_bytes().to_vec())));
+        let (mut missing, mut reached) = (Vec::new(), Vec::new());
+        for (count, row) in (1..=STATEMENT_SWEEP_LINES).zip(rows) {
+            let (key, value) = row.into_inner()?;
+            let Height(height) = position(&key).context("a key is of the wrong length")?.height;
+            if !whole.contains(&height)
+                && let (_, Movement::Debit { id, .. }) = decode_line(&key, &value)?
+            {
+                let id_key = [&id_prefix(id)[..], &key].concat();
+                match self.lines.get(&id_key)? {
+                    Some(value) if *value == MENDED_ID => {}
+                    Some(_) => whole.insert(height..height + 1),
+                    None => missing.push(id_key),
+                }
+            }
+            if count == STATEMENT_SWEEP_LINES {
+                reached = key.to_vec();
+            }
+        }
+        let (mut batch, is_done) = (self.database.batch(), reached.is_empty());
+        missing.into_iter().for_each(|key| batch.insert(&self.lines, key, MENDED_ID));
+        batch.insert(&self.lines, MENDED_KEY, reached);
+        batch.commit()?;
+        Ok(is_done)
+    }
+
     /// The last transfer with this sender and id.
     pub fn find(&self, from: AccountId, id: TransferId) -> Result<Option<Position>> {
         let prefix = [&id_prefix(id)[..], &from.0.to_be_bytes()].concat();
@@ -174,7 +219,7 @@ impl Index {
         keyed.sort_unstable_by_key(|(key, _)| *key);
         let mut batch = self.database.batch();
         for (key, line) in keyed {
-            batch.insert(&self.lines, key, encode(&(line.time_ms, line.movement)));
+            batch.insert(&self.lines, key, encode_line(&key, &line));
         }
         batch.insert(&self.lines, mark(height), []);
         batch.insert(&self.lines, COVERED_KEY, covered.encode());
@@ -232,7 +277,7 @@ impl Index {
             let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
             for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
                 let (key, value) = row.into_inner()?;
-                let (time_ms, movement): (Timestamp, Movement) = decode(&value)?;
+                let (time_ms, movement) = decode_line(&key, &value)?;
                 let position = position(&key).context("a key is of the wrong length")?;
                 lines.push(StatementLine { position, time_ms, movement });
             }
@@ -271,6 +316,27 @@ fn check_lists_of_tables(folder: &Path) -> Result<()> {
         ensure!(xxhash_rust::xxh3::xxh3_128(&list) == checksum, "a list of tables is damaged");
     }
     Ok(())
+}
+
+/// A line has a checksum of its own, since the database has none for what it holds in memory.
+fn encode_line(key: &[u8], line: &StatementLine) -> Vec<u8> {
+    let mut value = encode(&(line.time_ms, &line.movement));
+    value.extend(checksum(key, &value));
+    value
+}
+
+/// Lines from before data format 5 have no checksum.
+fn decode_line(key: &[u8], value: &[u8]) -> Result<(Timestamp, Movement)> {
+    let mut rest = value;
+    let line = BorshDeserialize::deserialize(&mut rest)?;
+    let body = &value[..value.len() - rest.len()];
+    ensure!(rest.is_empty() || rest == checksum(key, body), "a line is damaged");
+    Ok(line)
+}
+
+fn checksum(key: &[u8], body: &[u8]) -> [u8; 3] {
+    let [first, second, third, ..] = xxh3_64_with_seed(body, xxh3_64(key)).to_le_bytes();
+    [first, second, third]
 }
 
 fn mark(height: Height) -> [u8; 16] {
@@ -473,6 +539,39 @@ mod tests {
             sweep = statements.sweep(rest).unwrap();
         }
         assert_eq!(found(), [Some(at(3)), None, None]);
+    }
+
+    #[test]
+    fn lines_that_were_entered_without_ids_get_them_though_the_pass_is_interrupted() {
+        let folder = tempfile::tempdir().unwrap();
+        let (statements, id) = (Index::open(folder.path()).unwrap(), TransferId([7; 16]));
+        let senders = (0..STATEMENT_SWEEP_LINES as u32 + 9).map(AccountId);
+        let at = |from: AccountId| Position { height: Height(1), index: from.0 };
+        let movement = Movement::Debit { id, to: AccountId(0), amount: Amount(5), fee: Amount(1) };
+        let line =
+            |from| (from, StatementLine { position: at(from), time_ms: Timestamp(7), movement });
+        let lines = senders.clone().map(line).collect();
+        statements.write(Height(1), lines, &Covered::of(&[(1, 1)])).unwrap();
+        let steps = [(); 3].map(|()| statements.mend_ids(&mut RangeSet::new()).unwrap());
+        assert_eq!(steps, [false, true, true]);
+        for from in senders {
+            assert_eq!(statements.find(from, id).unwrap(), Some(at(from)));
+        }
+    }
+
+    #[test]
+    fn a_line_that_has_changed_inside_the_database_is_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let statements = filled(folder.path());
+        let key = key(AccountId(2), Position { height: Height(1), index: 0 });
+        let sound = statements.lines.get(key).unwrap().unwrap().to_vec();
+        for bit in 0..8 * sound.len() {
+            let mut flipped = sound.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            statements.lines.insert(key, flipped).unwrap();
+            let error = statements.read(AccountId(2), StatementQuery::default(), ALL).unwrap_err();
+            assert_eq!(Failure::of(&error), Failure::Damage, "bit {bit}");
+        }
     }
 
     #[test]

@@ -21,6 +21,7 @@ use std::{
 
 use anyhow::{Result, anyhow, ensure};
 use prometheus_client::metrics::gauge::Gauge;
+use rangemap::RangeSet;
 use tokio::task::spawn_blocking;
 use tollway_protocol::{
     AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer, TransferId,
@@ -55,6 +56,8 @@ pub struct Statements {
     caught_up_at: Watch<Option<Height>>,
     /// No block below this is entered again, since a sweep may be deleting its lines.
     forgotten: Watch<Height>,
+    /// Whether every line in the index is known to have its id.
+    has_all_ids: Watch<bool>,
     /// `None` for every account.
     listed: Option<Arc<BTreeSet<AccountId>>>,
 }
@@ -66,6 +69,7 @@ impl Statements {
             read_error: Watch::default(),
             caught_up_at: Watch::default(),
             forgotten: Watch::default(),
+            has_all_ids: Watch::default(),
             listed: listed.map(Arc::new),
         };
         let (host, keeper) = (gateway.node.host.clone(), statements.clone());
@@ -141,7 +145,11 @@ impl Statements {
         let last = store.height_at(recent).unwrap_or_default().minus(1);
         // What is covered is read first, since the search may miss a block that is entered meanwhile.
         let find = move |index: &Index| Ok((index.covered()?, index.find(from, id)?));
+        let has_all_ids = self.has_all_ids.get();
         let (covered, found) = self.ask(gateway, find).await?;
+        if found.is_none() && !has_all_ids {
+            return Err(gateway.rejections.retry(Code::NotReady));
+        }
         let first = self.floor(retention).max(found.map_or(Height(1), |found| found.height));
         match covered.first_gap(first..=last) {
             Some(gap) => Err(still_filling(gateway, gap)),
@@ -236,8 +244,15 @@ impl Statements {
         // A block that cannot be read is tried again only when no other is left. That happens to the
         // last k below a gap, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
-        let mut sweep = None;
+        let (mut sweep, mut mending) = (None, Some(RangeSet::new()));
         while self.index.read(Option::is_some) {
+            if let Some(mut whole) = mending.take() {
+                let index = index.clone();
+                let mend =
+                    move || index.mend_ids(&mut whole).map(|is_done| (!is_done).then_some(whole));
+                mending = spawn_blocking(mend).await??;
+                self.has_all_ids.set(mending.is_none());
+            }
             let unexpired = node.retention.first_unexpired().filter(|_| self.listed.is_none());
             let lowest = unexpired.unwrap_or_default().max(self.forgotten.get());
             if sweep.is_none() && covered.is_sweep_due(lowest) {
@@ -256,7 +271,7 @@ impl Statements {
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
             let kept = self.readable(node, lowest);
             let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
-                if sweep.is_some() {
+                if sweep.is_some() || mending.is_some() {
                     continue;
                 }
                 tried = covered.clone();
@@ -319,7 +334,7 @@ fn reach(
 async fn read_block(gateway: &Gateway, height: Height) -> Option<ExecutedBlock> {
     let Gateway { node, history, .. } = gateway;
     history.state_after(height, Some(&*tips::current(node).ok()?)).await.ok()?;
-    blocks::executed(history, height).await.ok()?
+    blocks::executed(history, height, 0..u32::MAX).await.ok()?
 }
 
 fn lines(executed: &ExecutedBlock) -> Vec<(AccountId, StatementLine)> {

@@ -40,7 +40,8 @@ impl Witness {
 
     pub fn recall(&self, journal: &Journal) {
         journal.certified_views().into_iter().for_each(|view| self.enter(view + 1));
-        journal.evidence.iter().for_each(|evidence| self.record(evidence.clone()));
+        let finalized_view = journal.votes.finalized_view();
+        journal.evidence.iter().for_each(|it| self.record_beside(it.clone(), finalized_view));
     }
 
     /// Call it in the engine's reporter itself, not behind a queue: a certificate must be here
@@ -109,7 +110,15 @@ impl Witness {
     }
 
     pub(super) fn record(&self, evidence: Evidence) {
-        if let Some(view) = evidence.signed.leads_to(TermLength::NODE) {
+        self.record_beside(evidence, self.finalized_view());
+    }
+
+    fn record_beside(&self, evidence: Evidence, finalized_view: u64) {
+        // The engine ignores what is below a finalization. Data format 3 had no terms, so a nullification
+        // there would seem to lead beyond the engine's view, in which the guard would then allow no vote.
+        if let Some(view) = evidence.signed.leads_to(TermLength::NODE)
+            && evidence.signed.view >= finalized_view
+        {
             self.enter(view);
         }
         let evidence = Arc::new(evidence);

@@ -60,16 +60,21 @@ impl State {
     }
 }
 
-/// The highest block of which a stopped node has the header, and so has seen committed.
-pub async fn highest_header(
+/// For each of a stopped node's files of headers, the highest block that it shows to be committed, with the
+/// header unless that is damaged.
+pub async fn header_file_ends(
     folder_of: impl Fn(&str) -> Box<dyn Disk>,
     host: &Host,
     spec: &ChainSpec,
-) -> Height {
-    HeaderFile::open(host, spec, &*folder_of(PARTITION)).await.highest()
+) -> Vec<(Height, Option<Header>)> {
+    let (own, mut ends) = (HeaderFile::open(host, spec, &*folder_of(PARTITION)).await, Vec::new());
+    for file in [own].into_iter().chain(aside::files(host, spec).await) {
+        ends.push((file.highest(), file.last().await.ok().flatten()));
+    }
+    ends
 }
 
-/// That header itself, and the last of each file that was set aside. Damaged ones are left out.
+/// The last header of the node's file, and of each file that was set aside. Damaged ones are left out.
 pub async fn last_headers(
     disk: &dyn Disk,
     host: &Host,

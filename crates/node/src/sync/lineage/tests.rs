@@ -117,14 +117,14 @@ fn the_file_shows_how_far_the_chain_went_though_its_end_is_damaged() {
             assert_eq!(name, PARTITION);
             partition(bed.context(), PARTITION)
         };
-        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height::GENESIS);
+        assert_eq!(header_file_ends(disk, &bed.host, &bed.spec).await[0].0, Height::GENESIS);
         earlier_run(&bed, &bed.headers(100, 0)).await;
-        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(100));
+        assert_eq!(header_file_ends(disk, &bed.host, &bed.spec).await[0].0, Height(100));
         {
             let (file, length) = disk(PARTITION).open(b"headers").await.unwrap();
             file.write_durably(length - 4096, vec![0; 4096].into()).await.unwrap();
         }
-        assert_eq!(highest_header(disk, &bed.host, &bed.spec).await, Height(100));
+        assert_eq!(header_file_ends(disk, &bed.host, &bed.spec).await[0].0, Height(100));
     });
 }
 

@@ -55,3 +55,36 @@ fn a_follower_that_starts_on_a_full_disk_waits_for_no_peer() {
             .for_each(|(machine, disk)| machine.start(world, disk));
     });
 }
+
+/// Validator 0 and the follower have kept everything. Validator 1 has pruned, and the blocks are back at its start.
+#[test]
+fn nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers() {
+    let rules = Rules { block_interval_ms: 100, lifetime_max_ms: 4000, ..Rules::default() };
+    let plan = Plan {
+        has_follower: true,
+        retention: Some(Duration::ZERO),
+        snapshot_interval: 1,
+        segment_heights: Some(32),
+        ..calm_network(0, rules)
+    };
+    Scene::play(plan, async |Scene(world)| {
+        for machine in [&world.machines[0], &world.machines[4]] {
+            let disk = machine.stop(world, false);
+            *machine.keeps_all.lock() = true;
+            machine.start(world, disk);
+        }
+        world.sleep(Duration::from_secs(40)).await;
+        let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
+        for node in [0, 1, 4] {
+            let machine = &world.machines[node];
+            *machine.keeps_all.lock() = false;
+            *machine.room_wanted_bytes.lock() = u64::MAX;
+            machine.start(world, disks[node].clone());
+            world.sleep(Duration::from_secs(5)).await;
+            let lowest = machine.gateway().expect("it has started").node.store.lowest(Height(1));
+            assert!(lowest > Some(Height(100)), "node {node} keeps all from {lowest:?}");
+            machine.stop(world, false);
+        }
+        world.machines.iter().zip(disks).for_each(|(machine, disk)| machine.start(world, disk));
+    });
+}

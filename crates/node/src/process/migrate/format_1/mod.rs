@@ -3,6 +3,7 @@
 //! The disks are not believed. Every header hangs from a finalization, and every state is compared with
 //! any root that is committed for it.
 
+mod journals;
 mod log;
 mod wire;
 
@@ -49,6 +50,8 @@ impl OldChain {
 
         let mut log = Log::default();
         data_folders.iter().try_for_each(|data| log.add(data))?;
+        let logged_view = committed(&spec, &log)?.pop_last().map_or(0, |(_, last)| last.view);
+        journals::add_finalizations(&mut log, &spec, data_folders, logged_view)?;
         let headers = committed(&spec, &log)?;
         let mut summaries: BTreeMap<_, _> =
             headers.values().map(|header| (header.carried.height, header.carried)).collect();

@@ -8,7 +8,7 @@ use crate::store::record::Address;
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub height: Height,
-    view: u64,
+    pub(super) view: u64,
     pub(super) parent: Hash,
     pub time: Timestamp,
     pub transfers: u32,

@@ -1,0 +1,174 @@
+//! `export-state` counts every block that a node's folders prove, and no other.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::Value;
+use tempfile::tempdir;
+use tollway_node::process::read_json;
+use tollway_protocol::{Finality, Height, api::Hex, encode};
+use tollway_rig::{
+    funding::Funding,
+    local::{self, LocalNetwork, Setup},
+};
+
+use crate::{
+    program::{ACCOUNTS, BALANCE, fail, succeed},
+    traffic,
+};
+
+const SEGMENT_HEIGHTS: u64 = 16;
+
+/// Validators that save no snapshot, and the height of a payment that they have certified.
+async fn after_a_payment(
+    root: &Path,
+    validators: usize,
+    segment_heights: u64,
+) -> (LocalNetwork, Height) {
+    let init_arguments = vec!["--snapshot-interval".into(), "1h".into()];
+    let setup = Setup { validators, block_interval_ms: 100, init_arguments, ..Setup::default() };
+    let mut network =
+        LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
+    let rig = local::tollway().unwrap().with_file_name("tollway-rig");
+    for node in 0..validators {
+        network.set_command(
+            node,
+            &rig,
+            &["node", "--segment-heights", &segment_heights.to_string()],
+        );
+    }
+    network.start_all().unwrap();
+    network.wait_for(0, |status| status.executed_height > Height(2)).await.unwrap();
+    let ledger = traffic::send(network.folder(), &traffic::client(network.folder(), [0]), 1).await;
+    (network, ledger.into_keys().last().unwrap().height)
+}
+
+async fn stop_once_sealed(network: &mut LocalNetwork, height: Height) {
+    let nodes = Vec::from_iter(network.started());
+    for &node in &nodes {
+        let has_sealed = async || {
+            let segments = network.probe(node).count("tollway_history_segments").await;
+            segments.is_ok_and(|segments| segments > height.0.div_ceil(SEGMENT_HEIGHTS))
+        };
+        network.until("the payment's block is sealed", has_sealed).await.unwrap();
+    }
+    nodes.into_iter().for_each(|node| network.kill(node));
+}
+
+/// What the command prints of node 0, and the proof.
+fn export(root: &Path, out: &str, more: &str) -> (Value, Value) {
+    let said = succeed(root, &format!("export-state --dir network/node-0 --out {out} {more}"));
+    (said, read_json(&root.join(out).join("proof.json")).unwrap())
+}
+
+fn empty_data(network: &LocalNetwork) {
+    fs::remove_dir_all(network.data_path(0)).unwrap();
+    fs::create_dir(network.data_path(0)).unwrap();
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_export_counts_the_blocks_in_shares_and_includes_them_once_it_has_enough() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 4, SEGMENT_HEIGHTS).await;
+    stop_once_sealed(&mut network, paid).await;
+    let through = format!("--through {paid}");
+    let (whole, _) = export(root, "whole", &through);
+
+    empty_data(&network);
+    let [own, other] = [0, 1].map(|node| network.folder().node_path(node).join("shares"));
+    let files = || fs::read_dir(&own).unwrap().map(|entry| entry.unwrap().path());
+    let seconds = files().filter(|file| file.extension().unwrap() == "share-4");
+    seconds.for_each(|file| fs::remove_file(file).unwrap());
+    let (said, proof) = export(root, "alone", "");
+    assert!(said["committed_height"].as_u64().unwrap() > paid.0, "{said}");
+    assert_eq!(proof["leaves_out_transfers"], true);
+
+    copy(&other, &own);
+    assert_eq!(export(root, "decoded", &through).0["state_root"], whole["state_root"]);
+
+    files().for_each(|file| fs::write(file, "damaged").unwrap());
+    fail(root, "export-state --dir network/node-0 --out none", "may prove a later block");
+}
+
+#[tokio::test]
+async fn an_export_does_not_count_the_shares_of_another_chain() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    network.kill(0);
+    let (short, _) = export(root, "short", "");
+    copy(&network.data_path(0), &root.join("kept"));
+
+    network.erase(0).unwrap();
+    network.start(0).unwrap();
+    let top = Height(short["committed_height"].as_u64().unwrap()).max(paid);
+    stop_once_sealed(&mut network, top.plus(SEGMENT_HEIGHTS)).await;
+    empty_data(&network);
+    copy(&root.join("kept"), &network.data_path(0));
+    assert_eq!(export(root, "again", "").0["committed_height"], short["committed_height"]);
+}
+
+#[tokio::test]
+async fn an_export_counts_the_blocks_that_its_saved_changes_prove() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, 1024).await;
+    succeed(root, "change --dir network --block-transfers-max 300000");
+    network.kill(0);
+    let epochs = network.data_path(0).join("epochs");
+    copy(&epochs, &root.join("kept"));
+    network.erase(0).unwrap();
+    fs::create_dir_all(network.data_path(0)).unwrap();
+    copy(&root.join("kept"), &epochs);
+    let (said, proof) = export(root, "last", "");
+    assert!(said["committed_height"].as_u64().unwrap() > paid.0, "{said}");
+    assert_eq!(proof["leaves_out_transfers"], true);
+}
+
+#[tokio::test]
+async fn an_export_names_no_block_whose_header_alone_has_outlived_a_power_cut() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, 1024).await;
+    network.kill(0);
+    let (_, proof) = export(root, "whole", &format!("--through {paid}"));
+    let Hex::<Finality>(block) = serde_json::from_value(proof["block"].clone()).unwrap();
+
+    let (data, header) = (network.data_path(0), encode(&block.header));
+    fs::remove_dir_all(data.join("votes")).unwrap();
+    // The log loses the commit, which has the last copy of the header. The other file keeps it, with its hash.
+    for (folder, kept_bytes) in [("blocks", 0), ("headers", header.len() + 32)] {
+        for path in fs::read_dir(data.join(folder)).unwrap().map(|entry| entry.unwrap().path()) {
+            let bytes = fs::read(&path).unwrap();
+            if let Some(at) = bytes.windows(header.len()).rposition(|window| window == header) {
+                fs::write(path, &bytes[..at + kept_bytes]).unwrap();
+            }
+        }
+    }
+    let (said, _) = export(root, "settled", "");
+    assert_eq!(said["committed_height"], paid.0 - 1);
+    let (said, proof) = export(root, "last", &format!("--through {}", paid.0 - 1));
+    assert_eq!([&said["lacks_later_block"], &proof["leaves_out_transfers"]], [true, true]);
+}
+
+#[tokio::test]
+async fn an_export_is_refused_while_restored_files_are_waiting() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, 1024).await;
+    network.kill(0);
+    succeed(root, "backup saved --dir network/node-0");
+    empty_data(&network);
+    // As a running node has it.
+    let lock = fs::File::open(network.data_path(0)).unwrap();
+    lock.lock().unwrap();
+    assert_eq!(succeed(root, "restore saved --dir network/node-0")["needs_restart"], true);
+    lock.unlock().unwrap();
+    fail(root, "export-state --dir network/node-0 --out none", "restored files are waiting");
+    succeed(root, "restore saved --dir network/node-0");
+    export(root, "last", &format!("--through {paid}"));
+}
