@@ -102,6 +102,10 @@ impl Bucket {
         }
     }
 
+    pub fn is_forbidden(error: &anyhow::Error) -> bool {
+        matches!(error.downcast_ref().and_then(answer_in), Some((403, _)))
+    }
+
     pub async fn remove(&self, names: Vec<String>) -> Result<()> {
         let removed = self.0.delete_stream(stream::iter(names).map(|it| Ok(it.into())).boxed());
         Ok(removed.try_for_each(|_| ok(())).await?)

@@ -65,6 +65,15 @@ impl Index {
         Ok(index)
     }
 
+    /// How many times the index with these bytes has been written. 0 if they do not say.
+    pub fn writes_in(bytes: &[u8]) -> u64 {
+        #[derive(Deserialize)]
+        struct Counted {
+            writes: u64,
+        }
+        serde_json::from_slice(bytes).map_or(0, |Counted { writes }| writes)
+    }
+
     /// The bytes to write in place of those that it was read from.
     pub fn next_version(&mut self) -> Result<Bytes> {
         (self.format, self.writes) = (FORMAT, self.writes.wrapping_add(1));

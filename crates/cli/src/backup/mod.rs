@@ -10,6 +10,7 @@ mod parts;
 mod restore;
 mod save;
 mod store;
+mod versions;
 
 use std::{fs::File, path::PathBuf, sync::Arc};
 

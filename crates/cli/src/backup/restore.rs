@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tollway_node::process::{
-    backup::{HeaderFile, Merger, Section, ShareListing, TwoChains},
+    backup::{HeaderFile, Merger, OwnFile, Section, ShareListing, TwoChains},
     durable::{self, NewFile, Readers},
 };
 
@@ -42,9 +42,12 @@ struct Outcome {
     is_whole: bool,
     /// Whether the headers show that it is of another chain.
     is_foreign: bool,
+    /// Whether the node's own file cannot be read, and may have more.
+    is_blocked: bool,
 }
 
-const NEEDLESS: Outcome = Outcome { is_fetched: false, is_whole: true, is_foreign: false };
+const NEEDLESS: Outcome =
+    Outcome { is_fetched: false, is_whole: true, is_foreign: false, is_blocked: false };
 
 #[derive(Default)]
 struct Tally {
@@ -52,6 +55,7 @@ struct Tally {
     bytes: u64,
     damaged: Vec<String>,
     foreign: Vec<String>,
+    blocked: Vec<String>,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -107,13 +111,21 @@ pub async fn restore(options: Options) -> Result<Restored> {
         bar.inc(1);
     }
 
-    let Tally { fetched, bytes, damaged, foreign } = tally;
+    let Tally { fetched, bytes, damaged, foreign, blocked } = tally;
     let needs_restart = !files.finish_restore(&fetched, examiner)?;
     let result = Restored { files: fetched.len(), bytes, needs_restart };
     if let Some(two_chains) = two_chains {
         bail!(
             "{two_chains}, so the node takes only shares. If the backup's chain is the right one, \
              stop the node, move its `data` aside and restore again. {result}"
+        );
+    }
+    if let Some(first) = blocked.first() {
+        bail!(
+            "{} of the node's files cannot be read and may have blocks that the backup lacks, such as \
+             data/{first}. They are left as they are. Try again, or move them aside to take the \
+             backup's. {result}",
+            blocked.len()
         );
     }
     if let Some(first) = damaged.first() {
@@ -202,12 +214,18 @@ impl Run {
             let gain = if is_absent && is_whole {
                 bytes
             } else {
-                examiner.mend(section, &name, &fs::read(own).unwrap_or_default(), &bytes)?
+                let (own, whole) = (OwnFile::read(&own), if is_whole { bytes.len() } else { 0 });
+                if examiner.may_hide_more(section, &name, &own, whole as u64) {
+                    return Err(Outcome { is_blocked: true, ..NEEDLESS });
+                }
+                let mended = examiner.mend(section, &name, &own.bytes, &bytes);
+                mended.ok_or(Outcome { is_whole, ..NEEDLESS })?
             };
-            Some((examiner.examine(section, &name, &gain), gain))
+            Ok((examiner.examine(section, &name, &gain), gain))
         });
-        let Some((contents, gain)) = check.await? else {
-            return Ok(Outcome { is_whole, ..NEEDLESS });
+        let (contents, gain) = match check.await? {
+            Ok(found) => found,
+            Err(outcome) => return Ok(outcome),
         };
         for headers in headers {
             if headers.rules_out(&contents)? {
@@ -248,6 +266,8 @@ impl Tally {
         let name = format!("{}/{name}", section.name());
         if outcome.is_foreign {
             self.foreign.push(name);
+        } else if outcome.is_blocked {
+            self.blocked.push(name);
         } else if !outcome.is_whole {
             self.damaged.push(name);
         }

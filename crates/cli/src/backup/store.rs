@@ -16,7 +16,7 @@ use tokio::{fs, task::spawn_blocking};
 use tollway_node::process::durable::{self, NewFile, Readers};
 use tollway_protocol::Hash;
 
-use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket};
+use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, versions};
 
 const INDEX: &str = "tollway-backup.json";
 const PARTS: &str = "tollway-parts";
@@ -72,18 +72,28 @@ impl Store {
     }
 
     pub async fn get_index(&self) -> Result<Option<Bytes>> {
-        self.get(INDEX, None).await.context("cannot read the backup's index")
+        let index = match (self, self.get(INDEX, None).await) {
+            (Self::Bucket(bucket), Ok(Some(found))) => {
+                versions::newest(bucket, found).await.map(Some)
+            }
+            (_, found) => found,
+        };
+        index.context("cannot read the backup's index")
     }
 
-    /// Fails unless the index is still `old`. A write that is delayed on its way cannot land later.
+    /// Fails unless the index is still `old`. A write that is delayed on its way undoes no later one.
     pub async fn replace_index(&self, old: Option<&Bytes>, new: &Bytes) -> Result<()> {
-        let Err(error) = self.try_replace_index(old, new.clone()).await else { return Ok(()) };
-        match self.get_index().await {
-            // Only the answer was lost.
-            Ok(Some(found)) if found == new => Ok(()),
-            Ok(Some(found)) if Some(&found) != old => bail!(OVERTAKEN),
-            _ => Err(error.context("cannot write to the backup")),
+        if let Err(error) = self.try_replace_index(old, new.clone()).await {
+            match self.get_index().await {
+                // Only the answer was lost.
+                Ok(Some(found)) if found == new => {}
+                Ok(Some(found)) if Some(&found) != old => bail!(OVERTAKEN),
+                _ => return Err(error.context("cannot write to the backup")),
+            }
         }
+        let Self::Bucket(bucket) = self else { return Ok(()) };
+        ensure!(versions::newest(bucket, new.clone()).await? == new, OVERTAKEN);
+        versions::add(bucket, new).await.context("cannot write to the backup")
     }
 
     async fn try_replace_index(&self, old: Option<&Bytes>, new: Bytes) -> Result<()> {
@@ -95,6 +105,10 @@ impl Store {
             }
             Self::Bucket(bucket) => {
                 let (found, tag) = bucket.get(INDEX, None).await?.unzip();
+                let found = match found {
+                    Some(found) => Some(versions::newest(bucket, found).await?),
+                    None => None,
+                };
                 ensure!(found.as_ref() == old, CHANGED);
                 let mode = match tag {
                     None => PutMode::Create,

@@ -8,6 +8,7 @@ use std::{
     fs,
     future::ready,
     mem,
+    os::unix::fs::MetadataExt,
     process::Output,
     sync::{Arc, Mutex},
 };
@@ -23,7 +24,7 @@ use self::{
     server::{INDEX, Request, Server},
 };
 use crate::{
-    program::{fail, running_network, succeed, tollway},
+    program::{fail, preload, running_network, succeed, tollway},
     traffic,
 };
 
@@ -172,6 +173,57 @@ async fn a_write_of_the_index_that_lands_late_undoes_nothing() {
         server.apply(write);
     }
     assert_restores_from(&server, &mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_late_write_undoes_nothing_on_a_server_that_ignores_conditions() {
+    let (mut past, server) = (Past::of(2, "forever").await, Server::start().await);
+    let written = Arc::new(Mutex::new(Vec::new()));
+    let writes = written.clone();
+    server.hook(move |request| {
+        if request.is(Method::PUT, INDEX) {
+            writes.lock().unwrap().push(request.body);
+        }
+        ready(None)
+    });
+    let land_again = |number: usize| {
+        server
+            .objects
+            .lock()
+            .unwrap()
+            .insert(INDEX.into(), written.lock().unwrap()[number].clone());
+    };
+    for moment in 0..2 {
+        past.return_to(moment);
+        assert!(server.run(past.root(), "backup", DIR).await);
+        land_again(moment);
+        assert_restores_from(&server, &mut past, moment).await;
+    }
+}
+
+#[tokio::test]
+async fn a_restore_leaves_a_file_that_it_cannot_read_and_that_has_grown_since_the_backup() {
+    let mut past = Past::of(1, "forever").await;
+    past.start().await;
+    back_up(&past);
+    let saved = past.network.wait_for(0, |_| true).await.unwrap().ordered_height;
+    past.network.wait_for(0, |status| status.ordered_height > saved.plus(10)).await.unwrap();
+    past.network.kill(0);
+    let export = |out| succeed(past.root(), &format!("export-state {DIR} --out {out}"));
+    let before = export("before");
+
+    let bad = past.root().join("bad");
+    fs::create_dir(&bad).unwrap();
+    for file in past.files("data/blocks") {
+        fs::write(bad.join(file.metadata().unwrap().ino().to_string()), "").unwrap();
+    }
+    let mut command = tollway(past.root(), &format!("restore saved {DIR}"));
+    command.env("LD_PRELOAD", preload(past.root(), "bad_reads")).env("BAD_INODES", bad);
+    let restored = command.output().unwrap();
+    let after = export("after");
+    assert_eq!([&after["height"], &after["left_out"]], [&before["height"], &before["left_out"]]);
+    assert_eq!(restored.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&restored.stderr).contains("left as they are"));
 }
 
 #[tokio::test]
