@@ -134,10 +134,15 @@ tests:
     input_series:
       - { series: 'tollway_disk_free_bytes{instance="well"}', values: 90000000000+0x20 }
       - { series: 'tollway_disk_free_bytes{instance="ill"}', values: 40000000000-1200000000x20 }
+      - { series: 'tollway_shares_free_bytes{instance="well"}', values: 90000000000+0x20 }
+      - { series: 'tollway_disk_free_bytes{instance="shares"}', values: 90000000000+0x20 }
+      - { series: 'tollway_shares_free_bytes{instance="shares"}', values: 64000000+0x20 }
     alert_rule_test:
       - alertname: DiskFilling
         eval_time: 20m
         exp_alerts:
+          - exp_labels: { instance: shares, severity: page }
+            exp_annotations: { summary: "The disk is nearly full, or will be within half an hour." }
           - exp_labels: { instance: ill, severity: page }
             exp_annotations: { summary: "The disk is nearly full, or will be within half an hour." }
 

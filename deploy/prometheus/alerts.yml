@@ -75,7 +75,9 @@ groups:
         annotations: { summary: "A peer shows blocks of a chain that the operators gave up." }
 
       - alert: DiskFilling
-        expr: predict_linear(tollway_disk_free_bytes[10m], 1800) < 0 or tollway_disk_free_bytes < 2e9
+        expr: >-
+          predict_linear(tollway_disk_free_bytes[10m], 1800) < 0 or tollway_disk_free_bytes < 2e9
+          or predict_linear(tollway_shares_free_bytes[10m], 1800) < 0 or tollway_shares_free_bytes < 2e9
         for: 3m
         labels: { severity: page }
         annotations: { summary: "The disk is nearly full, or will be within half an hour." }
