@@ -1,6 +1,5 @@
 """A network of real nodes on 127.0.0.1, in a temporary folder. With KEEP=1 the folder stays."""
 
-import contextlib
 import functools
 import http.client
 import json
@@ -131,15 +130,6 @@ class Net:
         library = self.root / f"{Path(source).stem}.so"
         self.must("-O2", "-w", "-shared", "-fPIC", "-o", library, CHECKOUT / source, "-ldl", program="cc")
         return {"LD_PRELOAD": str(library)}
-
-    @contextlib.contextmanager
-    def failing_reads(self, files):
-        """Gives an environment in which every read of these files fails, until the block ends."""
-        (folder := self.root / "bad-inodes").mkdir()
-        for file in files:
-            os.link(file, folder / str(file.stat().st_ino))  # No new file can then take its inode.
-        yield self.preload("crates/cli/tests/operating/bad_reads.c") | {"BAD_INODES": str(folder)}
-        shutil.rmtree(folder)
 
     # Processes
 
