@@ -14,7 +14,8 @@ from tollway import Certified, ChainSpec, Client
 
 pytestmark = pytest.mark.anyio
 
-PAGE = b'{"account": 1, "first_height": 1, "last_height": 1, "lines": [], "next": null}'
+EMPTY = b'"account": 1, "first_height": 1, "last_height": 1, "lines": [], "next": null'
+PAGE = b'{"network": "%s", %s}' % (SPEC.id.hex().encode(), EMPTY)
 HEAD = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: %d\r\n\r\n" % len(PAGE)
 
 GENESIS = VECTORS["genesis"]
@@ -71,7 +72,7 @@ async def test_a_read_that_is_arriving_has_few_copies_at_once() -> None:
             await read_head(reader, writer)
             writer.write(HEAD)
             arriving += 1
-            for byte in PAGE:
+            for byte in PAGE.replace(SPEC.id.hex().encode(), SLOW_SPEC.id.hex().encode()):
                 if reader.at_eof() or reader.exception():
                     break
                 most = max(most, arriving)

@@ -43,7 +43,10 @@ fn parse(text: &str, later: Days) -> Result<Timestamp, &'static str> {
         Err(_) => DateTime::parse_from_rfc3339(text).map_err(|_| FORMS)?.to_utc(),
     };
     // A date with its day first would otherwise be read as one of the first century.
-    u64::try_from(time.timestamp_millis()).map(Timestamp).map_err(|_| FORMS)
+    let whole_ms = u64::try_from(time.timestamp_millis()).map_err(|_| FORMS)?;
+    // Blocks are dated in whole milliseconds, so rounding up leaves the same ones before the time.
+    let is_whole = time.timestamp_subsec_nanos().is_multiple_of(1_000_000);
+    Ok(Timestamp(if is_whole { whole_ms } else { whole_ms + 1 }))
 }
 
 pub fn format(time: Timestamp) -> String {
@@ -86,6 +89,7 @@ mod tests {
         let read = |text| [start(text), end(text)].map(|time| format(time.unwrap()));
         assert_eq!(read("2027-01-31"), ["2027-01-31T00:00:00.000Z", "2027-02-01T00:00:00.000Z"]);
         assert_eq!(read("2027-01-31T18:00:00.25+01:00"), ["2027-01-31T17:00:00.250Z"; 2]);
+        assert_eq!(read("2027-01-31T23:59:59.999999Z"), ["2027-02-01T00:00:00.000Z"; 2]);
         for wrong in
             ["", "2027-02-30", "31-01-27", "31/01/2027", "2027-01-31T18:00:00", "1969-01-01"]
         {

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::Node;
+use tollway_client::{Error, Node};
 use tollway_protocol::{
     AccountId, Amount, Height, Position, Reference, Timestamp, TransferId,
     api::{Movement, StatementLine, StatementQuery},
@@ -99,27 +99,34 @@ fn as_balance(sum: i128) -> Result<Amount> {
     balance.map(Amount).context(Exit::Unproven)
 }
 
+/// Whether the balance after block `height` is known to be that at a time which follows the block. Only a time
+/// between two blocks is: before the first, an earlier network may have had the account.
+fn can_date(row: &str, height: Height, top: Height) -> bool {
+    let why = if height == Height::GENESIS {
+        "it is the balance at genesis. This network began later, and knows of no earlier payment"
+    } else if height == top {
+        "the period is not over, and it is the balance after the latest block"
+    } else {
+        return true;
+    };
+    note(format_args!("note: the {row} row has no time, since {why}"));
+    false
+}
+
 pub async fn run(Options { audited, from, to, connection }: Options, output: Output) -> Result<()> {
     ensure!(from.zip(to).is_none_or(|(from, to)| from < to), "--to is not later than --from");
     let (client, account, timeout) =
         (audited.client(&connection)?, audited.account, *connection.timeout);
-    let latest = client.latest_block(timeout).await.map_err(explain)?.height;
-    let proved = client.balance(account, Some(latest), timeout).await.map_err(explain)?;
+    let latest = client.latest_block(timeout).await.map_err(explain)?;
+    let proved = client.balance(account, Some(latest.height), timeout).await.map_err(explain)?;
     let last_before = async |time: Option<Timestamp>, default| match time {
         Some(time) => period::last_before(&client, time, proved.height, timeout).await,
         None => Ok(default),
     };
     let (before, last) =
         (last_before(from, Height::GENESIS).await?, last_before(to, proved.height).await?);
-    let to = to.filter(|_| {
-        let is_over = last < proved.height;
-        if !is_over {
-            note(format_args!(
-                "note: the period is not over, so the statement ends with block {last}"
-            ));
-        }
-        is_over
-    });
+    let from = from.filter(|_| can_date("opening", before, proved.height));
+    let to = to.filter(|_| can_date("closing", last, proved.height));
 
     let probe = StatementQuery {
         height: Some(before.next().min(proved.height)),
@@ -127,7 +134,14 @@ pub async fn run(Options { audited, from, to, connection }: Options, output: Out
         limit: Some(1),
         ..StatementQuery::default()
     };
-    let has_period = async |node: &Node| node.statement(account, probe).await;
+    let has_period = async |node: &Node| {
+        node.statement(account, probe).await?;
+        // A halted follower of an abandoned chain has the network's id, and still gives closed periods.
+        if node.block(latest.height).await?.hash != latest.hash() {
+            return Err(Error::Contradiction("it is of another chain"));
+        }
+        Ok(())
+    };
     let (_, follower) = from_follower(client.nodes(), timeout, has_period).await?;
     let lines = Lines { follower, account, timeout };
     let mut balance = i128::from(proved.balance.0);

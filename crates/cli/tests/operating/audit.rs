@@ -5,7 +5,7 @@ use std::{fs, process::Command};
 use serde_json::{Value, json};
 use tempfile::tempdir;
 use tollway_node::process::{Config, secret_file};
-use tollway_protocol::AccountId;
+use tollway_protocol::{AccountId, api::StatementQuery};
 
 use crate::{
     program::{
@@ -57,6 +57,18 @@ async fn a_statement_for_a_period_adds_up_and_a_payee_proves_its_lines_on_a_priv
         ("--from 2999-01-01", json!([["opening", 72], ["closing", 72]])),
     ] {
         assert_eq!(json!(rows(period)), expected, "{period}");
+    }
+    let just_after = time(1).replace('Z', "9Z");
+    assert_eq!(rows(&format!("--to {just_after}")).pop().unwrap().1, 68);
+    for (period, are_dated) in [
+        (&*middle, [true, true]),
+        (&format!("--from 2001-01-01 --to {}", time(1)), [false, true]),
+        ("--from 2001-01-01 --to 2001-01-31", [false, false]),
+        ("--from 2999-01-01 --to 2999-01-31", [false, false]),
+    ] {
+        let statement = succeed(root, &format!("statement 2 {as_two} {period}"));
+        let edges = [&statement[0], statement.as_array().unwrap().last().unwrap()];
+        assert_eq!(edges.map(|row| row["time"].is_string()), are_dated, "{period}");
     }
 
     let csv = tollway(root, &format!("statement 2 {as_two} {middle}")).output().unwrap().stdout;
@@ -149,4 +161,37 @@ async fn a_follower_with_listed_accounts_finds_their_expired_payments_by_id_and_
         UNKNOWN,
         "no node found",
     );
+}
+
+#[tokio::test]
+async fn no_statement_is_taken_from_a_follower_of_another_network_or_chain() {
+    let [root, elsewhere] = [(); 2].map(|()| tempdir().unwrap());
+    let other = running_network(elsewhere.path(), "--followers 1 --seed same").await;
+    let other_follower = other.folder().api(FOLLOWER);
+    for (seed, why) in [("new", "another network"), ("same", "another chain")] {
+        let root = root.path().join(seed);
+        fs::create_dir(&root).unwrap();
+        let ours = running_network(&root, &format!("--seed {seed}")).await;
+        succeed(&root, "pay --dir network --from 1 --to 2 --amount 30");
+        let nodes = format!("{},{other_follower}", ours.folder().api(0));
+        if seed == "new" {
+            let spec = traffic::client(ours.folder(), [0]).spec().clone();
+            let client = tollway_client::Client::new(spec, [&other_follower]).unwrap();
+            let is_caught = async || {
+                let page = client.nodes()[0].statement(AccountId(2), StatementQuery::default());
+                page.await.unwrap_err().is_lie().then_some(())
+            };
+            eventually("the client refuses the page", is_caught).await;
+        } else {
+            // That chain is abandoned, well ahead of ours, so only ours has a fresh block.
+            (0..4).for_each(|node| ours.pause(node).unwrap());
+            let ahead = other.probe(0).status().await.unwrap().ordered_height.plus(200);
+            other.wait_for(FOLLOWER, |status| status.executed_height >= ahead).await.unwrap();
+            (0..4).for_each(|node| other.pause(node).unwrap());
+            (0..4).for_each(|node| ours.resume(node).unwrap());
+        }
+        let output =
+            tollway(&root, &format!("statement 2 --dir network --node {nodes}")).output().unwrap();
+        assert!(!output.status.success() && output.stdout.is_empty(), "from {why}: {output:?}");
+    }
 }

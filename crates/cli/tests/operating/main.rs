@@ -41,5 +41,6 @@ mod proxies;
 mod released;
 mod reloads;
 mod surroundings;
+mod suspension;
 mod traffic;
 mod unfinished;

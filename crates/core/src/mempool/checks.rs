@@ -239,7 +239,13 @@ impl<R> Check<R> {
                     }
                     Err(code) => return Err(code),
                 }
-                times.check_margin(transfer.expires_at)?;
+                match times.check_margin(transfer.expires_at) {
+                    Err(code) if privacy == Privacy::Public => return Err(code),
+                    // Ordered bytes are a duplicate until they expire. Any other row's refusal waits for
+                    // its signature too, or a forgery would show which ids are taken.
+                    Err(code) if *withheld != Some(Code::Duplicate) => *withheld = Some(code),
+                    _ => {}
+                }
                 // This checks a new account's key, which is slow, so it comes last.
                 transfer.worst_case_debit(tip.reserve.rules()).map(drop)
             });

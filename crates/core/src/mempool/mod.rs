@@ -208,7 +208,11 @@ impl<R: Clone> Mempool<R> {
             let Submission { caller, privacy, submitter, handed_at, undecided, verdict } =
                 submission;
             // These had their signatures checked for no fee.
-            let is_waste = |code| code == Code::BadSignature || privacy.withholds(code);
+            let is_waste = |code| match code {
+                Code::BadSignature => true,
+                Code::ExpiryTooNear => *privacy == Privacy::Private,
+                _ => privacy.withholds(code),
+            };
             let wasted = verdict.refused.iter().filter(|&&(_, code)| is_waste(code));
             wasted.for_each(|_| self.backlog.waste.charge(caller.source(), None));
             let Some(tip) = &tip else {

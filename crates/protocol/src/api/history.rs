@@ -6,7 +6,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Block, Transfer};
 use crate::{
-    AccountId, ActionKind, Amount, Height, Position, Receipt, Reference, Timestamp, TransferId,
+    AccountId, ActionKind, Amount, Hash, Height, Position, Receipt, Reference, Timestamp,
+    TransferId,
 };
 
 /// The most entries in one [`FeedPage`].
@@ -94,6 +95,8 @@ pub struct StatementQuery {
 /// follower's history is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
+    /// The id of the follower's network. A node of 0.2.0 does not say.
+    pub network: Option<Hash>,
     pub account: AccountId,
     /// The page covers the blocks from here, and none that the follower does not keep. It claims no
     /// block beyond its own start and that of `next`, whose lines it may share with other pages.
@@ -162,7 +165,7 @@ pub enum Movement {
 mod tests {
     use super::*;
     use crate::{
-        Finality, Finalization, Hash, Header, Signature,
+        Finality, Finalization, Header, Signature,
         api::{Entries, EntriesQuery, Hex, Payee},
     };
 

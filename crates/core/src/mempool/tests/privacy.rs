@@ -96,3 +96,17 @@ fn a_signature_that_is_checked_only_to_refuse_its_transfer_is_waste() {
         assert_eq!(network.blame(), (is_in_debt, false));
     }
 }
+
+#[test]
+fn ordered_bytes_are_a_duplicate_however_near_their_expiry_and_a_forgery_does_not_learn_it() {
+    let mut network = Network::new(1);
+    let [paid, unsent] = [1, 2].map(|id| network.payment(PAYER, id, 10));
+    network.run_elsewhere(&[paid]);
+    network.now = paid.transfer.expires_at;
+    assert_eq!(network.verdict(Privacy::Private, unsent).0, Some(Code::ExpiryTooNear));
+    assert_eq!(network.blame(), (true, false), "its signature was checked for no fee");
+    assert_eq!(network.verdict(Privacy::Private, paid).0, Some(Code::Duplicate));
+    for signed in [paid, unsent] {
+        assert_eq!(network.verdict(Privacy::Private, forge(signed)).0, Some(Code::BadSignature));
+    }
+}

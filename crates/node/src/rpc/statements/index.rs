@@ -299,7 +299,7 @@ impl Index {
         let (first, last) = route.covered.into_inner();
         let first_height = low.map_or(first, |low| low.max(first));
         let last_height = high.map_or(last, |high| high.min(last));
-        Ok(Ok(Statement { account, first_height, last_height, lines, next }))
+        Ok(Ok(Statement { network: None, account, first_height, last_height, lines, next }))
     }
 }
 

@@ -40,7 +40,7 @@ use super::{
 use crate::{
     Node, Watch,
     limits::{
-        STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
+        READ_WAIT_MAX, STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
         STATEMENT_MEDIUM_FAILURES_MAX, STATEMENT_REBUILD_PAUSE,
     },
     sync::Retention,
@@ -117,12 +117,16 @@ impl Statements {
     ) -> Result<Statement, Rejection> {
         let not_ready = || gateway.rejections.retry(Code::NotReady);
         self.require_listed(account)?;
-        let (node, retention) = (&gateway.node, &gateway.node.retention);
-        let interval = node.epoch().rules().block_interval();
-        let reach = reach(self.caught_up_at.get(), current_height(gateway), interval);
-        let extent = Extent { floor: self.floor(retention), reach };
-        match self.ask(gateway, move |index| index.read(account, query, extent)).await? {
-            Ok(statement) => Ok(statement),
+        let read = async |reach| {
+            let extent = Extent { floor: self.floor(&gateway.node.retention), reach };
+            self.ask(gateway, move |index| index.read(account, query, extent)).await
+        };
+        let mut page = read(None).await?;
+        if page == Err(Hole::Unknown) {
+            page = read(self.fresh_reach(gateway).await).await?;
+        }
+        match page {
+            Ok(statement) => Ok(Statement { network: Some(gateway.node.spec.id()), ..statement }),
             Err(Hole::Unknown) => Err(not_ready()),
             Err(Hole::Filling(run)) => Err(still_filling(gateway, run)),
             Err(Hole::Pruned(run)) => {
@@ -130,6 +134,18 @@ impl Statements {
                 Err(Rejection::because(Code::Pruned, detail))
             }
         }
+    }
+
+    /// [`Extent::reach`], after a round of questions to a quorum. A node whose machine was suspended takes
+    /// itself for current until then, since its clock stood still.
+    async fn fresh_reach(&self, gateway: &Gateway) -> Option<Height> {
+        let believed = current_height(gateway)?;
+        let fresh = gateway.node.host.timeout(READ_WAIT_MAX, gateway.node.fresh_height()).await??;
+        if fresh > believed.next() {
+            self.caught_up_at.update(|height| *height = height.map(|height| height.max(fresh)));
+        }
+        let interval = gateway.node.epoch().rules().block_interval();
+        reach(self.caught_up_at.get(), current_height(gateway), interval)
     }
 
     /// The last transfer with this sender and id that any statement has. It is for after a search of the
