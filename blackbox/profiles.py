@@ -25,6 +25,8 @@ class Profile(NamedTuple):
     controller: int | None = None
     holds: frozenset[Hold] = frozenset()
     taps: frozenset[int] = frozenset()
+    #: The holds that were open when the controller last replaced the key.
+    inherited: frozenset[Hold] = frozenset()
 
 
 class Profiles:
@@ -44,7 +46,7 @@ class Profiles:
     def alter(self, account: int, **fields: Any) -> None:
         self.after[-1][account] = self.after[-1].get(account, Profile())._replace(**fields)
 
-    def add_block(self, time: int, transfers: list[Any]) -> None:
+    def add_block(self, time: int, transfers: list[Any], version: int) -> None:
         height, controls = len(self.after), []
         self.after.append(dict(self.after[-1]))
         for index, transfer in enumerate(transfers):
@@ -56,7 +58,7 @@ class Profiles:
             elif kind in terms.CONTROLS:
                 controls.append((transfer.sender != transfer.to.account, place, transfer))
         for _, place, transfer in sorted(controls):
-            self.control(transfer, place)
+            self.control(transfer, place, version)
         for account, profile in self.after[-1].items():
             self.alter(account, holds=frozenset(it for it in profile.holds if it.ends_at >= time))
 
@@ -68,7 +70,8 @@ class Profiles:
 
     def hold(self, transfer: Any, place: Place, time: int) -> None:
         holds = self.at(place[0], transfer.sender).holds
-        self.verdict("F2 an account has at most 16 holds", len(holds) < HOLDS_MAX, place)
+        counted = holds - self.at(place[0], transfer.sender).inherited
+        self.verdict("F2 an account has at most 16 holds", len(counted) < HOLDS_MAX, place)
         hold = Hold(place, transfer.to.to, transfer.amount, time + transfer.to.lasts_ms)
         self.alter(transfer.sender, holds=holds | {hold})
 
@@ -94,7 +97,7 @@ class Profiles:
         self.verdict("F5 within its window and its time", is_near and is_timely, place)
         self.alter(tap.card, taps=paid | {tap.counter})
 
-    def control(self, transfer: Any, place: Place) -> None:
+    def control(self, transfer: Any, place: Place, version: int) -> None:
         kind, account = transfer.to.kind, transfer.to.account
         base, now = self.at(place[0] - self.lag, account), self.at(place[0], account)
         own = {"unfreeze": False, "set_controller": base.controller is None}.get(kind, True)
@@ -106,6 +109,8 @@ class Profiles:
             self.alter(account, frozen=False)
         elif kind == "replace_key":
             self.alter(account, frozen=False, key=transfer.to.owner)
+            if version >= 4 and transfer.sender != account:
+                self.alter(account, inherited=now.holds)
         else:
             self.alter(account, controller=transfer.to.controller)
 

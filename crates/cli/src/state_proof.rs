@@ -101,7 +101,7 @@ impl Coverage {
         if coverage.rules.is_some() {
             let (_, state) = accounts.as_genesis();
             ensure!(
-                state.balances_root == read_json::<Proof>(&path)?.proved_profiles().0,
+                state.balances_root == read_json::<Proof>(&path)?.proved_profiles().0.balances_root,
                 "{file} has other balances than the {PROOF_FILE} beside it. {advice}"
             );
         }
@@ -167,13 +167,11 @@ impl Proof {
         Ok(Included { anchor: anchor.context("it proves no block")?, last: self.state.height })
     }
 
-    /// With the root of the balances alone.
-    fn proved_profiles(&self) -> (Hash, Option<ProvedProfiles>) {
+    /// With the summary whose roots have no salt.
+    fn proved_profiles(&self) -> (StateSummary, Option<ProvedProfiles>) {
         let profiles =
             self.profiles.as_ref().and_then(|it| ProvedProfiles::decode(&it.0, &self.state));
-        let balances_root =
-            profiles.as_ref().map_or(self.state.balances_root, |it| it.balances_root);
-        (balances_root, profiles)
+        (profiles.as_ref().map_or(self.state, |it| it.bare_summary), profiles)
     }
 
     fn check(&self, accounts: &Accounts, spec: &ChainSpec) -> Result<()> {
@@ -186,9 +184,8 @@ impl Proof {
         };
         ensure!(self.rules.is_none_or(|rules| rules == in_force), "it has other rules");
         let at_first = accounts.with_keys(&self.first_keys).context("it names unknown accounts")?;
-        let (balances_root, profiles) = self.proved_profiles();
-        let are_same =
-            at_first.are_those_of(&StateSummary { balances_root, ..self.state }, spec.genesis());
+        let (bare_summary, profiles) = self.proved_profiles();
+        let are_same = at_first.are_those_of(&bare_summary, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         let height = self.state.height;
         if height == Height::GENESIS || spec.version_at(height) < Version::FARES {

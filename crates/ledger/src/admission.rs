@@ -31,7 +31,7 @@ pub(crate) struct Party {
     pub balance: Amount,
     /// What it had on hold then, and its worst-case debits since. Credits since then never count.
     pub reserved: Amount,
-    /// How many holds it had open then, and has made since.
+    /// How many holds it had open then, inherited ones aside, and has made since.
     pub holds: u32,
     /// Whether it was frozen then, or has been since.
     pub is_frozen: bool,

@@ -1,8 +1,8 @@
 //! What an account has beside its balance and its first key. Most have nothing.
 
 use tollway_protocol::{
-    AccountId, Action, Amount, Height, Position, PublicKey, Timestamp, Transfer,
-    limits::{BLOCK_TRANSFERS_MAX, TAP_WINDOW},
+    AccountId, Action, Amount, Height, Position, PublicKey, Timestamp, Transfer, Version,
+    limits::{BLOCK_TRANSFERS_MAX, INHERITED_HOLDS_MAX, TAP_WINDOW},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub struct Hold {
     pub payee: AccountId,
     pub amount: Amount,
     pub until: Timestamp,
+    /// It was open when the controller replaced the key, so it may be a thief's. Such holds come first.
+    pub is_inherited: bool,
 }
 
 /// Which of a card's latest counters are paid.
@@ -59,6 +61,11 @@ impl Profile {
         self.holds.iter().map(|hold| hold.amount).fold(Amount::ZERO, Amount::saturating_add)
     }
 
+    /// How many holds count towards the limit.
+    pub(crate) fn own_holds(&self) -> usize {
+        self.holds.iter().filter(|hold| !hold.is_inherited).count()
+    }
+
     /// Who controls the account once it is frozen. With nobody, its money would be lost.
     pub fn unfreezer(&self) -> AccountId {
         self.controller.unwrap_or(AccountId::FEE_COLLECTOR)
@@ -85,13 +92,14 @@ impl Profile {
         transfer: &Transfer,
         position: Position,
         time: Timestamp,
+        version: Version,
     ) -> Option<()> {
         let amount = transfer.amount;
         match *transfer.action()? {
             Action::Open { controller, .. } => self.controller = controller,
             Action::Hold { to: payee, lasts_ms } => {
                 let until = Timestamp(time.0.saturating_add(lasts_ms.into()));
-                self.holds.push(Hold { position, payee, amount, until });
+                self.holds.push(Hold { position, payee, amount, until, is_inherited: false });
             }
             Action::Capture { hold, .. } => {
                 let covers = |open: &Hold| open.position == hold && open.amount >= amount;
@@ -102,8 +110,13 @@ impl Profile {
                 (self.is_frozen, self.controller) = (true, Some(self.unfreezer()));
             }
             Action::Unfreeze { .. } => self.is_frozen = false,
-            Action::ReplaceKey { owner, .. } => {
+            Action::ReplaceKey { account, owner } => {
                 (self.is_frozen, self.previous_key) = (false, self.key.replace(owner));
+                // A thief can replace the key too, and would use up the room for inherited holds.
+                if version >= Version::GUARDED_KEYS && transfer.from != account {
+                    let oldest = self.holds.iter_mut().take(INHERITED_HOLDS_MAX);
+                    oldest.for_each(|hold| hold.is_inherited = true);
+                }
             }
             Action::SetController { controller, .. } => self.controller = Some(controller),
             Action::Pay { .. } | Action::Split { .. } | Action::Cancel | Action::Decline { .. } => {
@@ -118,6 +131,7 @@ const HAS_KEY: u8 = 2;
 const HAS_PREVIOUS_KEY: u8 = 4;
 const HAS_CONTROLLER: u8 = 8;
 const HAS_TAPS: u8 = 16;
+const HAS_INHERITED_HOLDS: u8 = 32;
 
 /// A position is one number, of which these low bits are the index.
 const INDEX_BITS: u32 = 20;
@@ -147,7 +161,10 @@ impl Profile {
             put(HAS_TAPS, &self.taps.highest.to_le_bytes());
             put(HAS_TAPS, &self.taps.paid.to_le_bytes());
         }
-        for Hold { position, payee, amount, until } in &self.holds {
+        if let inherited @ 1.. = self.holds.len() - self.own_holds() {
+            put(HAS_INHERITED_HOLDS, &[inherited as u8]);
+        }
+        for Hold { position, payee, amount, until, .. } in &self.holds {
             bytes.extend(
                 (position.height.0 << INDEX_BITS | u64::from(position.index)).to_le_bytes(),
             );
@@ -176,7 +193,8 @@ impl Profile {
             profile.taps.highest = u64::from_le_bytes(take(bytes)?);
             profile.taps.paid = u128::from_le_bytes(take(bytes)?);
         }
-        for _ in 0..holds {
+        let [inherited] = if flags & HAS_INHERITED_HOLDS != 0 { take(bytes)? } else { [0] };
+        for number in 0..holds {
             let position = u64::from_le_bytes(take(bytes)?);
             let (height, index) = (Height(position >> INDEX_BITS), position % (1 << INDEX_BITS));
             let payee = AccountId(u32::from_le_bytes(take(bytes)?));
@@ -188,6 +206,7 @@ impl Profile {
                 payee,
                 amount,
                 until: Timestamp(u64::from_le_bytes(until)),
+                is_inherited: number < inherited,
             });
         }
         Some(profile)

@@ -285,7 +285,7 @@ impl Reserve {
         Party {
             balance,
             reserved: profile.map_or(Amount::ZERO, Profile::held),
-            holds: profile.map_or(0, |profile| profile.holds.len() as u32),
+            holds: profile.map_or(0, |profile| profile.own_holds() as u32),
             is_frozen: profile.is_some_and(|profile| profile.is_frozen),
             key: self.base.key_status(signatory, profile),
         }

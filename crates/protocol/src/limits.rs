@@ -25,6 +25,9 @@ pub const LEGS_MAX: usize = 8;
 /// Holds that one account has open as the payer.
 pub const HOLDS_MAX: usize = 16;
 
+/// The most holds of an account's earlier keys that do not count towards [`HOLDS_MAX`]. All must be counted in a byte.
+pub const INHERITED_HOLDS_MAX: usize = 14 * HOLDS_MAX;
+
 /// How far past a block's time a tap in it may be valid.
 pub const TAP_LIFETIME_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 

@@ -32,7 +32,7 @@ impl StateSummary {
         Hash::tagged("tollway/state", self)
     }
 
-    /// What `balances_root` is from the first transfer of version 3.
+    /// What `balances_root` is from the first transfer of version 3, and `keys_root` from that of version 4.
     pub fn hash_salted(tree_root: Hash, salt: Hash) -> Hash {
         Hash::tagged("tollway/salted", &(tree_root, salt))
     }

@@ -35,11 +35,14 @@ impl Version {
     /// Transfers may have [`Terms`](crate::Terms), and the state has profiles.
     pub const FARES: Self = Self(2);
 
-    /// The root of the balances is salted, so clients of 0.1.0 can prove no balance. Private networks begin with it.
+    /// The root of the balances is salted, so clients of 0.1.0 can prove no balance.
     pub const SALTED: Self = Self(3);
 
-    /// The last that this program has.
-    pub const NEWEST: Self = Self::SALTED;
+    /// The root of the keys is salted too, and a key that a controller sets has holds of its own.
+    pub const GUARDED_KEYS: Self = Self(4);
+
+    /// The last that this program has. New networks begin with it.
+    pub const NEWEST: Self = Self::GUARDED_KEYS;
 
     /// Whether this program can admit and execute blocks of this version.
     pub fn is_supported(self) -> bool {

@@ -20,7 +20,13 @@ use tollway_protocol::{
     Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
 };
 
-use super::{Accounts, found, is_vacant, node_folder, rules::RuleOptions, write_json};
+use super::{
+    Accounts,
+    agreed_rules::{self, Role},
+    found, is_vacant, node_folder,
+    rules::RuleOptions,
+    write_json,
+};
 use crate::{
     output::note,
     state_proof::{Coverage, PROOF_FILE},
@@ -98,12 +104,6 @@ pub struct JoinOptions {
     // `journal/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
-    /// What you agreed that a transfer costs [default: 1, or as on the network of an export]
-    #[arg(long)]
-    fee: Option<Amount>,
-    /// What you agreed that opening an account costs [default: 100, or as on the network of an export]
-    #[arg(long)]
-    opening_fee: Option<Amount>,
     /// The card of every validator, each from its own operator. Never take them from whoever made genesis.
     #[arg(required = true, value_name = "CARD")]
     cards: Vec<PathBuf>,
@@ -113,6 +113,8 @@ pub struct JoinOptions {
     /// Where to listen for clients.
     #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_node::process::listen_address)]
     api: SocketAddr,
+    #[command(flatten)]
+    rules: RuleOptions,
 }
 
 #[derive(Args)]
@@ -141,6 +143,7 @@ pub struct Agreement {
     validators: usize,
     accounts: u32,
     supply: Amount,
+    protocol_version: Version,
     rules: Rules,
 }
 
@@ -169,7 +172,6 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     };
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
-    let rules = Rules { version: Version::NEWEST, ..rules };
     let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
     write_json(&options.dir.join(ADDRESSES_FILE), &addresses)?;
     Ok(Agreement::of(&spec))
@@ -184,7 +186,6 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
     let old_rules = check_accounts(options, spec.genesis())?;
-    check_fees(options, old_rules.unwrap_or_default(), &spec)?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
     check_validators(options, &spec, &addresses)?;
     let seed = secret_file::read(&options.dir.join(node_folder::KEY_FILE))?;
@@ -198,6 +199,10 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
         listed.is_none_or(|number| spec.epoch_at(Height::GENESIS).validators()[number] == keys),
         "genesis has another vote key for this node"
     );
+    let is_first_start =
+        options.first_time || old_rules.is_some() || node_folder::has_new_key_note(&options.dir);
+    let role = if listed.is_some() && is_first_start { Role::Founder } else { Role::Latecomer };
+    agreed_rules::check(&options.rules, old_rules, &spec.genesis().rules, role)?;
     let address = own_address(options, listed.and_then(|number| addresses.get(number)))?;
 
     let validators = spec.epoch_at(Height::GENESIS).validators().iter().zip(addresses);
@@ -267,7 +272,7 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<Option<Rul
             path.display()
         ),
     }
-    old_rules(&accounts, coverage.as_ref(), (options.fee, options.opening_fee))
+    old_rules(&accounts, coverage.as_ref(), (options.rules.fee, options.rules.opening_fee))
 }
 
 /// The rules of the network that `accounts` come from. If there was one and they are not on record,
@@ -285,18 +290,6 @@ fn old_rules(
          Give --fee and --opening-fee. The old genesis.json has those, and the other rules"
     );
     Ok(rules)
-}
-
-/// A fee could empty any account into account 0.
-fn check_fees(options: &JoinOptions, usual: Rules, spec: &ChainSpec) -> Result<()> {
-    let Rules { fee, opening_fee, .. } = *spec.epoch_at(Height::GENESIS).rules();
-    let agreed =
-        (options.fee.unwrap_or(usual.fee), options.opening_fee.unwrap_or(usual.opening_fee));
-    ensure!(
-        (fee, opening_fee) == agreed,
-        "genesis has other fees. If you agreed to them, add --fee {fee} --opening-fee {opening_fee}"
-    );
-    Ok(())
 }
 
 /// A quorum of the assembler's could certify anything, and addresses of its own could cut validators off.
@@ -343,6 +336,7 @@ impl Agreement {
             validators: spec.epoch_at(Height::GENESIS).validators().len(),
             accounts: spec.genesis().state.accounts,
             supply: spec.genesis().supply,
+            protocol_version: spec.genesis().rules.version,
             rules: *spec.epoch_at(Height::GENESIS).rules(),
         }
     }
@@ -378,12 +372,12 @@ impl fmt::Display for Consent {
 
 impl fmt::Display for Agreement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { network, validators, accounts, supply, rules } = self;
+        let Self { network, validators, accounts, supply, protocol_version, rules } = self;
         let rules = serde_json::to_string(rules).map_err(|_| fmt::Error)?;
         write!(
             formatter,
             "Network {network}: {validators} validators, and {accounts} accounts holding {supply}.\n\
-             Its rules are {rules}\n\
+             It begins with protocol version {protocol_version}, and its rules are {rules}\n\
              Check those, and that every other operator has the same id."
         )
     }

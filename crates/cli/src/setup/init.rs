@@ -20,7 +20,7 @@ use tollway_node::{
     },
 };
 use tollway_protocol::{
-    AccountId, Amount, Hash, Height, Rules, ValidatorSecret, Version,
+    AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
     limits::{ACCOUNTS_MAX, VALIDATORS_MAX},
     test_seed::TestSeed,
 };
@@ -97,8 +97,7 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     // Refused now, before the long wait for the keys.
     supply(&balances)?;
     // Timed before the keys occupy every core.
-    let version = if options.private { Version::SALTED } else { Version::default() };
-    let rules = Rules { version, ..options.rules.first(BURN_US) };
+    let rules = options.rules.first(BURN_US);
     let seed = TestSeed(match &options.seed {
         Some(text) => Hash::tagged("tollway/test-seed", text).0,
         None => rand::random(),

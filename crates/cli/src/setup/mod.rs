@@ -1,6 +1,7 @@
 //! Making a network: a test one from a seed, or a real one from what its operators publish.
 
 pub mod accounts;
+mod agreed_rules;
 pub mod ceremony;
 mod funding;
 pub mod init;

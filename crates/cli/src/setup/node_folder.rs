@@ -37,6 +37,11 @@ pub fn note_new_key(folder: &Path, identity: PublicKey) -> Result<()> {
     write().with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// Whether the folder is from `keygen` and has not joined since, or is a copy of such a one.
+pub fn has_new_key_note(folder: &Path) -> bool {
+    folder.join(NEW_KEY_FILE).exists()
+}
+
 /// Whether the key has surely never joined a network. This is true at most once.
 pub fn take_new_key_note(folder: &Path, identity: PublicKey) -> Result<bool> {
     let path = folder.join(NEW_KEY_FILE);

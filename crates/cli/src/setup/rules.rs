@@ -2,7 +2,7 @@
 
 use clap::{Args, value_parser};
 use tollway_ledger::throttle;
-use tollway_protocol::{Amount, Rules, limits};
+use tollway_protocol::{Amount, Rules, Version, limits};
 
 use crate::burn;
 
@@ -10,29 +10,29 @@ use crate::burn;
 /// what eight cores can do, so that the limit holds back only a lying leader.
 const BLOCK_WORK_INTERVALS_MAX: u64 = 12;
 
-#[derive(Args)]
+#[derive(Args, Default)]
 #[command(next_help_heading = "Rules")]
 pub struct RuleOptions {
     /// How many blocks execution may trail ordering. With 0, blocks are executed before any vote
     /// [default: 3]
     #[arg(long)]
-    k: Option<u64>,
+    pub k: Option<u64>,
     /// Microseconds of made-up work in executing a transfer, for benchmarks, timed on this machine
     /// [default: 25 in a test network, and 0 in a real one]
     #[arg(long, value_parser = value_parser!(u64).range(..=burn::MICROSECONDS_MAX))]
-    burn_us: Option<u64>,
+    pub burn_us: Option<u64>,
     /// Take this as what --burn-us comes to, and time nothing. `tollway burn` finds it.
     #[arg(long)]
-    burn_rounds: Option<u64>,
+    pub burn_rounds: Option<u64>,
     /// The time between blocks [default: 500]
     #[arg(long)]
-    block_interval_ms: Option<u64>,
+    pub block_interval_ms: Option<u64>,
     /// How far ahead a transfer's expiry may be [default: 60000]
     #[arg(long)]
-    lifetime_ms: Option<u64>,
+    pub lifetime_ms: Option<u64>,
     /// How far a block's time may be ahead of a voter's clock before the voter waits [default: 200]
     #[arg(long)]
-    clock_tolerance_ms: Option<u64>,
+    pub clock_tolerance_ms: Option<u64>,
     /// What a transfer costs [default: 1]
     #[arg(long)]
     pub fee: Option<Amount>,
@@ -41,17 +41,30 @@ pub struct RuleOptions {
     pub opening_fee: Option<Amount>,
     /// The most transfers in a block [default: as many as the burn allows]
     #[arg(long)]
-    block_transfers_max: Option<u32>,
+    pub block_transfers_max: Option<u32>,
     /// A block size that every validator must be able to execute [default: two thirds of what 8 cores can]
     #[arg(long)]
-    block_transfers_floor: Option<u32>,
+    pub block_transfers_floor: Option<u32>,
     /// The most transfers that all lanes together carry in a block interval. Lower it for slow links
     /// [default: 480000]
     #[arg(long)]
-    lanes_transfers_max: Option<u32>,
+    pub lanes_transfers_max: Option<u32>,
+    /// The protocol version to begin with. Nodes of 0.2.0 have up to 3 [default: 4]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Version::NEWEST.0)))]
+    pub protocol_version: Option<u16>,
 }
 
 impl RuleOptions {
+    /// Only the block interval and the burn of `rules`, from which the sizes follow.
+    pub fn paced_as(rules: &Rules) -> Self {
+        Self {
+            block_interval_ms: Some(rules.block_interval_ms),
+            burn_us: Some(rules.burn_us),
+            burn_rounds: Some(rules.burn_rounds),
+            ..Self::default()
+        }
+    }
+
     /// The rules of a network that follows no other, with a burn of `burn_us` unless one is given.
     pub fn first(&self, burn_us: u64) -> Rules {
         self.over(Rules::default(), burn_us)
@@ -91,6 +104,7 @@ impl RuleOptions {
                 .block_transfers_max
                 .unwrap_or(block_transfers_max(block_interval_ms, burn_us)),
             lanes_transfers_max: self.lanes_transfers_max.unwrap_or(base.lanes_transfers_max),
+            version: self.protocol_version.map_or(Version::NEWEST, Version),
             ..base
         };
         let floor = self.block_transfers_floor.unwrap_or_else(|| throttle::floor(&rules));

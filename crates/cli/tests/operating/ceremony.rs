@@ -513,3 +513,44 @@ fn genesis_and_join_go_by_the_numbers_in_a_sorted_sheet() {
     succeed(root, &format!("join --dir 0 --network public {CARDS}"));
     succeed(root, &format!("join --dir 1 --network public --accounts sheet.csv {CARDS}"));
 }
+
+#[test]
+fn a_founder_joins_no_genesis_with_a_harmful_rule_that_it_has_not_given() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    prepare(root, 7000, &SecretKey::generate());
+    let assemble = |rules: &str| {
+        _ = fs::remove_dir_all(root.join("public"));
+        succeed(
+            root,
+            &format!("genesis --dir public --name a --accounts accounts.csv {rules} {CARDS}"),
+        )
+    };
+    let join =
+        |node: &str, rules: &str| format!("join --dir {node} --network public {rules} {CARDS}");
+    let harmful = [
+        "--protocol-version 2",
+        "--k 32",
+        "--block-interval-ms 60000",
+        "--lifetime-ms 600000",
+        "--clock-tolerance-ms 60000",
+        "--burn-us 1 --burn-rounds 1000000000",
+        "--block-transfers-max 1024",
+        "--block-transfers-floor 1",
+        "--lanes-transfers-max 4",
+    ];
+    for rule in harmful {
+        assemble(rule);
+        fail(root, &join("0", ""), &format!("give {rule}\n"));
+    }
+    let agreed = assemble(&harmful.join(" "));
+    assert_eq!(agreed["protocol_version"], 2);
+    assert_eq!(succeed(root, &join("0", &harmful.join(" "))), agreed);
+    succeed(root, "keygen --dir follower --address example.org:9000");
+    fail(root, &join("follower", "--protocol-version 4"), "--protocol-version 2");
+    assert_eq!(succeed(root, &join("follower", "")), agreed);
+
+    assemble("--k 2");
+    fail(root, &join("1", "--k 3"), "give --k 2");
+    assert_eq!(succeed(root, &join("1", ""))["protocol_version"], 4);
+}

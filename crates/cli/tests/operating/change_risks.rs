@@ -135,7 +135,7 @@ async fn a_node_that_has_missed_a_change_gives_no_verdict_on_the_next() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version() {
     let root = tempdir().unwrap();
-    let mut network = running_network(root.path(), "").await;
+    let mut network = running_network(root.path(), "--protocol-version 2").await;
     succeed(root.path(), "change --dir network --remove 3");
     (0..4).for_each(|node| network.kill(node));
     (0..3).for_each(|node| network.start(node).unwrap());

@@ -34,6 +34,7 @@ const OPENED: AccountId = AccountId(ACCOUNTS);
 struct Proof {
     state: StateSummary,
     carrier: Option<Hex<Finality>>,
+    profiles: Option<Hex<Vec<u8>>>,
     block: Hex<Finality>,
 }
 
@@ -139,7 +140,9 @@ async fn a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_
 
     let ports = Ports::claim(4).unwrap();
     let (new, _nodes, apis) = found(root, "all/accounts.csv", &ports);
-    assert_eq!(new.genesis().state.balances_root, proof.state.balances_root);
+    let proved =
+        tollway_ledger::ProvedProfiles::decode(&proof.profiles.unwrap().0, &proof.state).unwrap();
+    assert_eq!(new.genesis().state.balances_root, proved.bare_summary.balances_root);
     let new_client =
         Client::new(Arc::new(new), &apis).unwrap().with_signer(Signer::owner(owner.clone()));
     let spent = new_client.new_transfer(OPENED, Payee::Account(SPONSOR), Amount(999));

@@ -44,3 +44,4 @@ mod surroundings;
 mod suspension;
 mod traffic;
 mod unfinished;
+mod versions;

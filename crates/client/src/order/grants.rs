@@ -77,7 +77,8 @@ async fn stands_after(
             profile(subject).await?.is_some_and(|it| it.controller != Some(signer))
         }
         (Code::TooManyHolds, _) => {
-            profile(signer).await?.is_some_and(|it| it.holds.len() >= HOLDS_MAX)
+            let holds = profile(signer).await?.into_iter().flat_map(|profile| profile.holds);
+            holds.filter(|hold| !hold.inherited).count() >= HOLDS_MAX
         }
         _ => false,
     })

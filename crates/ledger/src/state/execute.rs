@@ -10,7 +10,7 @@ use tollway_protocol::{
 };
 
 use super::{
-    Damaged, KEY_BYTES, LEAF_KEYS, Parts, Salted, State, balance_in, hidden::Hidden, profiles::Edit,
+    Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in, hidden::Hidden, profiles::Edit,
 };
 use crate::{
     Abandoned, Profile, burn,
@@ -83,7 +83,7 @@ impl State {
         );
         let burn = burn?;
         Ok(parts.map(|parts| {
-            let salted = self.salt().map(|salt| Salted { tree_root: parts.balances.root(), salt });
+            let salted = self.salted().with_roots_of(&parts.summary);
             let hidden = Hidden::is_due(parts.summary.height, rules.version)
                 .then(|| Hidden::new(burn, salted, time, &parts.profiles));
             let summary = StateSummary { burn, ..parts.summary };
@@ -115,7 +115,7 @@ impl State {
         };
         let balances = self.0.balances.edit(&changes, leaf_of, apply)?;
         let opened_keys = self.with_keys(&keys)?;
-        let profiles = self.0.profiles.edit(edits, self.height().next(), time)?;
+        let profiles = self.0.profiles.edit(edits, self.height().next(), time, rules.version)?;
         let summary = StateSummary {
             height: self.height().next(),
             accounts: self.accounts() + keys.len() as u32,

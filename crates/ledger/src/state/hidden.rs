@@ -19,8 +19,7 @@ use crate::{
 pub(super) struct Hidden {
     /// The result of every burn so far.
     pub burn: Hash,
-    /// From the first transfer of version 3.
-    pub salted: Option<Salted>,
+    pub salted: Salted,
     /// The block's, which has ended all holds that ran out before it. Zero while there are no profiles.
     pub time: Timestamp,
     pub head_leaves: u32,
@@ -35,7 +34,7 @@ impl Hidden {
         height > Height::GENESIS && version >= Version::FARES
     }
 
-    pub fn new(burn: Hash, salted: Option<Salted>, time: Timestamp, profiles: &Profiles) -> Self {
+    pub fn new(burn: Hash, salted: Salted, time: Timestamp, profiles: &Profiles) -> Self {
         Self {
             burn,
             salted,
@@ -61,9 +60,7 @@ impl Hidden {
 
     /// The summary as headers have it.
     pub fn cover(&self, summary: StateSummary) -> StateSummary {
-        let salted = self.salted.map(|it| StateSummary::hash_salted(it.tree_root, it.salt));
-        let balances_root = salted.unwrap_or(summary.balances_root);
-        StateSummary { balances_root, burn: self.hash(), ..summary }
+        StateSummary { burn: self.hash(), ..self.salted.cover(summary) }
     }
 
     /// The leaves and the root of the profiles' heads, and of their cells.
@@ -76,8 +73,8 @@ impl Hidden {
 /// Every profile of one state, checked against its summary.
 pub struct ProvedProfiles {
     profiles: Profiles,
-    /// Without its salt.
-    pub balances_root: Hash,
+    /// The summary with no salt in its roots.
+    pub bare_summary: StateSummary,
 }
 
 impl ProvedProfiles {
@@ -90,7 +87,7 @@ impl ProvedProfiles {
                 .filter(|it| it.root() == root)
         });
         let profiles = Profiles { heads: heads?, cells: cells?, cell_count: hidden.cell_count };
-        Some(Self { profiles, balances_root: Salted::tree_root(summary, Some(&hidden)) })
+        Some(Self { profiles, bare_summary: hidden.salted.uncover(*summary) })
     }
 
     /// It may have holds that have run out.

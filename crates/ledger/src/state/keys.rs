@@ -187,7 +187,7 @@ impl State {
         };
         let tree = &self.0.opened_keys;
         Span::new(tree.leaves(), 0, rank / LEAF_KEYS)
-            .and_then(|span| tree.excerpt(span, self.summary().keys_root))
+            .and_then(|span| tree.excerpt(span, self.bare_summary().keys_root))
             .filter(|excerpt| excerpt.leaves[0].as_chunks().0[rank % LEAF_KEYS] == key.0)
             .map(drop)
             .ok_or(DamagedKey::Opened(account))

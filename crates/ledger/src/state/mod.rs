@@ -21,7 +21,7 @@ pub use self::{
     keys::{DamagedKey, GenesisKeys},
     snapshot::{BadChunk, Chunk, Restore},
 };
-use self::{hidden::Hidden, profiles::Profiles, salt::Salted};
+use self::{hidden::Hidden, profiles::Profiles};
 use crate::{
     Profile,
     tree::{Leaf, Span, Tree},
@@ -151,10 +151,10 @@ impl State {
 
     /// The path is hashed afresh, so a balance that was corrupted in memory is never an answer.
     pub fn prove(&self, account: AccountId) -> Result<Option<BalancePath>, Damaged> {
-        let Parts { summary, balances, hidden, .. } = &*self.0;
+        let balances = &self.0.balances;
         let span = Span::new(balances.leaves(), 0, account.index() / LEAF_BALANCES);
         let Some(span) = span.filter(|_| self.has(account)) else { return Ok(None) };
-        let root = Salted::tree_root(summary, hidden.as_ref());
+        let root = self.bare_summary().balances_root;
         let mut excerpt = balances.excerpt(span, root).ok_or(Damaged)?;
         excerpt.siblings.extend(self.salt().map(|salt| [salt, Hash::ZERO, Hash::ZERO]));
         let leaf = std::array::from_fn(|at| balance_in(&excerpt.leaves[0], at));

@@ -5,7 +5,7 @@
 //! An account keeps the cells that it has once needed. Both trees are empty until an account has a profile.
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Hash, Height, Position, Timestamp, Transfer};
+use tollway_protocol::{AccountId, Hash, Height, Position, Timestamp, Transfer, Version};
 
 use super::{Breach, Damaged};
 use crate::{
@@ -25,7 +25,7 @@ const LEAF_HEADS: usize = size_of::<Leaf>() / size_of::<Link>();
 pub(super) const LEAF_CELLS: usize = size_of::<Leaf>() / size_of::<Cell>();
 
 /// No profile needs so many, so only damage makes a longer chain.
-const CHAIN_CELLS_MAX: usize = 32;
+const CHAIN_CELLS_MAX: usize = 256;
 
 #[derive(Clone)]
 pub(super) struct Profiles {
@@ -77,12 +77,13 @@ impl Profiles {
         chain.try_for_each(|(number, _)| confirm(&self.cells, locate(number).0, cells))
     }
 
-    /// The profiles after a block of this height and time.
+    /// The profiles after a block of this height, time and version.
     pub fn edit(
         &self,
         mut edits: Vec<Edit>,
         height: Height,
         time: Timestamp,
+        version: Version,
     ) -> Result<Self, Breach> {
         // An account's own changes go first, so that its controller's prevail whatever the block's order.
         edits.par_sort_unstable_by_key(|edit| {
@@ -94,7 +95,7 @@ impl Profiles {
             let mut profile = self.read(head).unwrap_or_default();
             profile.end_holds_before(time);
             for &Edit { index, transfer, .. } in *edits {
-                let applied = profile.apply(transfer, Position { height, index }, time);
+                let applied = profile.apply(transfer, Position { height, index }, time, version);
                 applied.ok_or(Breach::UnknownHold(account))?;
             }
             let chain = self.chain(head).map(|(number, _)| number).collect();
@@ -169,11 +170,11 @@ impl Profiles {
         if head == 0 {
             return None;
         }
-        let mut bytes = [[0; CELL_PAYLOAD]; CHAIN_CELLS_MAX];
-        for (part, (_, cell)) in bytes.iter_mut().zip(self.chain(head)) {
-            part.copy_from_slice(&cell[size_of::<Link>()..]);
+        let mut bytes = Vec::with_capacity(size_of::<Leaf>());
+        for (_, cell) in self.chain(head) {
+            bytes.extend_from_slice(&cell[size_of::<Link>()..]);
         }
-        Profile::decode(bytes.as_flattened())
+        Profile::decode(&bytes)
     }
 
     fn chain(&self, head: u32) -> impl Iterator<Item = (u32, &Cell)> {

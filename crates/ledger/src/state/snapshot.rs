@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tollway_protocol::{Hash, StateSummary, Version, encode, limits::LEAF_BALANCES};
 
-use super::{Damaged, GenesisKeys, Hidden, KEY_BYTES, LEAF_KEYS, Parts, Profiles, Salted, State};
+use super::{Damaged, GenesisKeys, Hidden, KEY_BYTES, LEAF_KEYS, Parts, Profiles, State};
 use crate::{
     limits::CHUNK_LEVELS,
     tree::{Excerpt, Leaf, Span, Tree},
@@ -154,9 +154,10 @@ impl Layout {
         let accounts = summary.accounts as usize;
         let opened = accounts.saturating_sub(genesis_keys.len() / KEY_BYTES);
         let [heads, cells] = hidden.map_or([(0, Tree::EMPTY.root()); 2], Hidden::trees);
+        let bare = hidden.map_or(*summary, |hidden| hidden.salted.uncover(*summary));
         Self([
-            (accounts.div_ceil(LEAF_BALANCES), Salted::tree_root(summary, hidden)),
-            (opened.div_ceil(LEAF_KEYS), summary.keys_root),
+            (accounts.div_ceil(LEAF_BALANCES), bare.balances_root),
+            (opened.div_ceil(LEAF_KEYS), bare.keys_root),
             heads,
             cells,
         ])

@@ -2,8 +2,9 @@
 
 use tollway_ledger::{Restore, State};
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Height, HoldId, Payee, Position, Rules, Signature, Timestamp,
-    Transfer, Version, limits::HOLDS_MAX,
+    AccountId, Action, Amount, Code, Height, HoldId, Payee, Position, PublicKey, Rules, Signature,
+    Timestamp, Transfer, Version,
+    limits::{HOLDS_MAX, INHERITED_HOLDS_MAX},
 };
 
 use crate::chain::{Chain, NOW, balances, genesis, genesis_keys, id, key, pay, refs};
@@ -164,4 +165,36 @@ fn a_snapshot_without_its_profiles_is_refused_at_once_or_when_its_version_is_lea
     assert!(aware.check(0, stripped.clone()).is_err());
     let deceived = unaware.finish(vec![unaware.check(0, stripped).unwrap()]).unwrap();
     assert!(state.has_layout_of(Version::FARES) && !deceived.has_layout_of(Version::FARES));
+}
+
+/// Has `replacer` give the card key `number`. Returns how many of 17 holds by that key are then admitted.
+fn holds_after_new_key(
+    chain: &mut Chain,
+    replacer: (AccountId, Option<PublicKey>),
+    number: u32,
+) -> usize {
+    let replace = Payee::from(Action::ReplaceKey { account: CARD, owner: key(number) });
+    chain.push(&[by(replacer.0, replace.with_key(replacer.1), 0)]);
+    let to = hold(1, 1000).to.with_key(key(number));
+    let holds = [(); HOLDS_MAX + 1].map(|()| by(CARD, to, 1));
+    holds.len() - chain.propose(&holds).len()
+}
+
+#[test]
+fn from_version_4_a_key_that_the_controller_sets_has_holds_of_its_own() {
+    let mut chain = Chain::new(1, &[10_000; 4]);
+    chain.rules.version = Version::SALTED;
+    chain.push(&[(); HOLDS_MAX].map(|()| hold(1, 1000)));
+    chain.push(&[by(CARD, Action::SetController { account: CARD, controller: ISSUER }, 0)]);
+    assert_eq!(holds_after_new_key(&mut chain, (ISSUER, None), 1), 0);
+
+    chain.rules.version = Version::GUARDED_KEYS;
+    assert_eq!(holds_after_new_key(&mut chain, (CARD, Some(key(1))), 2), 0, "a thief gains none");
+    for theft in 0..(INHERITED_HOLDS_MAX / HOLDS_MAX) as u32 {
+        assert_eq!(holds_after_new_key(&mut chain, (ISSUER, None), 3 + theft), HOLDS_MAX);
+    }
+    assert_eq!(holds_after_new_key(&mut chain, (ISSUER, None), 99), 0);
+    assert_eq!(chain.tip().profile(CARD).unwrap().held(), Amount(240));
+    chain.push(&[capture(1)]);
+    assert_eq!(chain.tip().profile(CARD).unwrap().held(), Amount(239));
 }

@@ -12,6 +12,7 @@ mod proofs;
 mod queue;
 mod reserve;
 mod rule;
+mod salt;
 mod snapshots;
 mod throttle;
 mod write_sets;

@@ -80,10 +80,11 @@ async fn fresh_state(
 }
 
 fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
-    let hold = |&Hold { position, payee, amount, until }| api::Hold {
+    let hold = |&Hold { position, payee, amount, until, is_inherited }| api::Hold {
         hold: HoldId { payer, payee, position },
         amount,
         until,
+        inherited: is_inherited,
     };
     api::Profile {
         controller: profile.controller,

@@ -109,6 +109,9 @@ pub struct Hold {
     pub amount: Amount,
     /// The latest block time at which it can be captured.
     pub until: Timestamp,
+    /// Whether it is from before the controller last replaced the key, and so does not count towards the 16.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub inherited: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]

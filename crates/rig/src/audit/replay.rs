@@ -96,8 +96,9 @@ impl Books<'_> {
             let (reading, deeds) = (Reading::of(transfer), self.deeds.get_or_insert_default());
             let fee = if reading.opened_key().is_some() { rules.opening_fee } else { rules.fee };
             // The audit checks no signatures, and has no first keys.
-            let flaw =
-                reading.flaw().or_else(|| deeds.flaw(&reading, self.base, block.time, |_, _| true));
+            let flaw = reading.flaw().or_else(|| {
+                deeds.flaw(rules.version, &reading, self.base, block.time, |_, _| true)
+            });
             let example = || format!("block {height}, index {index} ({flaw:?}): {transfer:?}");
             let all_exist = reading.accounts().all(|account| account.index() < self.accounts.len());
             if flaw.is_some() || transfer.fee_limit < fee || !all_exist {
@@ -134,7 +135,15 @@ impl Books<'_> {
                 id,
                 expires_at,
             };
-            deeds.flaw(&Reading::of(&transfer), self.base, expires_at, |_, _| true).is_some()
+            deeds
+                .flaw(
+                    self.spec.version_at(self.base.height),
+                    &Reading::of(&transfer),
+                    self.base,
+                    expires_at,
+                    |_, _| true,
+                )
+                .is_some()
         })
     }
 

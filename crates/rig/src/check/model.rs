@@ -160,7 +160,10 @@ impl<'a> Model<'a> {
         let flaw = flaws.into_iter().find(|(is_so, _)| *is_so).map(|(_, flaw)| flaw);
         let (base, is_first_key) =
             (self.timed(self.base(height)), |account, key| self.key(account) == Some(key));
-        reading.flaw().or(flaw).or_else(|| self.deeds.flaw(&reading, base, time, is_first_key))
+        reading
+            .flaw()
+            .or(flaw)
+            .or_else(|| self.deeds.flaw(self.rules.version, &reading, base, time, is_first_key))
     }
 
     /// Executes the next block, and returns the indexes of the transfers that could not pay.
@@ -239,11 +242,15 @@ impl<'a> Model<'a> {
     /// Whether all of `summary` that the documents define is the model's.
     pub fn agrees_with(&self, summary: &StateSummary) -> bool {
         self.state(summary.height).is_some_and(|state| {
-            let salted =
-                state.salt.map(|salt| Hash::tagged("tollway/salted", &(state.balances_root, salt)));
+            let salted = |root, from_version| match state.salt {
+                Some(salt) if self.rules.version.0 >= from_version => {
+                    Hash::tagged("tollway/salted", &(root, salt))
+                }
+                _ => root,
+            };
             (summary.accounts, summary.balances_root)
-                == (state.accounts, salted.unwrap_or(state.balances_root))
-                && summary.keys_root == state.keys_root
+                == (state.accounts, salted(state.balances_root, 3))
+                && summary.keys_root == salted(state.keys_root, 4)
                 && summary.openings == self.hash_receipts(summary.height, &state.openings)
         })
     }

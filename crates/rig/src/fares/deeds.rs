@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Action, Amount, Height, Payee, Position, PublicKey, Timestamp, Transfer,
+    AccountId, Action, Amount, Height, Payee, Position, PublicKey, Timestamp, Transfer, Version,
 };
 
 use super::reading::{Reading, controlled, first};
@@ -82,6 +82,7 @@ impl Deeds {
     /// `is_first_key` says whether a key is the one that an account began with.
     pub fn flaw(
         &self,
+        version: Version,
         reading: &Reading,
         base: Base,
         time: Timestamp,
@@ -106,7 +107,7 @@ impl Deeds {
             Action::Hold { .. } => {
                 let new = recent().filter(|deed| matches!(deed.action, Action::Hold { .. }));
                 first([(
-                    self.open_holds(subject, base).count() + new.count() >= HOLDS_MAX,
+                    self.counted_holds(subject, base, version) + new.count() >= HOLDS_MAX,
                     "is one hold too many",
                 )])
             }
@@ -199,6 +200,17 @@ impl Deeds {
                 until >= base.time && !settled.iter().any(|deed| deed.captures(hold.position));
             is_open.then_some((hold, to, until))
         })
+    }
+
+    /// Those of the open holds that count towards the limit.
+    fn counted_holds(&self, account: AccountId, base: Base, version: Version) -> usize {
+        let rescues = |deed: &&Deed| {
+            matches!(deed.action, Action::ReplaceKey { .. }) && deed.signer != account
+        };
+        let rescue = self.around(account, base.height).0.iter().rfind(rescues);
+        let rescued_at = rescue.filter(|_| version.0 >= 4).map(|deed| deed.position.height);
+        let open = self.open_holds(account, base);
+        open.filter(|(hold, ..)| Some(hold.position.height) > rescued_at).count()
     }
 
     /// An account's deeds up to block `height`, and those after it.

@@ -62,7 +62,7 @@ pub struct Plan {
     /// Further followers. If there are any, the changes add them as validators, and remove honest ones.
     #[serde(default)]
     pub joiners: usize,
-    /// Whether it begins at the version of a private network.
+    /// Whether it begins at the newest version, whose roots are salted.
     #[serde(default)]
     pub is_salted: bool,
     /// How long faults go on for, if the last does not outlast it.

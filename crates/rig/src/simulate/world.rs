@@ -78,7 +78,7 @@ pub fn spec_of(plan: &Plan) -> ChainSpec {
     let (seed, balances, keys) =
         (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
     let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
-    let version = if plan.is_salted { Version::SALTED } else { plan.rules.version };
+    let version = if plan.is_salted { Version::NEWEST } else { plan.rules.version };
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: "simulation".into(),
