@@ -96,6 +96,10 @@ impl Scene {
     async fn leave_3_behind(&self) -> Vec<Image> {
         let disks = self.copy_disks().await;
         self.stop_nodes(3..4);
+        self.grow(10).await;
+        // Only whole files stay pruned through a restart, and a restart ends a file.
+        self.start_nodes(0..3, &self.stop_nodes(0..3));
+        self.0.machines[4].start(&self.0, self.0.machines[4].stop(&self.0, false));
         self.prune_all_so_far().await;
         disks
     }
