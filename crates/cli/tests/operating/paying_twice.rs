@@ -132,7 +132,8 @@ async fn a_command_that_is_typed_again_pays_anew_only_if_it_had_finished() {
     // The first may have expired meanwhile, and is then signed anew.
     let finished = succeed(root, PAY);
     assert_eq!(finished["resumed"] == true, finished["id"] == id);
-    assert_eq!(balance(root, 2, &finished), BALANCE + 107);
+    let later = std::cmp::max_by_key(other, finished, |paid| paid["position"]["height"].as_u64());
+    assert_eq!(balance(root, 2, &later), BALANCE + 107);
     let next = succeed(root, PAY);
     assert_eq!((&next["resumed"], balance(root, 2, &next)), (&Value::Null, BALANCE + 207));
 

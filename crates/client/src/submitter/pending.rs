@@ -254,6 +254,10 @@ impl<T: Ticket> Pending<T> {
             Code::Expired => self.last_refusal,
             // Every retried transfer ends so. An earlier refusal says why it was not taken.
             Code::ExpiryTooNear => self.last_refusal.or(Some(code)),
+            // This node has not judged the transfer, so it does not outdate one that has.
+            Code::NotReady => {
+                self.last_refusal.filter(|&last| last != Code::ExpiryTooNear).or(Some(code))
+            }
             _ => Some(code),
         };
     }
