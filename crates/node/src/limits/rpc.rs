@@ -161,6 +161,9 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// the smallest node it must fit in one address's half of [`BODIES_BYTES_MAX`].
 pub const JSON_BYTES_MAX: usize = 9 << 20;
 
+/// One string in a body of transfers. The longest that has a meaning is a signature, of 128 bytes.
+pub const JSON_STRING_BYTES_MAX: usize = 16 << 10;
+
 /// About what a transfer takes in JSON, by which the rows of an unread body are estimated.
 pub const JSON_ROW_BYTES: usize = 300;
 

@@ -60,3 +60,40 @@ fn every_documented_path_refuses_a_parameter_that_it_does_not_take() {
         }
     });
 }
+
+#[test]
+fn an_unlisted_page_cannot_submit_by_a_request_that_needs_no_preflight() {
+    serve(async |unlisted| {
+        let server = Server::new(unlisted.gateway.clone(), AMPLE);
+        let address = listen(server.with_browser_origins(vec![LISTED.into()]));
+        let served = Served { address, ..unlisted.clone() };
+        let fare = [served.sign(unsigned(1, 2, 3))];
+        let from = |node: &Served, origin| {
+            node.post_json("/v1/transfers?wait_ms=0", &fare).header("origin", origin)
+        };
+        for (node, origin) in
+            [(&served, "https://other.example"), (&served, "null"), (&unlisted, LISTED)]
+        {
+            assert_eq!(problem(from(node, origin)).await.code, Code::Forbidden, "{origin}");
+        }
+        let own = from(&unlisted, "https://proxy.example").header("sec-fetch-site", "same-origin");
+        for request in [from(&served, LISTED), own] {
+            assert_eq!(served.with_retries(request).await.status(), 200);
+        }
+    });
+}
+
+#[test]
+fn a_check_of_readiness_by_options_gets_the_answer_to_a_get() {
+    serve(async |served| {
+        let server = Server::new(served.gateway.clone(), AMPLE);
+        for address in [served.address, listen(server.with_browser_origins(vec![LISTED.into()]))] {
+            let check = |query| {
+                served.client.request(Method::OPTIONS, format!("http://{address}/v1/ready{query}"))
+            };
+            let status: Value = served.with_retries(check("")).await.json().await.unwrap();
+            assert!(status["network"].is_string(), "{status}");
+            assert_eq!(problem(check("?refused")).await.code, Code::Malformed);
+        }
+    });
+}

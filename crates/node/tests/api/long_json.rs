@@ -34,3 +34,18 @@ fn the_most_transfers_of_the_longest_kind_fit_a_json_request() {
         );
     });
 }
+
+#[test]
+fn a_long_string_is_refused_before_the_parser_can_quote_it() {
+    serve(async |served| {
+        for filling in ["\x7f", "\\\"", "\\\\"] {
+            let long = filling.repeat(1 << 20);
+            for body in
+                [format!(r#"{{"transfers":[{{"from":"{long}"}}]}}"#), format!(r#"{{"{long}":1}}"#)]
+            {
+                let problem = crate::served::problem(served.post("/v1/transfers").body(body)).await;
+                assert!(problem.detail.unwrap().contains("is longer than 16384 bytes"));
+            }
+        }
+    });
+}

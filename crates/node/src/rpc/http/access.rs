@@ -39,6 +39,10 @@ impl Tokens {
         Self { policy, verified: Cache::new(VERIFIED_TOKENS_MAX) }
     }
 
+    pub fn is_own_origin(&self, origin: &str) -> bool {
+        self.policy.get().origins.contains(origin)
+    }
+
     /// The name that a request's work is charged to. Paying needs no token, so a request with a bad one
     /// is anonymous.
     pub fn source(&self, node: &Node, headers: &HeaderMap) -> Option<Source> {

@@ -35,25 +35,50 @@ impl ForwardingHeader {
     /// The header's elements, the last first.
     fn elements(self, headers: &HeaderMap) -> impl Iterator<Item = &[u8]> {
         let lines = headers.get_all(self.name()).into_iter().rev();
-        lines.flat_map(|line| line.as_bytes().rsplit(|&byte| byte == b','))
+        lines.flat_map(|line| parts_from_last(line.as_bytes(), b','))
     }
 
     /// The address in one of the header's elements, with its port if it has one.
     fn parse(self, element: &[u8]) -> Option<(IpAddr, Option<u16>)> {
-        let element = str::from_utf8(element).ok()?;
         let text = match self {
             Self::XForwardedFor => element,
             Self::Forwarded => {
-                let mut pairs = element.rsplit(';').filter_map(|pair| pair.split_once('='));
-                pairs.find(|(name, _)| name.trim().eq_ignore_ascii_case("for"))?.1
+                let mut values = parts_from_last(element, b';').filter_map(|pair| {
+                    let equals = pair.iter().position(|&byte| byte == b'=')?;
+                    pair[..equals]
+                        .trim_ascii()
+                        .eq_ignore_ascii_case(b"for")
+                        .then(|| &pair[equals + 1..])
+                });
+                // RFC 7239 allows one. Another is a client's, in a value that the proxy did not escape.
+                let (Some(value), None) = (values.next(), values.next()) else { return None };
+                value
             }
         };
-        let text = text.trim().trim_matches('"');
+        let text = str::from_utf8(text).ok()?.trim().trim_matches('"');
         match text.parse::<SocketAddr>() {
             Ok(address) => Some((address.ip(), Some(address.port()))),
             Err(_) => Some((text.trim_matches(['[', ']']).parse().ok()?, None)),
         }
     }
+}
+
+/// Splits at each `separator` outside quotes. It reads from the end, which a proxy wrote, so that a quote
+/// which a client left open cannot take that in.
+fn parts_from_last(text: &[u8], separator: u8) -> impl Iterator<Item = &[u8]> {
+    let mut unread = Some(text);
+    std::iter::from_fn(move || {
+        let (text, mut is_quoted) = (unread.take()?, false);
+        for (index, &byte) in text.iter().enumerate().rev() {
+            if byte == b'"' {
+                is_quoted = !is_quoted || text[..index].ends_with(b"\\");
+            } else if byte == separator && !is_quoted {
+                unread = Some(&text[..index]);
+                return Some(&text[index + 1..]);
+            }
+        }
+        Some(text)
+    })
 }
 
 impl Proxies {
@@ -131,6 +156,23 @@ mod tests {
             (Forwarded, vec![(standard, r#"for="[2001:db8::1]""#)], Some("[2001:db8::1]:7")),
             (Forwarded, vec![(standard, "for=6.6.6.6, for=_hidden")], None),
             (Forwarded, vec![(plain, "6.6.6.6")], None),
+            (
+                Forwarded,
+                vec![(standard, r#"for=1.1.1.1;host="x;for=6.6.6.6";proto=http"#)],
+                Some("1.1.1.1:7"),
+            ),
+            (Forwarded, vec![(standard, r#"for=1.1.1.1;host="x,for=6.6.6.6""#)], Some("1.1.1.1:7")),
+            (
+                Forwarded,
+                vec![(standard, r#"for=1.1.1.1;host="x\",for=6.6.6.6;y=\\""#)],
+                Some("1.1.1.1:7"),
+            ),
+            (
+                Forwarded,
+                vec![(standard, r#"for=6.6.6.6;x=", host="x";for=1.1.1.1"#)],
+                Some("1.1.1.1:7"),
+            ),
+            (Forwarded, vec![(standard, r#"for=1.1.1.1;host="x";for="6.6.6.6""#)], None),
         ] {
             let proxies = Proxies { addresses: vec![[10, 0, 0, 2].into()], header };
             let mut headers = HeaderMap::new();

@@ -186,7 +186,14 @@ fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
     (*request.method_mut(), *request.version_mut()) = (head.method, head.version);
     *request.extensions_mut() = head.extensions;
     let shown_transfer = HeaderName::from_static(SHOWN_TRANSFER_HEADER);
-    for name in [ACCEPT, AUTHORIZATION, CONTENT_TYPE, ORIGIN, shown_transfer] {
+    for name in [
+        ACCEPT,
+        AUTHORIZATION,
+        CONTENT_TYPE,
+        ORIGIN,
+        super::intermediaries::FETCH_SITE,
+        shown_transfer,
+    ] {
         if let Some(value) = head.headers.get(&name)
             && let Ok(value) = HeaderValue::from_bytes(value.as_bytes())
         {

@@ -57,7 +57,7 @@ impl Server {
 
     /// The endpoints, to which a caller may add layers before it serves them.
     pub fn router(&self) -> Router {
-        add_headers(super::router(self.api.clone()), &self.browser_origins)
+        add_headers(super::router(self.api.clone()), &self.browser_origins, self.api.tokens.clone())
     }
 
     /// The metrics and the whole status. It asks for no token, so keep its listener from strangers.

@@ -30,7 +30,9 @@ use super::{
     socket::Throttle,
 };
 use crate::{
-    limits::{JSON_BYTES_MAX, JSON_ROW_BYTES, PAYER_FAVOUR, RECEIVE_TIMEOUT},
+    limits::{
+        JSON_BYTES_MAX, JSON_ROW_BYTES, JSON_STRING_BYTES_MAX, PAYER_FAVOUR, RECEIVE_TIMEOUT,
+    },
     rpc::{
         Events, Gateway, Holder, Privacy, Rejection,
         quota::{Permit, Quota},
@@ -201,8 +203,28 @@ fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection>
     if is_binary {
         return decode(bytes).map_err(malformed);
     }
+    check_strings(bytes)?;
     let Submission { network, transfers } = serde_json::from_slice(bytes).map_err(malformed)?;
     Ok(stream::Submission { network, transfers: transfers.into_iter().map(Into::into).collect() })
+}
+
+/// The parser's errors quote a misplaced string whole and escaped, which takes 25 times its size.
+fn check_strings(json: &[u8]) -> Result<(), Rejection> {
+    let (mut bytes, mut opened_at) = (json.iter().enumerate(), None);
+    while let Some((index, byte)) = bytes.next() {
+        match (byte, opened_at) {
+            (b'"', None) => opened_at = Some(index),
+            (b'"', Some(_)) => opened_at = None,
+            (_, Some(start)) if index - start > JSON_STRING_BYTES_MAX => {
+                return Err(malformed(format!(
+                    "the string at byte {start} is longer than {JSON_STRING_BYTES_MAX} bytes"
+                )));
+            }
+            (b'\\', _) => _ = bytes.next(),
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 impl Reply {
