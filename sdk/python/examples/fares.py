@@ -74,6 +74,12 @@ HEAD_LINES = 100
 #: What a spreadsheet calls a row of sums, alone or beside the name of what it sums.
 TOTAL = re.compile(r"(.*\s)?((sub-?)?totals?|sum):?(\s.*)?", re.IGNORECASE)
 
+#: A word of a label, in any script. A tap's id seldom has one.
+WORD = re.compile(r"\b(?:[^\W\d_]{3,}|[^\W\x00-\x7f]+)\b")
+
+#: An amount with decimals or thousands, and perhaps its currency.
+WITH_COMMA = re.compile(r" *[0-9]+,([0-9]{1,2}|[0-9]{3}(\.[0-9]+)?) *([A-Z]{3}|[$€£¥])? *")
+
 #: How a spreadsheet shortens a long number. Without a point or a plus it may be hexadecimal.
 EXPONENT = re.compile(r"[0-9]+([.,][0-9]*e[+-]?|e\+)[0-9]+", re.IGNORECASE)
 
@@ -122,7 +128,24 @@ def parse(line: bytes, header: Header) -> tuple[str, int, int]:
         raise ValueError(f"`tap` is {tap!r}, with an unseen character that makes it another")
     if EXPONENT.fullmatch(tap.strip()) or tap.strip() in SHEET_ERRORS:
         raise ValueError(f"`tap` is {tap!r}, which a spreadsheet has changed. Keep it as text")
+    check_comma(line, cells, header)
     return tap, number("rider", rider, range(2**32)), number("amount", amount, range(1, 2**63))
+
+
+def check_comma(line: bytes, cells: list[str], header: Header) -> None:
+    """A row that leaves out an unread last column has room for the rest of an amount."""
+    place = header.columns.index("amount")
+    if header.separator != "," or header.columns[-1] in COLUMNS or not cells[-1].strip():
+        return
+    rider = header.columns.index("rider")
+    if rider > place and not cells[rider + 1].strip().isdigit():
+        return
+    start, whole = cells[place], ",".join(cells[place : place + 2])
+    if WITH_COMMA.fullmatch(whole) and whole.encode() in line:
+        raise ValueError(
+            f"`amount` may be {start} or {whole}. Write it in minor units, without separators."
+            f" If it is {start}, put quotes around it, or make `amount` the last column"
+        )
 
 
 def number(column: str, cell: str, allowed: range) -> int:
@@ -171,13 +194,76 @@ class Sums:
     riders: int = 0
     amounts: int = 0
 
-    def add(self, rider: int, amount: int) -> None:
-        self.count += 1
-        self.riders += rider
+    def add(self, rider: int | None, amount: int) -> None:
+        if rider is not None:
+            self.count += 1
+            self.riders += rider
         self.amounts += amount
 
     def are(self, rider: int, amount: int) -> bool:
-        return self.count > 1 and amount == self.amounts and rider in (self.riders, self.count)
+        return amount == self.amounts and rider in (self.riders, self.count)
+
+
+class Tally:
+    """The sums of all rows, and of those since the last subtotal."""
+
+    def __init__(self) -> None:
+        self.whole, self.group = Sums(), Sums()
+
+    def add(self, rider: int | None, amount: int) -> None:
+        self.whole.add(rider, amount)
+        self.group.add(rider, amount)
+
+
+class Totals:
+    """Tells rows of totals from fares, by each set of rows that a sheet may have added up."""
+
+    def __init__(self) -> None:
+        self.fares = Tally()
+        #: Without those that may have been a subtotal of one fare.
+        self.sure_fares = Tally()
+        #: With the rows that are not charged, such as a free ride.
+        self.rows = Tally()
+        self.last_tap = ""
+
+    def take(self, tap: str, rider: int, amount: int) -> bool:
+        """Whether it is a total. That of one fare reads as a fare, so only its label can tell."""
+        tallies = self.fares, self.sure_fares, self.rows
+        is_label = len(WORD.findall(tap)) > len(WORD.findall(self.last_tap))
+        known = [sums for tally in tallies for sums in (tally.whole, tally.group)]
+        if any(sums.are(rider, amount) and (sums.count > 1 or is_label) for sums in known):
+            for tally in tallies:
+                tally.group = Sums()
+            return True
+        if self.sure_fares.group.are(rider, amount):
+            self.sure_fares.group = Sums()
+        else:
+            self.sure_fares.add(rider, amount)
+        self.fares.add(rider, amount)
+        self.rows.add(rider, amount)
+        self.last_tap = tap
+        return False
+
+    def take_faulty(self, line: bytes, header: Header) -> None:
+        self.fares.group, self.sure_fares.group = Sums(), Sums()
+        cells: dict[str, str] = {}
+        with suppress(csv.Error):
+            row = next(csv.reader([line.decode(errors="replace")], delimiter=header.separator))
+            cells = dict(zip(header.columns, map(str.strip, row), strict=False))
+        rider = summand(cells["rider"]) if cells.get("rider") else None
+        amount, group = summand(cells.get("amount", "")), self.rows.group
+        if any(
+            amount == sums.amounts and rider in (None, sums.riders, sums.count)
+            for sums in (group, self.rows.whole)
+        ):
+            self.rows.group = Sums()
+        else:
+            self.rows.add(rider, amount)
+
+
+def summand(cell: str) -> int:
+    """What a spreadsheet adds for it."""
+    return int(cell) if re.fullmatch(r"-?[0-9]{1,30}", cell) else 0
 
 
 def respelt_taps(database: sqlite3.Connection) -> dict[tuple[str, int, int], str]:
@@ -207,8 +293,7 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
         yield f"{taps} {cause}: it must be {form}, and the columns {','.join(COLUMNS)}"
         return
     quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
-    # A group is the rows since the last that was no fare, and a subtotal may follow it.
-    whole, group, respelt = Sums(), Sums(), respelt_taps(database)
+    totals, respelt = Totals(), respelt_taps(database)
     with database:
         for index, line in enumerate(lines):
             if index == header.index or not line.strip(padding):
@@ -217,25 +302,23 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
                 if index in quoted:
                     raise ValueError("it may be part of a quoted field")
                 tap, rider, amount = parse(line, header)
-                if whole.are(rider, amount) or group.are(rider, amount):
-                    raise ValueError("it adds up the rows above it. If it is a fare, move it")
             except (ValueError, csv.Error) as error:
                 if index > header.index:
                     yield f"line {index + 1} is not charged: {error}"
-                group = Sums()
+                    totals.take_faulty(line, header)
                 continue
             if index < header.index:
                 yield f"line {index + 1} is not charged: it is above the header"
                 continue
-            whole.add(rider, amount)
-            group.add(rider, amount)
-            if stored := respelt.get((tap.strip(), rider, amount)):
+            if totals.take(tap, rider, amount):
+                fault = "it adds up the rows above it. If it is a fare, move it"
+            elif stored := respelt.get((tap.strip(), rider, amount)):
                 fault = f"it is tap {stored}, as a spreadsheet writes that. Keep `tap` as text"
             else:
                 fault = store(database, tap, rider, amount)
             if fault:
                 yield f"line {index + 1} is not charged: {fault}"
-    if not whole.count:
+    if not totals.fares.whole.count:
         print(f"{taps} has no taps", file=sys.stderr)
 
 

@@ -44,3 +44,41 @@ def test_a_tap_that_a_sheet_changed_is_not_another(tmp_path: Path, tap: str, sav
 def test_nor_is_one_with_an_unseen_character(tmp_path: Path, saved: str) -> None:
     fares, faults = stored(tmp_path, HEADER + f"a,20,250\n{saved},20,250\n".encode())
     assert fares == [("a", 20, 250)] and "unseen character" in faults
+
+
+@pytest.mark.parametrize("label", ["Monday Result", "Ergebnis", "2027-01-09 Итог", "小計"])
+@pytest.mark.parametrize("riders", [(1, 2, 3), (20, 43, 63)], ids=["counted", "summed"])
+def test_the_subtotal_of_one_fare_is_known_in_any_language(
+    tmp_path: Path, label: str, riders: tuple[int, ...]
+) -> None:
+    rows = f"t1,20,250\n{label},{riders[0]},250\nt2,21,250\nt3,22,400\n{label},{riders[1]},650\n"
+    fares, faults = stored(tmp_path, HEADER + f"{rows}All,{riders[2]},900\n".encode())
+    assert [tap for tap, *_ in fares] == ["t1", "t2", "t3"]
+    assert [fault.split()[1] for fault in faults.splitlines()] == ["3", "6", "7"]
+
+
+@pytest.mark.parametrize("taps", ["a,b,c", "tap-1,tap-2,tap-3", "gate 1,gate 2,gate 3"])
+def test_a_rider_may_pay_the_same_fare_again(tmp_path: Path, taps: str) -> None:
+    rows = "".join(f"{tap},20,250\n" for tap in taps.split(","))
+    fares, faults = stored(tmp_path, HEADER + rows.encode())
+    assert len(fares) == 3 and not faults
+
+
+@pytest.mark.parametrize("amount", ["250,5", "12,50", "1,250", "1,250.00", "12,50 €"])
+def test_the_rest_of_an_amount_is_not_taken_for_another_column(tmp_path: Path, amount: str) -> None:
+    rows = f'tap,rider,amount,route\na,20,{amount}\nb,21,"300",5\nc,22,400,N5\n'
+    fares, faults = stored(tmp_path, rows.encode())
+    assert fares == [("b", 21, 300), ("c", 22, 400)]
+    assert faults.startswith("line 2 is not charged: `amount` may be")
+
+
+@pytest.mark.parametrize(
+    ("faulty", "total"),
+    [("c,12,0", "46,750"), ("c,12,0", "4,750"), ("c,12,-50", "46,700"), ("c,,40", "3,790")],
+)
+def test_a_total_is_known_though_it_counts_a_row_that_is_not_charged(
+    tmp_path: Path, faulty: str, total: str
+) -> None:
+    rows = f"a,10,250\nb,11,250\n{faulty}\nd,13,250\nGesamt,{total}\n"
+    fares, faults = stored(tmp_path, HEADER + rows.encode())
+    assert [tap for tap, *_ in fares] == list("abd") and "line 6" in faults

@@ -28,6 +28,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be within so many bytes of the start.
 const HEAD_BYTES_MAX: u64 = 1 << 16;
 
+const KEY_DIGITS: usize = 64;
+
 pub struct Column {
     /// What the header may call it. Messages use the first.
     pub names: &'static [&'static str],
@@ -53,8 +55,8 @@ pub struct CsvFile<'a, const N: usize> {
 struct Header<const N: usize> {
     /// Of each column that is present.
     places: [Option<Place>; N],
-    /// Those of the cells up to the last that has one, [`simplified`].
-    names: Vec<String>,
+    /// How many cells there are up to the last that has a name.
+    named: usize,
     cells: usize,
     rows_above: usize,
 }
@@ -65,6 +67,7 @@ struct Place {
     index: usize,
     name: &'static str,
     content: Content,
+    is_required: bool,
 }
 
 /// What `read` makes of the file at `path`. Any error names the file.
@@ -112,7 +115,7 @@ impl<'a, const N: usize> CsvFile<'a, N> {
         mut take: impl FnMut([Cell<'_>; N], &mut dyn Iterator<Item = (usize, &[u8])>) -> Result<()>,
     ) -> Result<()> {
         let read = Vec::from_iter(self.header.places.into_iter().flatten());
-        let (mut shifts, mut has_rows) = (Shifts::new(&read, &self.header.names), false);
+        let (mut shifts, mut has_rows) = (Shifts::new(&read, self.header.named), false);
         while self.rows.advance()? {
             let mut take_row = || {
                 self.check_quotes()?;
@@ -126,7 +129,8 @@ impl<'a, const N: usize> CsvFile<'a, N> {
                 }
                 let is_read = |index| read.iter().any(|place| place.index == index);
                 let cells = self.rows.cells.iter().map(<[u8]>::trim_ascii).enumerate();
-                take(self.cells(), &mut cells.filter(|&(index, _)| !is_read(index)))
+                take(self.cells(), &mut cells.filter(|&(index, _)| !is_read(index)))?;
+                self.check_last_value()
             };
             take_row().with_context(|| format!("line {}", self.rows.line))?;
         }
@@ -172,7 +176,7 @@ impl<'a, const N: usize> CsvFile<'a, N> {
 
     /// A stray separator would cut a number short, and so would the end of a file that is not whole.
     fn check_shape(&self) -> Result<()> {
-        let (cells, named) = (&self.rows.cells, self.header.names.len());
+        let (cells, named) = (&self.rows.cells, self.header.named);
         // The rest of a number that was cut could pass for a column that is not read.
         let has_unread = self.header.places.iter().flatten().count() < named;
         let is_too_long = (has_unread && cells.len() > self.header.cells)
@@ -192,6 +196,27 @@ impl<'a, const N: usize> CsvFile<'a, N> {
             // After a space, quotes would be read as part of the value.
             let is_late = !bytes.starts_with(b"\"") && bytes.trim_ascii().starts_with(b"\"");
             ensure!(!is_late, "remove the space before the quote in `{column}`");
+        }
+        Ok(())
+    }
+
+    /// What is left of a number or an id that was cut is another. A key shows a cut by its length, and
+    /// the optional numbers of accounts by a gap.
+    fn check_last_value(&self) -> Result<()> {
+        let index = self.rows.cells.len() - 1;
+        let value = &self.rows.cells[index];
+        if self.rows.end() == End::File
+            && let Some(place) = self.header.places.iter().flatten().find(|it| it.index == index)
+            && place.is_required
+            && !(place.content == Content::NumberOrKey && value.trim_ascii().len() == KEY_DIGITS)
+            && !self.rows.has_in_quotes(value)
+        {
+            bail!(
+                "the file ends without a line break, so `{}` may have been cut short to {:?}. If it is \
+                 whole, add a line break",
+                place.name,
+                shown(value)
+            );
         }
         Ok(())
     }
@@ -236,11 +261,16 @@ impl<const N: usize> Header<N> {
     }
 
     fn of(record: &ByteRecord, rows_above: usize, columns: &[Column; N]) -> Result<Option<Self>> {
-        let mut names = Vec::from_iter(record.iter().map(simplified));
+        let names = Vec::from_iter(record.iter().map(simplified));
         let found = columns.each_ref().map(|column| {
             let named = |(index, cell): (usize, &String)| {
                 let name = column.names.iter().find(|name| simplified(name.as_bytes()) == *cell)?;
-                Some(Place { index, name, content: column.content })
+                Some(Place {
+                    index,
+                    name,
+                    content: column.content,
+                    is_required: column.is_required,
+                })
             };
             Vec::from_iter(names.iter().enumerate().filter_map(named))
         });
@@ -255,10 +285,9 @@ impl<const N: usize> Header<N> {
             }
         }
         let unnamed = record.iter().rev().take_while(|cell| is_blank(cell)).count();
-        names.truncate(record.len() - unnamed);
         Ok(Some(Self {
             places: found.map(|found| found.first().copied()),
-            names,
+            named: record.len() - unnamed,
             cells: record.len(),
             rows_above,
         }))

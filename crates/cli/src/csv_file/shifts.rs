@@ -7,48 +7,46 @@
 use anyhow::{Error, Result, anyhow, bail};
 
 use super::{
-    Content, Place,
+    Content, KEY_DIGITS, Place,
     cell::{is_blank, is_number, shown},
     rows::Rows,
 };
-
-/// Columns of these names are for words, so a number in one is no sign that it belongs there.
-const NAMES_OF_NOTES: [&str; 5] = ["note", "comment", "memo", "remark", "description"];
-
-const KEY_DIGITS: usize = 64;
 
 pub struct Shifts {
     money: Place,
     after_money: Vec<Place>,
     spare: usize,
-    is_for_notes: bool,
-    has_words: bool,
-    /// Whether a row fills the spare column, and has no two digits after its money.
-    has_own_values: bool,
     first_line_without: Option<u64>,
     first_line_with_number: Option<u64>,
     first_decimals: Option<Error>,
+    rows: u64,
+    /// Whether the spare column counts the rows so far from 0, and whether from 1.
+    counts_rows: [bool; 2],
 }
 
 impl Shifts {
     /// `None` if there is no spare column. A shift then makes a row too long or too short.
-    pub fn new(read: &[Place], names: &[String]) -> Option<Self> {
+    pub fn new(read: &[Place], named_columns: usize) -> Option<Self> {
         let money = *read.iter().find(|place| place.content == Content::Money)?;
         let spare = read.iter().map(|place| place.index).max()? + 1;
-        Some(Self {
+        (spare < named_columns).then(|| Self {
             money,
             after_money: read.iter().filter(|place| place.index > money.index).copied().collect(),
             spare,
-            is_for_notes: NAMES_OF_NOTES.contains(&names.get(spare)?.trim_end_matches('s')),
-            has_words: false,
-            has_own_values: false,
             first_line_without: None,
             first_line_with_number: None,
             first_decimals: None,
+            rows: 0,
+            counts_rows: [true; 2],
         })
     }
 
     pub fn check_row(&mut self, row: &Rows<impl std::io::Read>) -> Result<()> {
+        for (number, counts_rows) in (self.rows..).zip(&mut self.counts_rows) {
+            let is_next = |spare: &[u8]| spare.trim_ascii() == number.to_string().as_bytes();
+            *counts_rows = *counts_rows && row.cells.get(self.spare).is_some_and(is_next);
+        }
+        self.rows += 1;
         let Some(spare) = row.cells.get(self.spare) else {
             self.first_line_without.get_or_insert(row.line);
             return Ok(());
@@ -67,7 +65,6 @@ impl Shifts {
             content == Content::Text || (is_number(&row.cells[index]) && is_account)
         };
         if !is_number(start) || !self.after_money.iter().all(could_take_next) {
-            self.has_words = true;
             return Ok(());
         }
         // Not with another separator, nor with a quote or a space between them.
@@ -75,21 +72,18 @@ impl Shifts {
         if is_thousands(start, end) && are_joined() {
             return Err(self.doubt(start, end));
         }
-        let is_short = end.len() == 2 || (end.len() == 1 && self.is_for_notes);
-        let is_decimals = is_short && is_number(end) && are_joined();
-        if is_decimals && self.first_decimals.is_none() {
+        if self.first_decimals.is_none() && end.len() <= 2 && is_number(end) && are_joined() {
             let doubt = self.doubt(start, end);
             self.first_decimals = Some(doubt.context(format!("line {}", row.line)));
         }
-        self.has_words |= !is_number(end);
-        self.has_own_values |= !is_decimals;
         Ok(())
     }
 
-    /// What takes every row to judge. A column of zones or counts is not taken for decimals.
+    /// What takes every row to judge. A column that counts the rows is not taken for decimals.
     pub fn check_file(self) -> Result<()> {
+        let [from_zero, from_one] = self.counts_rows;
         if let Some(doubt) = self.first_decimals
-            && (self.is_for_notes || self.has_words || !self.has_own_values)
+            && !(from_zero || (from_one && self.rows > 1))
         {
             return Err(doubt);
         }
@@ -106,9 +100,10 @@ impl Shifts {
 
     fn doubt(&self, start: &[u8], end: &[u8]) -> Error {
         let (column, start, end) = (self.money.name, shown(start), shown(end));
+        let next = self.money.index + 2;
         anyhow!(
             "`{column}` may be {start} or {start},{end}. Write numbers in minor units, without \
-             separators. If {end} is the next column's, put quotes around {start}, or make \
+             separators. If {end} is in column {next}, put quotes around {start}, or make \
              `{column}` the last column"
         )
     }

@@ -30,14 +30,14 @@ fn a_file_reads_the_same_however_it_was_saved() {
         b"amount\tname\n 1 \t a\n20\tb\n",
         b"name|amount\na|1\nb|20\n",
         b"Fares, by name\n,\nMarch,\n\nname,amount\n\na,1\n,\nb,20\n , \n",
-        b"name,amount,zone\na,1,12\nb,20,1200\n",
+        b"name,amount,invoice\na,1,1199\nb,20,1200\n",
+        b"name,zone,amount\na,12,1\nb,3,20\n",
         b"name;amount;zone\na;1;100\nb;20;200\n",
         b"name,amount,note\ra,1,x\rb,20,y\n",
         b"note,name,amount,more\r\"x\ny\",a,1,z\rx,b,20,z",
         b"name,amount\r\r\na,1\r\r\nb,20\r\r\n",
-        b"name, \"amount\"\na,1\nb,20",
+        b"name, \"amount\"\na,1\nb,20\n",
         b"name,amount,zone\na,\"1\",100\nb,\"20\",20\n",
-        b"name,amount,zone\na,1,12\nb,20,3\n",
         b"name,amount,note\ra,1\rb,20\r",
         b"name,amount,,\na,1,,\nb,20\n",
         b"name,amount\na,1,\nb,20,\n",
@@ -66,6 +66,12 @@ fn what_could_be_misread_is_refused_with_its_cause_and_line() {
         (b"name,amount\na,1,000\n", "line 2: it has more values"),
         (b"name,amount,\na,1,000\n", "line 2: it has more values"),
         (b"name,amount,note\na,1,000,\n", "line 2: it has more values"),
+        (b"name,amount\na,1\nb,25", "line 3: the file ends without a line break, so `amount`"),
+        (b"amount;name\n1;a", "line 2: the file ends without a line break, so `name`"),
+        (b"name,amount,zone\na,250,5\n", "line 2: `amount` may be 250 or 250,5"),
+        (b"name,amount,zone\na,1,250\n", "line 2: `amount` may be 1 or 1,250"),
+        (b"name,amount,zone\na,1,12\nb,20,3\n", "line 2: `amount` may be 1 or 1,12"),
+        (b"name,amount,zone\na,1,12\nb,20,1200\n", "line 2: `amount` may be 1 or 1,12"),
         (b"name,amount,x\na,12,50\nb,3,75\n", "line 2: `amount` may be 12 or 12,50"),
         (b"name,amount,x\na,1,tea\nb,12,50\nc,1,2", "line 3: `amount` may be 12 or 12,50"),
         (b"name,amount,x\na,1,020.50\n", "line 2: `amount` may be 1 or 1,020.50"),
@@ -185,13 +191,8 @@ fn a_file_that_is_cut_or_mangled_gives_its_true_rows_or_is_refused() {
             }
         }
         sound_files_read += 1;
-        for (cut, rest) in (0..whole.len()).map(|length| whole.split_at(length)) {
-            let Ok(mut read) = payments(cut) else { continue };
-            // A cut in a last value without quotes leaves a sound file, which has another value.
-            let rest_of_line = rest.split(['\r', '\n']).next().unwrap();
-            if !rest_of_line.is_empty() && !rest_of_line.contains(['"', ',', ';', '\t', '|']) {
-                read.pop();
-            }
+        for cut in (0..whole.len()).map(|length| &whole[..length]) {
+            let Ok(read) = payments(cut) else { continue };
             assert!(sheet.payments.starts_with(&read), "seed {seed}: {cut:?} gave {read:?}");
         }
         for _ in 0..40 {

@@ -187,7 +187,7 @@ mod tests {
 
     /// The rows have the balances 10, 11 and so on, each with a key of its own.
     fn numbered(column: &str, numbers: &[&str]) -> Result<Accounts> {
-        let row = |(balance, number)| format!("{},{balance},{number}\n", key(balance));
+        let row = |(balance, number)| format!("{},\"{balance}\",{number}\n", key(balance));
         let rows = String::from_iter((10..).zip(numbers).map(row));
         Accounts::parse(format!("key,balance,{column}\n{rows}").as_bytes())
     }

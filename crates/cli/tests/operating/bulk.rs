@@ -39,8 +39,11 @@ async fn a_batch_pays_each_row_once_however_often_it_is_run() {
     exit_with(root, command, PARTIAL, "not every order was paid");
     write(&format!("dear,{now},3,2,{}\n", 2 * BALANCE));
     exit_with(root, &format!("{command} --timeout 2s"), UNKNOWN, "Run the same command again");
-    fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\nf0,{now},10,2,6"))
-        .unwrap();
+    fs::write(
+        root.join("orders.csv"),
+        format!("order,placed_at,from,to,amount\nf0,{now},10,2,6\n"),
+    )
+    .unwrap();
     exit_with(root, command, DUPLICATE, "other terms");
     let balances = succeed(root, &format!("balance --dir network 2 {ACCOUNTS}"));
     assert_eq!(balances[0]["balance"], (BALANCE + 1500).to_string());
