@@ -287,7 +287,7 @@ impl Reserve {
             reserved: profile.map_or(Amount::ZERO, Profile::held),
             holds: profile.map_or(0, |profile| profile.own_holds() as u32),
             is_frozen: profile.is_some_and(|profile| profile.is_frozen),
-            key: self.base.key_status(signatory, profile),
+            key: self.base.key_status(signatory, profile, self.rules.version),
         }
     }
 

@@ -38,7 +38,8 @@ impl Version {
     /// The root of the balances is salted, so clients of 0.1.0 can prove no balance.
     pub const SALTED: Self = Self(3);
 
-    /// The root of the keys is salted too, and a key that a controller sets has holds of its own.
+    /// The root of the keys is salted too. A key that a controller sets has holds of its own, and a first
+    /// key that is put back need not be named.
     pub const GUARDED_KEYS: Self = Self(4);
 
     /// The last that this program has. New networks begin with it.

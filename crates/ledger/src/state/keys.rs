@@ -8,7 +8,7 @@ use std::{ops::Deref, sync::Arc};
 use bytes::Bytes;
 use commonware_cryptography::Crc32;
 use tollway_protocol::{
-    AccountId, ChainSpec, Hash, PublicKey, Signatory, SignedTap, SignedTransfer,
+    AccountId, ChainSpec, Hash, PublicKey, Signatory, SignedTap, SignedTransfer, Version,
 };
 
 use super::{KEY_BYTES, LEAF_KEYS, State};
@@ -122,15 +122,31 @@ impl State {
         if !self.has(signatory.account) {
             return KeyStatus::Unknown;
         }
-        self.key_status(signatory, self.unconfirmed_profile(signatory.account).as_ref())
+        self.key_status(
+            signatory,
+            self.unconfirmed_profile(signatory.account).as_ref(),
+            Version::NEWEST,
+        )
     }
 
     #[inline]
-    pub(crate) fn key_status(&self, signatory: Signatory, profile: Option<&Profile>) -> KeyStatus {
+    pub(crate) fn key_status(
+        &self,
+        signatory: Signatory,
+        profile: Option<&Profile>,
+        version: Version,
+    ) -> KeyStatus {
         let Signatory { account, key } = signatory;
         let current = profile.and_then(|profile| profile.key.as_ref());
         let is_first = || key.is_none_or(|&key| self.unconfirmed_key(account) == Some(key));
-        if key == current || (current.is_none() && is_first()) {
+        let has_first = || match current {
+            None => true,
+            // Earlier versions do not notice that an account has been given its first key again.
+            Some(&current) => {
+                version >= Version::GUARDED_KEYS && self.unconfirmed_key(account) == Some(current)
+            }
+        };
+        if key == current || (has_first() && is_first()) {
             KeyStatus::Current
         } else if is_first() || key == profile.and_then(|profile| profile.previous_key.as_ref()) {
             KeyStatus::Replaced

@@ -198,3 +198,23 @@ fn from_version_4_a_key_that_the_controller_sets_has_holds_of_its_own() {
     chain.push(&[capture(1)]);
     assert_eq!(chain.tip().profile(CARD).unwrap().held(), Amount(239));
 }
+
+#[test]
+fn from_version_4_a_first_key_that_is_put_back_need_not_be_named() {
+    let mut chain = Chain::new(1, &[100; 4]);
+    let first = chain.tip().key(CARD).unwrap().unwrap();
+    let replace = |owner| [by(ISSUER, Action::ReplaceKey { account: CARD, owner }, 0)];
+    let both_refused = [0, 1].map(|index| (index, Code::WrongKey));
+    chain.push(&[by(CARD, Action::SetController { account: CARD, controller: ISSUER }, 0)]);
+    chain.push(&replace(key(1)));
+    // Executed directly, since admission takes this test's first keys for weak ones.
+    let restored = chain.tip().execute(&chain.rules, NOW, &refs(&replace(first))).unwrap();
+    chain.push(&[]);
+    *chain.states.last_mut().unwrap() = restored;
+    assert_eq!(chain.propose(&[pay(1, 2, 1), tap(1)]), both_refused);
+
+    chain.rules.version = Version::GUARDED_KEYS;
+    chain.push(&[pay(1, 2, 1), by(CARD, Payee::Account(GATE).with_key(first), 1), tap(1)]);
+    chain.push(&replace(key(2)));
+    assert_eq!(chain.propose(&[pay(1, 2, 1), tap(2)]), both_refused);
+}

@@ -130,11 +130,14 @@ impl Events {
     }
 
     /// For a submission of these transfers, before its first event is read.
-    pub(super) async fn make_private(&mut self, transfers: &[SignedTransfer]) {
-        self.privacy = Privacy::Private;
+    pub(super) async fn review_refusals(&mut self, privacy: Privacy, transfers: &[SignedTransfer]) {
+        self.privacy = privacy;
         if let Some(Event::Refused(refusals)) = self.ready.front_mut() {
             let Lookup { signers, rejections, .. } = &*self.lookup;
-            signers.withhold(refusals, transfers, rejections.hint_ms()).await;
+            signers.recognize_ordered(refusals, transfers);
+            if privacy == Privacy::Private {
+                signers.withhold(refusals, transfers, rejections.hint_ms()).await;
+            }
         }
     }
 

@@ -122,13 +122,16 @@ impl Lookup {
         privacy: Privacy,
     ) -> Result<(), Code> {
         let sender = sender_of(&signed.transfer);
-        let keys = self.signers.keys(|state| sender.account.0 >= state.accounts()).await?;
+        let keys = self
+            .signers
+            .keys(|state| sender.account.max(signed.transfer.signer()).0 >= state.accounts())
+            .await?;
         // The signature comes first, or a forgery would tell whose key it names.
         let is_signed = self.check_signatures(keys.state, &[(0, signed)]).await;
         if !is_signed.ok_or(Code::NotReady)?[0] {
             return Err(Code::BadSignature);
         }
-        let keys = self.signers.keys(|state| !state.is_present_key(sender)).await?;
+        let keys = self.signers.keys(|state| !have_present_keys(state, &[(0, signed)])).await?;
         match self.signers.so_far(&keys.state, &[signed.transfer], privacy).await[0] {
             Ok(standing) if !standing.speaks() && !keys.is_fresh => Err(Code::NotReady),
             Ok(standing) => require_speaker(standing).map(drop),
@@ -439,7 +442,9 @@ fn expiry_of((_, signed): &Asked) -> Timestamp {
 }
 
 fn have_present_keys(state: &State, rows: &[Asked]) -> bool {
-    rows.iter().all(|(_, signed)| state.is_present_key(sender_of(&signed.transfer)))
+    rows.iter().all(|(_, SignedTransfer { transfer, .. })| {
+        transfer.signer().0 < state.accounts() && state.is_present_key(sender_of(transfer))
+    })
 }
 
 fn require_speaker(standing: Standing) -> Verdict {

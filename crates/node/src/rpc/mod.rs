@@ -92,9 +92,7 @@ impl Gateway {
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
         let mut events = self.intake.submit(&holder.into(), self.privacy, &transfers, wait).await?;
-        if self.privacy == Privacy::Private {
-            events.make_private(&transfers).await;
-        }
+        events.review_refusals(self.privacy, &transfers).await;
         Ok(events)
     }
 

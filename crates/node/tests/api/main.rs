@@ -9,6 +9,7 @@ mod connections;
 #[path = "../../src/fuzz/edits.rs"]
 mod edits;
 mod fuzz;
+mod keys;
 mod long_json;
 #[cfg(target_os = "linux")]
 mod memory;

@@ -92,6 +92,7 @@ impl Deeds {
         let lacks_key = |account, named: Option<PublicKey>| {
             let is_current = match self.standing(account, base.height).key {
                 None => named.is_none_or(|named| is_first_key(account, named)),
+                Some(key) if named.is_none() => version.0 >= 4 && is_first_key(account, key),
                 replaced => named == replaced,
             };
             let mut recent = self.around(account, base.height).1.iter();

@@ -116,7 +116,8 @@ impl Signers {
     /// `None` if it takes the index to tell.
     fn by_state(&self, state: &State, transfer: &Transfer, privacy: Privacy) -> Option<Verdict> {
         let sender = sender_of(transfer);
-        if sender.account.0 >= state.accounts() {
+        // A decline has two signers, and nothing can check the signature of one that does not exist.
+        if sender.account.max(transfer.signer()).0 >= state.accounts() {
             return Some(Ok(Standing::Stranger));
         }
         if state.is_present_key(sender) {
@@ -144,6 +145,17 @@ impl Signers {
         Ok((first, profile.previous_key.unwrap_or(first)))
     }
 
+    /// Turns `wrong_key` into `duplicate` for bytes that may be ordered. The admission rule refuses a key that
+    /// the state has forgotten before it looks at the id. On a private gateway [`Self::withhold`] must follow.
+    pub fn recognize_ordered(&self, refusals: &mut [Refusal], transfers: &[SignedTransfer]) {
+        for refusal in refusals.iter_mut().filter(|refusal| refusal.code == Code::WrongKey) {
+            let Transfer { from, id, expires_at, .. } = transfers[refusal.row as usize].transfer;
+            if self.node.live_ids.find_expiring(from, id, expires_at).is_some() {
+                (refusal.code, refusal.retry_after_ms) = (Code::Duplicate, 0);
+            }
+        }
+    }
+
     /// Turns a private gateway's refusals into `wrong_key` where they would tell a replaced key what a
     /// later one did. The admission rule looks at ids and taps' counters before it looks at such a key.
     pub async fn withhold(
@@ -164,7 +176,7 @@ impl Signers {
         let (mut doubted, mut by_replaced) = (Vec::new(), Vec::new());
         for refusal in withheld {
             let transfer = transfers[refusal.row as usize].transfer;
-            if is_replaced(sender_of(&transfer)) {
+            if !state.is_present_key(sender_of(&transfer)) {
                 doubted.push(refusal);
                 by_replaced.push(transfer);
             } else if matches!(refusal.code, Code::TapUsed | Code::TapExpired | Code::TapTooEarly)
@@ -176,12 +188,14 @@ impl Signers {
         // Intake has shown the node to be fresh.
         let keys = Keys { state, is_fresh: true };
         let verdicts = self.judge(&keys, &by_replaced, Privacy::Private).await;
-        for (refusal, verdict) in doubted.into_iter().zip(verdicts) {
+        for ((refusal, verdict), transfer) in doubted.into_iter().zip(verdicts).zip(&by_replaced) {
             match verdict {
                 // These very bytes may be ordered.
                 Ok(standing) if standing.speaks() && refusal.code == Code::Duplicate => {}
-                Ok(_) => replace(refusal, Code::WrongKey),
-                Err(_) => replace(refusal, Code::NotReady),
+                Err(_) if keys.state.remembers_key(sender_of(transfer)) => {
+                    replace(refusal, Code::NotReady)
+                }
+                _ => replace(refusal, Code::WrongKey),
             }
         }
     }
