@@ -40,6 +40,7 @@ mod program;
 mod proxies;
 mod released;
 mod reloads;
+mod staying_up;
 mod surroundings;
 mod suspension;
 mod traffic;

@@ -163,3 +163,29 @@ async fn commands_work_through_slow_look_ups_and_name_those_that_fail_or_hang() 
         check(format!("export --out unknown {unknown}"), Some(not_found)),
     );
 }
+
+#[tokio::test]
+async fn each_validator_in_turn_hears_from_all_after_a_restart_with_no_look_ups() {
+    let (root, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (failing, mut network) =
+        (Resolver::new(elsewhere.path()), running_network(root.path(), "").await);
+    for node in 0..4 {
+        let dir = network.folder().node_path(node);
+        let sound = Config::read(&dir).unwrap();
+        network.kill(node);
+        configure(&network, node, |config| {
+            for peer in &mut config.validators {
+                peer.address = Address::new("unknown.test", peer.address.port()).unwrap();
+            }
+        });
+        failing.start(&mut network, node);
+        let hears_all = async || {
+            let status = network.probe(node).full_status().await;
+            status.is_ok_and(|it| it.voting && it.peers.iter().all(|peer| peer.silent_ms.is_some()))
+        };
+        network.until("its peers have called it", hears_all).await.unwrap();
+        network.kill(node);
+        sound.write(&dir).unwrap();
+        network.start(node).unwrap();
+    }
+}

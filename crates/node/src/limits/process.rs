@@ -11,7 +11,7 @@ use std::{
 /// Followers that one node serves.
 pub const FOLLOWERS_MAX: usize = 64;
 
-/// Followers and validators that can be added while a node runs.
+/// How many more peers than at its start a node can have at once.
 pub const PEERS_ADDED_MAX: usize = 128;
 
 /// How long a validator that has left stays a peer, so that it hears of that and can pass its shares on.
@@ -59,6 +59,12 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A connection is dead once no byte has arrived for this long, or a write has made no progress.
 pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
+
+/// A validator that has waited so long for another's call dials it instead, for [`DIAL_BACK_FOR`] in every
+/// [`DIAL_BACK_EVERY`]. It pauses since a node turns away a peer that it is dialing, however long that hangs.
+pub const DIAL_BACK_AFTER: Duration = Duration::from_secs(5);
+pub const DIAL_BACK_FOR: Duration = Duration::from_secs(3);
+pub const DIAL_BACK_EVERY: Duration = Duration::from_secs(15);
 
 /// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.
 pub const PEER_BAN: Duration = Duration::from_secs(5);

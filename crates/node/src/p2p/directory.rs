@@ -1,6 +1,9 @@
 //! Every node that this one may talk to.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+};
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::ed25519;
@@ -8,11 +11,14 @@ use parking_lot::RwLock;
 use tollway_core::{PeerId, Roster};
 use tollway_protocol::{ChainSpec, Epoch, PublicKey, Validator, Version};
 
-/// Nodes can be added while this one runs. Each keeps its [`PeerId`] until this one stops.
+/// Nodes can be added while this one runs. Each keeps its [`PeerId`] until it has been dropped, and
+/// another needs the place.
 #[derive(Clone)]
 pub struct Directory {
     listed: Arc<RwLock<Listed>>,
     capacity: usize,
+    /// These have the first places, and keep them.
+    genesis_validators: usize,
 }
 
 #[derive(Default)]
@@ -20,6 +26,8 @@ struct Listed {
     keys: Arc<[ed25519::PublicKey]>,
     peers: HashMap<ed25519::PublicKey, PeerId>,
     entries: Vec<Entry>,
+    /// The places that may be given away, those that have been unused for longest first.
+    vacant: VecDeque<PeerId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,7 +42,11 @@ impl Directory {
 
     /// The validators of genesis, and then the `others`. `None` if one of them is not a valid key.
     pub fn new(spec: &ChainSpec, others: &[PublicKey]) -> Option<Self> {
-        let directory = Self { listed: Arc::default(), capacity: usize::MAX };
+        let directory = Self {
+            listed: Arc::default(),
+            capacity: usize::MAX,
+            genesis_validators: spec.genesis().validators.len(),
+        };
         let first = spec.genesis().validators.iter().map(|validator| &validator.identity);
         first.chain(others).try_for_each(|identity| directory.add(identity).map(drop))?;
         Some(Self { capacity: directory.keys().len(), ..directory })
@@ -52,19 +64,39 @@ impl Directory {
     /// `None` if it is not a valid key, or is new and there is no room.
     pub fn add(&self, identity: &PublicKey) -> Option<PeerId> {
         let (key, mut listed) = (transport_key(identity)?, self.listed.write());
-        if !listed.peers.contains_key(&key) && listed.keys.len() < self.capacity {
-            let peer = PeerId(listed.keys.len() as u16);
-            listed.keys = listed.keys.iter().cloned().chain([key.clone()]).collect();
-            listed.peers.insert(key.clone(), peer);
-            listed.entries.push(Entry::default());
+        if let Some(&peer) = listed.peers.get(&key) {
+            listed.vacant.retain(|&vacant| vacant != peer);
+            listed.entries[peer.index()].is_dropped = false;
+            return Some(peer);
         }
-        listed.peers.get(&key).copied()
+        let mut keys = listed.keys.to_vec();
+        let peer = if keys.len() < self.capacity {
+            keys.push(key.clone());
+            listed.entries.push(Entry::default());
+            PeerId(keys.len() as u16 - 1)
+        } else {
+            let peer = listed.vacant.pop_front()?;
+            listed.peers.remove(&std::mem::replace(&mut keys[peer.index()], key.clone()));
+            listed.entries[peer.index()] = Entry::default();
+            peer
+        };
+        listed.keys = keys.into();
+        listed.peers.insert(key, peer);
+        Some(peer)
     }
 
     /// Leaves the rest out of [`Self::peers`].
-    pub fn keep_only(&self, kept: &[PeerId]) {
-        for (peer, entry) in (0..).map(PeerId).zip(&mut self.listed.write().entries) {
-            entry.is_dropped = !kept.contains(&peer);
+    pub fn keep_only(&self, kept: &[PublicKey]) {
+        let kept =
+            Vec::from_iter(kept.iter().filter_map(|identity| self.peer_with_identity(identity)));
+        let Listed { entries, vacant, .. } = &mut *self.listed.write();
+        for (peer, entry) in (0..).map(PeerId).zip(entries) {
+            if !entry.is_dropped && !kept.contains(&peer) {
+                entry.is_dropped = true;
+                if peer.index() >= self.genesis_validators {
+                    vacant.push_back(peer);
+                }
+            }
         }
     }
 

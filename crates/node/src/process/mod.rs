@@ -27,6 +27,7 @@ mod reloads;
 mod retention;
 pub mod secret_file;
 pub mod share_folder;
+mod silences;
 mod sockets;
 mod stopped_journal;
 mod transport;
@@ -261,12 +262,17 @@ fn load_tls(dir: &Path, files: &TlsFiles, reloads: &mut Reloads) -> Result<Watch
 /// execution, the budget would fall, and the backlog would never clear.
 fn clients_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
     let threads = threads.div_ceil(limits::CLIENT_CORES_ONE_IN).min(limits::SOCKET_THREADS_MAX);
-    tokio::runtime::Builder::new_multi_thread()
+    let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
+        .max_blocking_threads(limits::DISK_THREADS_MAX)
+        .thread_keep_alive(std::time::Duration::MAX)
         .thread_name("clients")
         .on_thread_start(crate::pools::giving_way(limits::BACKGROUND_NICENESS))
         .enable_all()
-        .build()
+        .build()?;
+    // Tokio panics if it can start no thread for a read of the disk, unless it has one already.
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 /// Adds statements to the API, if there is a folder to keep them in.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tollway_protocol::{Boundary, ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
 
-use super::{Address, Config};
+use super::{Address, Config, silences::Silences};
 use crate::{Setup, Watch, limits::LEAVER_KEPT};
 
 pub struct Listed {
@@ -19,6 +19,7 @@ pub struct PeerList {
     handover: Watch<Option<Finality>>,
     checkpoint: Vec<Boundary>,
     me: PublicKey,
+    silences: Silences,
     last: Option<Inputs>,
 }
 
@@ -30,13 +31,23 @@ struct Inputs {
     sitting: u64,
     /// The members of earlier committees are no longer peers.
     first_kept: u64,
+    /// Validators whose call is overdue.
+    dialed_back: Vec<PublicKey>,
 }
 
 impl PeerList {
-    pub fn new(config: Watch<Arc<Config>>, setup: &Setup) -> Self {
+    pub fn new(config: Watch<Arc<Config>>, setup: &Setup, silences: Silences) -> Self {
         let (spec, handover) = (setup.spec.clone(), setup.epochs.handover.clone());
         let checkpoint = setup.epochs.checkpoint.clone();
-        Self { config, spec, handover, checkpoint, me: setup.secret.identity.public(), last: None }
+        Self {
+            config,
+            spec,
+            handover,
+            checkpoint,
+            me: setup.secret.identity.public(),
+            silences,
+            last: None,
+        }
     }
 
     pub fn if_changed(&mut self, now: Timestamp) -> Option<Vec<Listed>> {
@@ -46,7 +57,10 @@ impl PeerList {
             Some(time) if now.since(time) < LEAVER_KEPT => sitting.committee().saturating_sub(1),
             _ => sitting.committee(),
         };
+        let callers =
+            sitting.validators().iter().map(|it| it.identity).filter(|it| dials(it, &self.me));
         let inputs = Inputs {
+            dialed_back: callers.filter(|&caller| self.silences.is_time_to_dial(caller)).collect(),
             config: self.config.get(),
             newest_epoch,
             sitting: sitting.committee(),
@@ -63,7 +77,11 @@ impl PeerList {
     /// Validators dial only validators. A follower dials every node whose address it has, since it cannot
     /// know whether another follower has its own. A validator goes on dialing those that sat before it joined:
     /// one that missed the handover takes it for a follower, and would never call.
-    fn list(&self, Inputs { config, first_kept, .. }: &Inputs, sitting: &Epoch) -> Vec<Listed> {
+    fn list(
+        &self,
+        Inputs { config, first_kept, dialed_back, .. }: &Inputs,
+        sitting: &Epoch,
+    ) -> Vec<Listed> {
         let Self { spec, me, .. } = self;
         let kept = spec.committees().filter(|epoch| epoch.committee() >= *first_kept);
         let validators =
@@ -85,7 +103,9 @@ impl PeerList {
                 let is_due = match sitting.index_of(me) {
                     Some(_) => {
                         validators.contains(&identity)
-                            && (dials(me, &identity) || sat_without_me(&identity))
+                            && (dials(me, &identity)
+                                || sat_without_me(&identity)
+                                || dialed_back.contains(&identity))
                     }
                     None => identity != *me,
                 };

@@ -29,6 +29,7 @@ use super::{
     Config,
     peer_list::{Listed, PeerList},
     refusals::{Refusals, Watched},
+    silences::Silences,
     sockets::Sockets,
 };
 use crate::{
@@ -57,7 +58,8 @@ pub fn connect(
     refusals: Refusals,
 ) -> Result<Link> {
     let (spec, identity) = (setup.spec.clone(), &setup.secret.identity);
-    let mut list = PeerList::new(config.clone(), setup);
+    let silences = Silences::new(host.clone());
+    let mut list = PeerList::new(config.clone(), setup, silences.clone());
     let first = list.if_changed(host.now()).expect("nothing has been listed before");
     let identities = Vec::from_iter(first.iter().map(|peer| peer.identity));
     let directory = Directory::new(&spec, &identities).context("a follower's key is invalid")?;
@@ -68,16 +70,15 @@ pub fn connect(
     let (mut transport, oracle) = lookup::Network::new(context, settings);
     let (mut tracker, listed, mut sets) = (oracle.clone(), directory.clone(), 0..);
     let mut track = move |peers: Vec<Listed>| {
-        let (mut dialed, mut awaited, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        listed.keep_only(&Vec::from_iter(peers.iter().map(|peer| peer.identity)));
+        let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
         for Listed { identity, address, is_dialed } in peers {
             let peer = listed.add(&identity)?;
             // The transport closes a connection whose address changes, so it has that whoever dials.
             let ingress = address.map_or(Ingress::Socket(NOWHERE), |address| address.0);
             let entry = (listed.key(peer)?, Address::Asymmetric { ingress, egress: NOWHERE });
             if is_dialed { &mut dialed } else { &mut awaited }.push(entry);
-            kept.push(peer);
         }
-        listed.keep_only(&kept);
         let [dialed, awaited] = [dialed, awaited].map(Map::from_iter_dedup);
         tracker.track(sets.next()?, AddressableTrackedPeers::new(dialed, awaited));
         Some(())
@@ -105,7 +106,7 @@ pub fn connect(
         .map(|inbox| limit_rate(host, inbox, directory.capacity(), link.outbox.clone()));
     host.spawn("drop_spares", spares.for_each(|_| ready(())));
     host.spawn("say_version", say_version(host.clone(), sender));
-    host.spawn("hear_versions", hear_versions(directory, versions));
+    host.spawn("hear_versions", hear_versions(directory, versions, silences));
     transport.start();
     Ok(link)
 }
@@ -118,8 +119,9 @@ async fn say_version(host: Host, mut sender: impl Sender<PublicKey = ed25519::Pu
 }
 
 /// A later release may say more after its version.
-async fn hear_versions(directory: Directory, mut inbox: Inbox) {
+async fn hear_versions(directory: Directory, mut inbox: Inbox, silences: Silences) {
     while let Some((peer, bytes)) = inbox.next().await {
+        silences.end(directory.identity_of(peer));
         if let Some(&version) = bytes.first_chunk() {
             directory.note_version(peer, Version(u16::from_le_bytes(version)));
         }
