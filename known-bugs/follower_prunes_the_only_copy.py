@@ -1,7 +1,7 @@
 """D2, D7: a follower never says `pruned`, and no setting loses a block.
 
-The validator is the rig's, which with a short `retention` deletes blocks by age and keeps no shares, as 0.1.0 did. So
-the follower has the only copy of a payment's block, and deletes it by its own `retention`. With `control` it has none.
+The validator is the rig's, which with a short `retention` deletes blocks by age and keeps no shares. The follower
+prunes a payment's block while the validator still claims it, and then nobody has it. With `control` it has no `retention`.
 """
 
 from harness import transfers
