@@ -9,6 +9,8 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import FrameType
+from typing import Any
 
 import pytest
 from conftest import PAUPER
@@ -108,3 +110,31 @@ async def test_closing_a_client_ends_its_calls_with_an_error() -> None:
         await asyncio.sleep(0)
     with pytest.raises(NodeError, match="closed"):
         await call
+
+
+@pytest.mark.anyio
+async def test_an_exception_at_any_step_of_a_delivery_hangs_no_call(folder: Folder) -> None:
+    steps_left = 0
+
+    def interrupt(frame: FrameType, event: str, _: object) -> Any:
+        """Raises as a signal's handler can, at a line of the package that no task runs."""
+        nonlocal steps_left
+        if frame.f_globals["__name__"] != "tollway._session" or asyncio.current_task():
+            return None
+        if event == "line":
+            steps_left -= 1
+            if steps_left == 0:
+                raise TimeoutError("the job's time is up")
+        return interrupt
+
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+    async with folder.client() as client:
+        for step in range(1, 40):
+            steps_left, tracer = step, sys.gettrace()
+            calls = [asyncio.create_task(client.latest_block()) for _ in range(8)]
+            sys.settrace(interrupt)
+            try:
+                _, hung = await asyncio.wait(calls, timeout=90)
+            finally:
+                sys.settrace(tracer)
+            assert steps_left == 0 and not hung, f"at step {step}"

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import os
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
@@ -25,6 +26,8 @@ class Session:
         self._native = checked(_native.Session, network, dumps(options))
         self._ids = itertools.count()
         self._calls: dict[int, tuple[asyncio.Future[Any], OnPart | None]] = {}
+        self._unparsed: list[str] = []
+        self._events: deque[tuple[int, str, Any]] = deque()
         self._loop.add_reader(self._native.fileno(), self._dispatch)
 
     def start(self, request: object, timeout: float, on_part: OnPart | None) -> asyncio.Future[Any]:
@@ -56,17 +59,40 @@ class Session:
             self._native.cancel(number)
 
     def _dispatch(self) -> None:
-        for number, kind, value in json.loads(self._native.take()):
-            future, on_part = self._calls.get(number, (None, None))
-            if future is None or future.done():
-                continue
-            if kind == "done":
-                del self._calls[number]
-                future.set_result(value)
-            elif kind == "failed":
-                future.set_exception(error_of(value))
-            elif on_part:
-                try:
-                    on_part(value)
-                except Exception as error:
-                    future.set_exception(error)
+        """A signal's handler can raise at any step, so each event is kept until it is delivered."""
+        try:
+            if not self._unparsed and not self._events:
+                # Unlike `append(take())`, this runs no handler between taking and keeping.
+                self._unparsed.extend(map(_native.Session.take, [self._native]))
+            if self._unparsed:
+                self._events = deque(json.loads(self._unparsed[0]))
+                self._unparsed.clear()
+            while self._events:
+                self._deliver_first()
+        except BaseException:
+            if self._unparsed or self._events:
+                self._loop.call_soon(self._dispatch)
+            raise
+
+    def _deliver_first(self) -> None:
+        number, kind, value = self._events[0]
+        future, on_part = self._calls.get(number, (None, None))
+        if future is None or future.done():
+            pass
+        elif kind == "done":
+            future.set_result(value)
+            del self._calls[number]
+        elif kind == "failed":
+            future.set_exception(error_of(value))
+        elif on_part:
+            # A part must not be heard twice, so an exception here ends its call.
+            try:
+                self._events.popleft()
+                on_part(value)
+            except Exception as error:
+                future.set_exception(error)
+            except BaseException:
+                future.set_exception(NodeError("the call was interrupted before it had ended"))
+                raise
+            return
+        self._events.popleft()
