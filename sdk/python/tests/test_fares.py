@@ -116,6 +116,13 @@ async def test_a_signed_transfer_is_cancelled_by_its_sender_or_its_payee(folder:
     assert [outcome.holder for outcome in outcomes if isinstance(outcome, Duplicate)] == cancels
 
 
+def test_a_reader_refuses_a_tap_that_names_another_key_than_its_signers(folder: Folder) -> None:
+    key, other = map(folder.test_key, (5, 6))
+    for named in key, other:
+        tap = Tap(5, 2, 15, counter=1, valid_until=ago(-60), key=named.public)
+        assert tap.sign(folder.spec, key).is_signed_by(folder.spec, key.public) == (named is key)
+
+
 def test_a_kind_is_a_name_and_not_a_number() -> None:
     assert with_reference(Terms.of("pay", to=1), b"") == 1
     with pytest.raises(ValueError):

@@ -64,12 +64,17 @@ impl SignedTap {
             .with_reference(reference)
     }
 
-    /// Whether each tap is signed by the key beside it. A reader can ask this with no network.
+    /// Whether each tap is signed by the key beside it, and names no other. A reader can ask this with no network.
     pub fn are_signed_by(
         spec: &ChainSpec,
         claims: impl IntoIterator<Item = (Self, PublicKey)>,
     ) -> bool {
-        let claim = |(signed, key): (Self, _)| (key, encode(&signed.tap), signed.signature);
-        Verifier::fastest().verify_all(&spec.namespace(PURPOSE), claims.into_iter().map(claim))
+        let mut names_another = false;
+        let claim = |(signed, key): (Self, _)| {
+            names_another |= signed.tap.key.is_some_and(|named| named != key);
+            (key, encode(&signed.tap), signed.signature)
+        };
+        let claims = claims.into_iter().map(claim);
+        Verifier::fastest().verify_all(&spec.namespace(PURPOSE), claims) && !names_another
     }
 }
