@@ -67,6 +67,11 @@ impl Order {
         Self { to: self.to.with_key(key), ..self }
     }
 
+    /// Another order, with the same time and terms.
+    pub fn with_id(&self, order_id: &str) -> Result<Self, OrderError> {
+        Self::new(order_id, self.placed_at, self.from, self.to, self.amount)
+    }
+
     /// The id of every attempt, and so of the payment in the ledger.
     pub fn transfer_id(&self) -> TransferId {
         self.transfer_id

@@ -90,6 +90,7 @@ pub async fn pay(
 ) -> Result<()> {
     let client = connection.client()?;
     let (names, orders) = csv_file::read(file, |file| read(file))?;
+    super::respelt::guard(&connection.trust, client.spec(), &names, &orders)?;
     let keys = keys(&orders, key, connection, client.spec())?;
     let mut named = HashMap::new();
     if key.is_some() {

@@ -1,13 +1,14 @@
-//! Whether a freeze, or another change in who controls an account, is still in force.
+//! Whether a hold, a freeze, or another change in who controls an account, is still in force.
 //!
 //! A payment that was made stays made. These can be undone, so an old certificate says nothing of today.
 
 use std::time::Duration;
 
+use anyhow::{Result, bail};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tollway_client::{Client, Error, Node, Signer};
+use tollway_client::{Client, Node, Signer};
 use tollway_protocol::{
-    Action, Code, SecretKey, Transfer,
+    Action, Code, Position, SecretKey, Timestamp, Transfer,
     api::{Account, AccountQuery},
 };
 
@@ -17,16 +18,21 @@ const READ_TIME: Duration = Duration::from_secs(5);
 /// Whether the ordered `transfer` may have to be made again. `key` signed it.
 ///
 /// It takes f + 1 nodes, at a fresh block, to say no: to repeat a freeze costs a fee, and to skip one
-/// costs the account. All the listed nodes will do for an account's own change, which it cannot repeat.
+/// costs the account. All the listed nodes will do for an account's own change, which it cannot repeat,
+/// and for a hold, which would lock more money. Too few answers about those are an error.
 pub async fn may_be_undone(
     client: &Client,
-    transfer: &Transfer,
+    (transfer, position): (&Transfer, Position),
     key: SecretKey,
     timeout: Duration,
-) -> Result<bool, Error> {
+) -> Result<bool> {
     let Some(action) = transfer.action() else { return Ok(false) };
-    let Some(account) = action.controlled() else { return Ok(false) };
-    let min_height = Some(client.latest_block(timeout).await?.height);
+    let is_hold = matches!(action, Action::Hold { .. });
+    let account = if is_hold { Some(transfer.from) } else { action.controlled() };
+    let Some(account) = account else { return Ok(false) };
+    let latest = client.latest_block(timeout).await?;
+    let min_height = Some(latest.height.max(position.height));
+    let is_in_force = |found| is_in_force((action, position), found, latest.time);
     let is_own = account == transfer.from;
     let mut needed = client.spec().faults() + 1;
     let mut reader = client.clone();
@@ -38,29 +44,43 @@ pub async fn may_be_undone(
     if matches!(action, Action::SetController { .. }) {
         let denies = async |node: &Node| {
             let found = node.account(account, AccountQuery { min_height, proof: false }).await;
-            found.is_ok_and(|found| !is_in_force(action, found))
+            found.is_ok_and(|found| !is_in_force(found))
         };
         let is_denied = FuturesUnordered::from_iter(reader.nodes().iter().map(denies)).any(ready);
         return Ok(tokio::time::timeout(READ_TIME, is_denied).await == Ok(true));
     }
     let confirms = async |node: &Node| {
         match node.account(account, AccountQuery { min_height, proof: false }).await {
-            Ok(found) => is_in_force(action, found),
+            Ok(found) => Some(is_in_force(found)),
             // A private node shows nothing to a key that has been replaced.
-            Err(error) => {
-                let replaces_own_key = is_own && matches!(action, Action::ReplaceKey { .. });
-                replaces_own_key && error.code() == Some(Code::Forbidden)
+            Err(error) if is_own && !is_hold && error.code() == Some(Code::Forbidden) => {
+                Some(matches!(action, Action::ReplaceKey { .. }))
             }
+            Err(_) => None,
         }
     };
     let answers = FuturesUnordered::from_iter(reader.nodes().iter().map(confirms));
-    let confirmed = answers.filter(|&confirms| ready(confirms)).take(needed).count();
-    Ok(tokio::time::timeout(READ_TIME, confirmed).await != Ok(needed))
+    let mut answers =
+        std::pin::pin!(answers.filter_map(ready).take_until(tokio::time::sleep(READ_TIME)));
+    let (mut confirmed, mut denied) = (0, 0);
+    while confirmed < needed
+        && let Some(confirms) = answers.next().await
+    {
+        if confirms { confirmed += 1 } else { denied += 1 }
+    }
+    let denials_needed = if is_hold { needed } else { 1 };
+    if is_own && confirmed < needed && denied < denials_needed {
+        bail!("too few nodes showed account {account}");
+    }
+    Ok(confirmed < needed)
 }
 
-fn is_in_force(action: &Action, account: Account) -> bool {
+fn is_in_force((action, position): (&Action, Position), account: Account, now: Timestamp) -> bool {
     let profile = account.profile.unwrap_or_default();
     match *action {
+        Action::Hold { .. } => {
+            profile.holds.iter().any(|held| held.hold.position == position && held.until > now)
+        }
         Action::Freeze { .. } => profile.frozen,
         Action::Unfreeze { .. } => !profile.frozen,
         Action::ReplaceKey { owner, .. } => account.key == owner && !profile.frozen,

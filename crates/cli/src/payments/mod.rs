@@ -10,7 +10,9 @@ pub mod look;
 mod order;
 pub mod pay;
 pub mod record;
+mod respelt;
 mod signing;
+mod state_folders;
 mod tap;
 mod unfinished;
 

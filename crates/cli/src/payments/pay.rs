@@ -298,7 +298,8 @@ async fn why_sign_anew(
             let transfer = SignedTransfer::from(paid.transfer).transfer;
             let (key, timeout) = (options.secret_key(client.spec())?, *options.connection.timeout);
             let done = format!("That was done in block {}", paid.position.height);
-            let may_be_undone = control::may_be_undone(client, &transfer, key, timeout).await;
+            let may_be_undone =
+                control::may_be_undone(client, (&transfer, paid.position), key, timeout).await;
             let may_be_undone = may_be_undone
                 .context("it was done, and may have been undone since. Run the same command again")
                 .context(Exit::Unknown)?;

@@ -105,3 +105,26 @@ async fn reads_in_bulk_agree_with_reads_of_one() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let (now, command) =
+        (Timestamp::from(SystemTime::now()), "pay --dir network --batch orders.csv");
+    let write = |ids: &[&str]| {
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},{now},1,2,5\n")));
+        fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
+            .unwrap();
+    };
+    write(&["000123", "2027010906450017", "1.50", "12e3", "007", "7"]);
+    for _ in 0..2 {
+        assert_eq!(succeed(root, command)["counts"], json!({ "paid": 6 }));
+    }
+    for changed in ["123", "2027010906450010", "2027010906450020", "1.5", "12000"] {
+        write(&["124", changed]);
+        fail(root, command, &format!("row 2 of the orders: `order` is {changed:?}"));
+    }
+    write(&["124", "2027010906450018"]);
+    assert_eq!(succeed(root, command)["counts"], json!({ "paid": 2 }));
+}

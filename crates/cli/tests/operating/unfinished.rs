@@ -126,3 +126,34 @@ async fn an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes() 
         assert_eq!(pay(home, network.folder().api(0)), (0, is_resumed), "{home}");
     }
 }
+
+#[tokio::test]
+async fn a_hold_is_made_again_only_if_it_has_ended() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let hold = "hold --from 5 --to 2 --amount 900 --for 1h";
+    leave_ordered(root, hold);
+    assert_eq!(run(root, hold)["resumed"], true);
+
+    leave_ordered(root, hold);
+    let first = run(root, "verify copy.json")["position"].take();
+    let name = format!("5-2-{}-{}", first["height"], first["index"]);
+    let captured = run(root, &format!("capture --hold {name} --amount 250"));
+    for node in 0..4 {
+        let (height, api) = (&captured["position"]["height"], network.folder().api(node));
+        run(root, &format!("balance 5 --min-height {height} --node {api}"));
+    }
+    let next = run(root, hold);
+    assert!(next["resumed"].is_null() && next["position"] != first, "{next}");
+}
+
+#[tokio::test]
+async fn an_own_change_stays_unfinished_while_too_few_nodes_show_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let change = format!("replace-key --account 5 --owner {}", SecretKey::generate().public());
+    leave_ordered(root, &change);
+    let nodes = format!("--node {} --node http://127.0.0.1:1", network.folder().api(0));
+    exit_with(root, &format!("{change} --dir network {nodes}"), UNKNOWN, "it was done");
+    assert_eq!(run(root, &change)["resumed"], true);
+}
