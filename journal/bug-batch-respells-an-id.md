@@ -8,6 +8,6 @@ Found by the independent tests of the clients and of the operator's tools. It br
 
 **Fix.** `Cell::id` refuses an id with space around it, in the form of an exponent, or that is an error such as `#REF!`. Keeping the spaces instead would have paid an earlier batch again. `fares.py` refuses the last two as well. It has a database, so it also refuses a stored tap that has lost its leading zeros or its digits after the 15th, if the rider and the amount are the same.
 
-**Cost.** A batch with a space after each comma is refused, unless `order` is its first column. A batch saves nothing, so to it `123` is a new order, even if `000123` was paid. That takes a rerun within the order's life, by default 10 minutes.
+**Cost.** A batch with a space after each comma is refused, unless `order` is its first column. An id that has lost its zeros [needed more](bug-batch-id-loses-its-zeros.md).
 
 **Tests.** `an_id_is_taken_as_written_or_refused` and `test_a_tap_that_a_sheet_changed_is_not_another`.

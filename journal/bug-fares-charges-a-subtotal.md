@@ -8,6 +8,6 @@ Found by the independent test of suspected bugs. It broke C25.
 
 **Fix.** The word counts anywhere in the label. A row is also held back if it sums the rows since the last that was no fare, which needs no label.
 
-**Cost.** A tap with the separate word "total" or "sum" in it is reported and not charged. A subtotal of a single fare, labelled in another language, still passes for a fare, and so does the next.
+**Cost.** A tap with the separate word "total" or "sum" in it is reported and not charged. A subtotal of a single fare, labelled in another language, [needed another rule](bug-fares-charges-more-totals.md).
 
 **Tests.** `test_no_subtotal_is_a_fare` and `test_nor_is_the_subtotal_of_one_fare`.

@@ -1,0 +1,13 @@
+# An order was paid again once its id had lost its zeros
+
+Found by an independent test of the commands. It broke C9, C10 and O12.
+
+**How it showed.** A batch paid `000123`. Saved by a spreadsheet and run again, it paid `123`.
+
+**Cause.** Both are sound ids, and a batch saved nothing by which to connect them.
+
+**Fix.** Before it pays, a batch notes what a spreadsheet would make of each id that reads as a number. A later batch with that spelling, time and terms is refused. No id is hashed differently. Refusing all ids with leading zeros would have made their users rename orders, and looking up every spelling would take some 15 look-ups for each numbered order.
+
+**Cost.** Such a batch needs a folder that it can write, and its note stays until it is removed. A machine without the note still takes `123` for a new order, as does a batch after `pay --order 000123`.
+
+**Tests.** `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`.
