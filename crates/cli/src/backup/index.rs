@@ -10,6 +10,8 @@ use tollway_protocol::{Hash, PublicKey};
 
 /// Format 1 lacks `writes` and `contents`.
 const FORMAT: u32 = 2;
+/// An index begins with this, and the hash of all that follows that. Earlier programs wrote none.
+const CHECKSUM_KEY: &[u8] = br#"{"checksum":""#;
 pub const PART_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -21,6 +23,9 @@ pub struct Index {
     #[serde(default)]
     writes: u64,
     pub sections: BTreeMap<Section, BTreeMap<String, Saved>>,
+    /// It is used even so, since each file can be checked by itself, and it may be the only backup.
+    #[serde(skip)]
+    pub fails_checksum: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,7 +46,14 @@ pub struct Part {
 
 impl Index {
     pub fn empty(network: Hash, node: PublicKey) -> Self {
-        Self { format: FORMAT, network, node, writes: 0, sections: BTreeMap::new() }
+        Self {
+            format: FORMAT,
+            network,
+            node,
+            writes: 0,
+            sections: BTreeMap::new(),
+            fails_checksum: false,
+        }
     }
 
     pub fn parse(bytes: &[u8], network: Hash) -> Result<Self> {
@@ -55,7 +67,15 @@ impl Index {
             (1..=FORMAT).contains(&format),
             "the backup is in format {format}, and this program reads 1 to {FORMAT}"
         );
-        let index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
+        let mut index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
+        let summed = bytes.strip_prefix(CHECKSUM_KEY).filter(|_| format > 1);
+        if let Some((sum, rest)) = summed.and_then(|it| it.split_at_checked(2 * size_of::<Hash>()))
+            && sum != checksum(rest)
+        {
+            index.fails_checksum = true;
+            let files = index.sections.values_mut().flat_map(|files| files.values_mut());
+            files.for_each(|file| file.contents = None);
+        }
         ensure!(index.network == network, "that is a backup of another network, {}", index.network);
         let is_well_formed = |(_, name, file): (_, &str, &Saved)| {
             Path::new(name).file_name() == Some(name.as_ref())
@@ -77,7 +97,8 @@ impl Index {
     /// The bytes to write in place of those that it was read from.
     pub fn next_version(&mut self) -> Result<Bytes> {
         (self.format, self.writes) = (FORMAT, self.writes.wrapping_add(1));
-        Ok(serde_json::to_vec(self)?.into())
+        let rest = [b"\",", &serde_json::to_vec(self)?[1..]].concat();
+        Ok([CHECKSUM_KEY, &checksum(&rest), &rest].concat().into())
     }
 
     pub fn files(&self) -> impl Iterator<Item = (Section, &str, &Saved)> {
@@ -93,6 +114,10 @@ impl Index {
     pub fn section(&mut self, section: Section) -> &mut BTreeMap<String, Saved> {
         self.sections.entry(section).or_default()
     }
+}
+
+fn checksum(bytes: &[u8]) -> Vec<u8> {
+    Hash::of(&[bytes]).to_string().into_bytes()
 }
 
 impl Saved {

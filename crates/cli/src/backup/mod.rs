@@ -12,7 +12,7 @@ mod save;
 mod store;
 mod versions;
 
-use std::{fs::File, path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -22,7 +22,7 @@ use tokio::{
 };
 use tollway_node::process::{
     Config,
-    backup::{Examiner, NodeFiles},
+    backup::{Examiner, Inventory, Loss, NodeFiles, Release},
 };
 use tollway_protocol::PublicKey;
 
@@ -82,6 +82,16 @@ impl Node {
             memory: Semaphore::new(MEBIBYTES_AT_ONCE as usize),
             _lock: lock,
         })
+    }
+
+    /// For a section in which the node has these files.
+    fn release<'a>(&'a self, present: &'a BTreeSet<String>) -> Release<'a> {
+        let retention = self.config.history.retention.period();
+        Release { spec: &self.examiner.spec, node: self.identity, retention, present }
+    }
+
+    fn loss_in(&self, backup: &Inventory) -> Option<Loss> {
+        backup.loss(&self.release(&BTreeSet::new()), self.config.history.first_height)
     }
 
     /// Waits for room to hold a file of this length. A longer one than all the room is held alone.

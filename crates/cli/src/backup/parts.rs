@@ -9,11 +9,11 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tollway_node::process::backup::HeaderFile;
+use tollway_node::process::backup::{HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{
-    index::{PART_BYTES, Part, Saved},
+    index::{Index, PART_BYTES, Part, Saved},
     store::Store,
 };
 use crate::output::note;
@@ -32,6 +32,14 @@ pub async fn fetch(store: &Store, saved: &Saved) -> Result<Fetched> {
         bytes.extend_from_slice(&found.unwrap_or_else(|| zeros(part)));
     }
     Ok(Fetched { bytes: bytes.into(), is_whole })
+}
+
+pub async fn fetch_epochs(store: &Store, index: &Index) -> Result<Vec<Bytes>> {
+    let mut files = Vec::new();
+    for (_, _, saved) in index.files().filter(|(section, ..)| *section == Section::Epochs) {
+        files.push(fetch(store, saved).await?.bytes);
+    }
+    Ok(files)
 }
 
 /// Fails only if the whole store is out of reach, so that one bad part costs no other.

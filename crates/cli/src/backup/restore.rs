@@ -8,17 +8,22 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tollway_node::process::{
-    backup::{HeaderFile, Merger, OwnFile, Section, ShareListing, TwoChains},
+    backup::{
+        Contents, Entry, HeaderFile, Inventory, Merger, OwnFile, Section, ShareListing, TwoChains,
+    },
     durable::{self, NewFile, Readers},
 };
 
 use super::{
     FILES_AT_ONCE, Node, Options,
     index::{Index, Saved},
-    parts::{Fetched, SavedHeaders, fetch},
+    parts::{Fetched, SavedHeaders, fetch, fetch_epochs},
     store::Store,
 };
 use crate::output::{note, progress};
+
+/// A file of blocks that is no longer than this may have been copied before its first record was whole.
+const TORN_BYTES_MAX: u64 = 8192;
 
 #[derive(Serialize)]
 pub struct Restored {
@@ -71,6 +76,17 @@ pub async fn restore(options: Options) -> Result<Restored> {
     );
     let run = Run { shares: Arc::new(node.files.share_listing()?), node, store };
     let Node { files, examiner, identity, .. } = &run.node;
+    examiner.learn_epochs(files, fetch_epochs(&run.store, &index).await?)?;
+    let entries = index.files().map(|(_, name, file)| Entry {
+        name,
+        contents: file.contents.as_ref(),
+        is_whole: true,
+    });
+    if let Some(loss) = run.node.loss_in(&Inventory::of(entries)) {
+        note(format_args!(
+            "warning: the node that was backed up was not whole, so this one needs its peers: {loss}"
+        ));
+    }
     let own_headers = files.headers(examiner)?;
     let saved_headers = index.section(Section::Headers).remove(HeaderFile::NAME);
     let mut header_bytes_max = u64::MAX;
@@ -140,6 +156,10 @@ pub async fn restore(options: Options) -> Result<Restored> {
             foreign.len()
         );
     }
+    ensure!(
+        !index.fails_checksum,
+        "the backup's index is damaged, so files may be missing. They are left to the node's peers. {result}"
+    );
     Ok(result)
 }
 
@@ -207,6 +227,7 @@ impl Run {
             Some(bytes) => Fetched { bytes, is_whole: true },
             None => fetch(store, saved).await?,
         };
+        let is_of_records = node.examiner.is_of_records(section, name);
         let name = name.to_owned();
         let check = node.check(move |examiner| {
             // A share never takes another file's name.
@@ -221,12 +242,23 @@ impl Run {
                 let mended = examiner.mend(section, &name, &own.bytes, &bytes);
                 mended.ok_or(Outcome { is_whole, ..NEEDLESS })?
             };
+            let gain = examiner.corrected(section, &name, gain);
             Ok((examiner.examine(section, &name, &gain), gain))
         });
         let (contents, gain) = match check.await? {
             Ok(found) => found,
             Err(outcome) => return Ok(outcome),
         };
+        // A file's name is part of its check, and may be what is damaged.
+        let was_sound = match &saved.contents {
+            Some(earlier) => *earlier != Contents::Unsound,
+            None => is_of_records && saved.bytes > TORN_BYTES_MAX,
+        };
+        let is_unsound = contents == Contents::Unsound;
+        let is_whole = is_whole && !(is_unsound && was_sound);
+        if is_unsound && is_of_records {
+            return Ok(Outcome { is_whole, ..NEEDLESS });
+        }
         for headers in headers {
             if headers.rules_out(&contents)? {
                 return Ok(Outcome { is_foreign: true, ..NEEDLESS });

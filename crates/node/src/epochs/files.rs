@@ -23,7 +23,7 @@ pub const PARTITION: &str = "epochs";
 const ASIDE_PARTITION: &str = "epochs-set-aside";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Name {
+pub(crate) enum Name {
     Change(Hash),
     Boundary(Hash),
     Handover(Height),

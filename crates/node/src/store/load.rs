@@ -137,7 +137,7 @@ impl Log {
     /// A node never changes chains, so they can differ only where one file's blocks meet another's.
     pub(super) async fn check_one_chain(&self, leftovers: &Leftovers) -> Result<(), OpenError> {
         for seam in &leftovers.seams {
-            let child = self.read_commit(seam.child).await;
+            let child = self.read_commit(seam.height.next(), seam.child).await;
             if child.is_some_and(|child| child.header.parent != seam.block) {
                 let [lower, upper] = seam.segments.map(|name| self.files.path(name));
                 return Err(OpenError::TwoChains { lower, upper, height: seam.height });
@@ -192,13 +192,13 @@ impl Log {
         }
         self.state.lock().rereading.clear();
         for (height, committed) in commits {
-            match self.read_commit(committed).await {
+            match self.read_commit(height, committed).await {
                 Some(_) => self.state.lock().index.regain_commit(height),
                 None => self.host.sleep(STORE_REREAD_REST).await,
             }
         }
         for (hash, stored) in blocks {
-            match self.read_block(hash, stored.contents).await {
+            match self.read_block(hash, stored).await {
                 Some(_) => self.state.lock().index.regain_block(hash),
                 None => self.host.sleep(STORE_REREAD_REST).await,
             }

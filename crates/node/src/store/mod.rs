@@ -17,7 +17,7 @@
 
 mod catalogues;
 mod damage;
-mod edit;
+pub(crate) mod edit;
 mod files;
 mod find;
 mod fingerprints;
@@ -28,7 +28,7 @@ pub(crate) mod name;
 pub(crate) mod open;
 mod read;
 pub(crate) mod record;
-mod segment;
+pub(crate) mod segment;
 mod staging;
 mod state;
 #[cfg(test)]
@@ -447,7 +447,7 @@ impl Store {
     pub async fn compact(&self, hash: Hash) -> Option<CompactBlock> {
         match self.log.block_in_memory(hash) {
             Some(block) => Some(block.compact().clone()),
-            None => Some(self.log.contents(hash).await?.0.compact),
+            None => Some(self.log.contents(hash).await?.compact),
         }
     }
 

@@ -1,5 +1,5 @@
-//! Reading records back. Whatever fails a check is dropped from the index, and so reads as missing
-//! until it is stored again or reads well after all.
+//! Reading records back. What fails its check in every copy is dropped from the index, and so reads as
+//! missing until it is stored again or reads well after all.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use tollway_protocol::{Batch, Block, Hash, Height};
 use tracing::warn;
 
 use super::{
-    index::Committed,
+    index::{Committed, Stored},
     log::Log,
     record::{Address, Commit, Contents, Kind, Raw},
 };
@@ -56,7 +56,7 @@ impl Log {
             committed
         };
         let record = committed.record?;
-        let commit = self.read_commit(committed).await;
+        let commit = self.read_commit(height, committed).await;
         if commit.is_none() && self.state.lock().index.lose_commit(height, record) {
             self.note_damage();
             warn!(%height, "the record of a commit is damaged on disk");
@@ -64,17 +64,32 @@ impl Log {
         commit
     }
 
-    pub(super) async fn read_commit(&self, committed: Committed) -> Option<Commit> {
-        let raw = self.read(&[committed.record?], Cache::Keep).await?;
-        let commit = raw[0].decode::<Commit>(Kind::Commit);
-        commit.filter(|commit| commit.header.hash() == committed.block)
+    pub(super) async fn read_commit(&self, height: Height, committed: Committed) -> Option<Commit> {
+        let copies = self.state.lock().index.copies_of_commit(height, committed);
+        for record in copies {
+            if let Some(raw) = self.read(&[record], Cache::Keep).await
+                && let Some(commit) = raw[0].decode::<Commit>(Kind::Commit)
+                && commit.header.hash() == committed.block
+            {
+                return Some(commit);
+            }
+        }
+        None
     }
 
-    /// The block's contents, and where they were found.
-    pub(super) async fn contents(&self, hash: Hash) -> Option<(Contents, Address)> {
-        let address = self.state.lock().index.block(hash)?.contents;
-        let contents = self.read_contents(hash, address).await;
-        Some((self.or_lose(contents, hash, address)?, address))
+    fn copies(&self, hash: Hash, stored: Stored) -> Vec<Address> {
+        self.state.lock().index.copies_of_block(hash, stored)
+    }
+
+    pub(super) async fn contents(&self, hash: Hash) -> Option<Contents> {
+        let stored = self.state.lock().index.block(hash)?;
+        for address in self.copies(hash, stored) {
+            if let Some(contents) = self.read_contents(hash, address).await {
+                return Some(contents);
+            }
+        }
+        self.lose_block(hash, stored);
+        None
     }
 
     async fn read_contents(&self, hash: Hash, address: Address) -> Option<Contents> {
@@ -93,14 +108,20 @@ impl Log {
         hash: Hash,
         entries: Option<&[u32]>,
     ) -> Option<(Contents, Vec<Bytes>)> {
-        let (contents, address) = self.contents(hash).await?;
-        let address_of = |&entry: &u32| contents.batches.get(entry as usize).copied();
-        let addresses = match entries {
-            Some(entries) => entries.iter().map(address_of).collect::<Option<_>>()?,
-            None => contents.batches.clone(),
-        };
-        let batches = self.read_batches(&addresses).await;
-        Some((contents, self.or_lose(batches, hash, address)?))
+        let stored = self.state.lock().index.block(hash)?;
+        for address in self.copies(hash, stored) {
+            let Some(contents) = self.read_contents(hash, address).await else { continue };
+            let address_of = |&entry: &u32| contents.batches.get(entry as usize).copied();
+            let addresses = match entries {
+                Some(entries) => entries.iter().map(address_of).collect::<Option<_>>()?,
+                None => contents.batches.clone(),
+            };
+            if let Some(batches) = self.read_batches(&addresses).await {
+                return Some((contents, batches));
+            }
+        }
+        self.lose_block(hash, stored);
+        None
     }
 
     async fn read_batches(&self, addresses: &[Address]) -> Option<Vec<Bytes>> {
@@ -133,11 +154,24 @@ impl Log {
     }
 
     pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
-        let address = self.state.lock().index.block(hash)?.contents;
-        self.or_lose(self.read_block(hash, address).await, hash, address)
+        let stored = self.state.lock().index.block(hash)?;
+        let block = self.read_block(hash, stored).await;
+        if block.is_none() {
+            self.lose_block(hash, stored);
+        }
+        block
     }
 
-    pub(super) async fn read_block(&self, hash: Hash, contents: Address) -> Option<Arc<Block>> {
+    pub(super) async fn read_block(&self, hash: Hash, stored: Stored) -> Option<Arc<Block>> {
+        for address in self.copies(hash, stored) {
+            if let Some(block) = self.read_copy(hash, address).await {
+                return Some(block);
+            }
+        }
+        None
+    }
+
+    async fn read_copy(&self, hash: Hash, contents: Address) -> Option<Arc<Block>> {
         let Contents { compact, batches } = self.read_contents(hash, contents).await?;
         let batches = self.read_batches(&batches).await?;
         let assemble = move || {
@@ -147,16 +181,13 @@ impl Log {
         self.host.compute(Priority::Background, assemble).await
     }
 
-    /// Passes on what was read of a block, or drops the block from the index if nothing was.
-    fn or_lose<T>(&self, read: Option<T>, block: Hash, contents: Address) -> Option<T> {
-        if read.is_none() {
-            let mut state = self.state.lock();
-            if state.index.lose_block(block, contents) {
-                state.staging.forget_written();
-                self.note_damage();
-                warn!(%block, "a block is damaged on disk");
-            }
+    /// Drops from the index a block of which no copy could be read.
+    fn lose_block(&self, block: Hash, stored: Stored) {
+        let mut state = self.state.lock();
+        if state.index.lose_block(block, stored.contents) {
+            state.staging.forget_written();
+            self.note_damage();
+            warn!(%block, "a block is damaged on disk");
         }
-        read
     }
 }

@@ -10,7 +10,7 @@ use tollway_protocol::{Height, decode, encode};
 use super::{
     edit::{Change, Edit},
     name::SegmentName,
-    record::{self, Address, Append, Commit, Contents, FRAME_BYTES, Kind, Raw},
+    record::{self, Address, Append, Commit, Contents, FRAME_BYTES, Found, Kind, Raw},
 };
 use crate::disk::{Cache, DiskError, File};
 
@@ -37,10 +37,7 @@ impl Segment {
 
     /// All that was written must be synced first: a catalogue is believed without a scan.
     pub async fn seal(&mut self) -> Result<(), DiskError> {
-        let mut append = self.append();
-        let catalogue = append.push(Kind::Catalogue, encode(&self.edits));
-        append.push(Kind::Seal, encode(&catalogue));
-        self.write(append, Cache::Keep).await?;
+        self.write(sealing(self.append(), &self.edits), Cache::Keep).await?;
         self.file.sync().await
     }
 
@@ -60,26 +57,74 @@ impl Segment {
     }
 }
 
+fn sealing(mut append: Append, edits: &[Edit]) -> Append {
+    let catalogue = append.push(Kind::Catalogue, encode(&edits));
+    append.push(Kind::Seal, encode(&catalogue));
+    append
+}
+
+/// The intact records of a whole segment.
+pub struct Scan<'a> {
+    name: SegmentName,
+    length: usize,
+    pub records: BTreeMap<Address, Found<'a>>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn of(name: SegmentName, bytes: &'a [u8]) -> Self {
+        let records = record::scan(name, bytes).map(|found| (found.address, found)).collect();
+        Self { name, length: bytes.len(), records }
+    }
+
+    /// The edits that a start would find, and that announce something intact.
+    pub fn usable_edits(&self) -> Vec<Edit> {
+        self.true_ones(self.catalogue().unwrap_or_else(|| self.edits()))
+    }
+
+    /// What to append so that the catalogue lists only what is intact, if it lists more.
+    pub fn corrected_seal(&self) -> Option<Append> {
+        let (listed, usable) = (self.catalogue()?, self.usable_edits());
+        let end = i32::try_from(self.length).ok()?.cast_unsigned();
+        (usable != listed).then(|| sealing(Append::new(self.name, end), &usable))
+    }
+
+    fn catalogue(&self) -> Option<Vec<Edit>> {
+        let (address, seal) = self.records.last_key_value()?;
+        if seal.kind != Kind::Seal as u8 || address.range().end != self.length {
+            return None;
+        }
+        decode(self.records.get(&decode::<Address>(seal.body).ok()?)?.body).ok()
+    }
+
+    fn edits(&self) -> Vec<Edit> {
+        let edits = self.records.values().filter(|found| found.kind == Kind::Edit as u8);
+        edits.filter_map(|found| decode(found.body).ok()).collect()
+    }
+
+    fn true_ones(&self, mut edits: Vec<Edit>) -> Vec<Edit> {
+        let Self { name, records, .. } = self;
+        let is_intact =
+            |address: &Address| address.segment != name.number || records.contains_key(address);
+        edits.retain(|edit| match &edit.change {
+            Change::Stored { contents, .. } => records
+                .get(contents)
+                .and_then(|found| decode::<Contents>(found.body).ok())
+                .is_some_and(|contents| contents.batches.iter().all(is_intact)),
+            Change::Committed { commit, .. } => is_intact(commit),
+            // Whoever finds a page damaged builds the table again.
+            Change::Fingerprinted(_) => true,
+        });
+        edits
+    }
+}
+
 /// The edits in `bytes`, a whole segment, that announce something intact.
 ///
 /// A crash keeps any part of what was not synced, so an edit can outlive what it announces. Only
 /// this segment needs checking, since each is synced before the next is written to.
 pub fn salvage(name: SegmentName, bytes: &[u8]) -> Vec<Edit> {
-    let records: BTreeMap<_, _> =
-        record::scan(name, bytes).map(|found| (found.address, found)).collect();
-    let is_intact =
-        |address: &Address| address.segment != name.number || records.contains_key(address);
-    let is_true = |edit: &Edit| match &edit.change {
-        Change::Stored { contents, .. } => records
-            .get(contents)
-            .and_then(|found| decode::<Contents>(found.body).ok())
-            .is_some_and(|contents| contents.batches.iter().all(is_intact)),
-        Change::Committed { commit, .. } => is_intact(commit),
-        // Whoever finds a page damaged builds the table again.
-        Change::Fingerprinted(_) => true,
-    };
-    let edits = records.values().filter(|found| found.kind == Kind::Edit as u8);
-    edits.filter_map(|found| decode(found.body).ok()).filter(is_true).collect()
+    let scan = Scan::of(name, bytes);
+    scan.true_ones(scan.edits())
 }
 
 /// The highest commit of which `bytes`, a whole segment, has either the record or the edit.

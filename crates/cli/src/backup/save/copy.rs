@@ -101,7 +101,7 @@ impl Copier<'_> {
         if let Some(earlier) = earlier
             && (earlier.bytes, earlier.modified) == (source.bytes, source.modified)
             && self.parts.hold(earlier)
-            && !is_unsound(earlier)
+            && !earlier.contents.as_ref().is_some_and(Contents::shows_damage)
         {
             return Ok(Copied::Nothing);
         }
@@ -185,6 +185,11 @@ impl Copier<'_> {
             bytes = window.end;
         }
         parts.extend(self.parts.send(unsent.into()).await?);
+        if own.has_bad_sectors() {
+            note(
+                "warning: some of the file in data/headers cannot be read. The backup keeps what it had, and `tollway restore` gives that back",
+            );
+        }
         let contents = merger.contents();
         let is_covered = |earlier: &Saved| {
             contents.covers(&earlier.contents.clone().unwrap_or(slots.capacity(earlier.bytes)))

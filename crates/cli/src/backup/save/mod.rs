@@ -11,14 +11,14 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tollway_node::process::backup::{
-    BlockId, Contents, Entry, Inventory, Release, Section, TwoChains,
+    BlockId, Contents, Entry, HeaderFile, Inventory, Section, TwoChains,
 };
 
 use self::copy::Copier;
 use super::{
     FILES_AT_ONCE, Node, Options,
     index::{Index, Saved},
-    parts::{Parts, Trust, fetch},
+    parts::{Parts, Trust, fetch, fetch_epochs},
     store::Store,
 };
 use crate::output::{note, progress};
@@ -65,15 +65,18 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     run.read_back().await?;
     let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
 
-    let (mut flaw, mut unread) = (None, Vec::new());
+    let (mut flaw, mut loss, mut unread) = (None, None, Vec::new());
     for pass in 0..PASSES_MAX {
         if pass > 1 {
             tokio::time::sleep(PASS_PAUSE).await;
         }
+        run.node.examiner.learn_epochs(&run.node.files, Vec::new())?;
         unread = Copier { node: &run.node, parts: &run.parts }.copy_all(&mut run.index).await?;
         run.ensure_one_chain()?;
-        flaw = run.inventory().flaw(earlier_tip);
-        if flaw.is_none() {
+        let inventory = run.inventory();
+        (flaw, loss) = (inventory.flaw(earlier_tip), run.node.loss_in(&inventory));
+        // A file that seems damaged at first may only have been half written.
+        if flaw.is_none() && (loss.is_none() || pass > 0) {
             break;
         }
     }
@@ -116,6 +119,12 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
         "{} of the node's files cannot be read. The rest is up to date. {result}",
         unread.len()
     );
+    if let Some(loss) = loss {
+        bail!(
+            "the backup has all that is sound in the node, but would need peers to restore: {loss}. \
+             Have the node fetch that again, as docs/operating.md says, and back up again. {result}"
+        );
+    }
     Ok(result)
 }
 
@@ -138,7 +147,11 @@ impl Run {
                 claim
             }
         };
-        let index = Index::parse(&stored_index, network)?;
+        let mut index = Index::parse(&stored_index, network)?;
+        if index.fails_checksum {
+            note("warning: the backup's index is damaged, so every file is checked again");
+            index.section(Section::Headers).retain(|name, _| name == HeaderFile::NAME);
+        }
         ensure!(
             index.node == node.identity,
             "that is the backup of node {}: give each its own",
@@ -157,8 +170,10 @@ impl Run {
         while checks.try_next().await?.is_some() {
             bar.inc(1);
         }
+        node.examiner.learn_epochs(&node.files, fetch_epochs(&parts.store, index).await?)?;
+        let is_unknown = |file: &Saved| file.contents.as_ref().is_none_or(Contents::is_outdated);
         for (&section, files) in index.sections.iter_mut().filter(|it| *it.0 != Section::Headers) {
-            for (name, file) in files.iter_mut().filter(|(_, file)| file.contents.is_none()) {
+            for (name, file) in files.iter_mut().filter(|(_, file)| is_unknown(file)) {
                 let fetched = fetch(&parts.store, file).await?;
                 if fetched.is_whole {
                     file.contents = Some(node.examiner.examine(section, name, &fetched.bytes));
@@ -220,15 +235,10 @@ impl Run {
         let inventory = self.inventory();
         let Self { node, parts, index, .. } = self;
         for section in Section::ALL {
-            let release = Release {
-                spec: &node.examiner.spec,
-                node: node.identity,
-                retention: node.config.history.retention.period(),
-                present: &node.files.names(section)?,
-            };
+            let present = node.files.names(section)?;
             let files = index.section(section);
             let entries = Vec::from_iter(files.iter().map(|(name, file)| entry(parts, name, file)));
-            let spent = inventory.spent(section, &entries, &release);
+            let spent = inventory.spent(section, &entries, &node.release(&present));
             files.retain(|name, _| !spent.contains(name));
         }
         Ok(())

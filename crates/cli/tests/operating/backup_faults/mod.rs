@@ -1,6 +1,8 @@
 //! A backup only gains, and a restore gives back all that is sound, whatever befalls the node or the store.
 
 mod past;
+mod restoring;
+mod rot;
 mod series;
 mod server;
 

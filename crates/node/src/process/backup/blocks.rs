@@ -1,6 +1,9 @@
 //! A file of the block log, as the sound records in it. A torn end is normal, and loses nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use rangemap::RangeSet;
@@ -12,9 +15,14 @@ use super::{
     contents::{Heights, body_of, runtime_header},
 };
 use crate::store::{
+    edit::{Change, Edit},
     name::SegmentName,
     record::{self, Address, Commit, Contents, Found, Kind},
+    segment::Scan,
 };
+
+/// A node pads a write with fewer zeros than this.
+const PADDING_BYTES: usize = 4096;
 
 /// A block and the record of its commit may be in different files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,41 +34,93 @@ pub struct Blocks {
     pub(super) time: Timestamp,
     /// The numbers of the other files that have batches of these blocks.
     pub(super) needs: BTreeSet<u32>,
+    /// `None` in an index that was written without it.
+    pub(super) layout: Option<Layout>,
+}
+
+/// What shows whether a block is whole that has batches in an earlier file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Layout {
+    /// It tells this file from another log's of the same number.
+    pub salt: u64,
+    /// The bytes that are neither a sound record nor padding.
+    pub holes: Vec<Range<usize>>,
+    pub borrowed: Vec<Borrowed>,
+}
+
+/// Where the file with this salt has batches of the block at this height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Borrowed {
+    pub height: Height,
+    pub salt: u64,
+    pub bytes: Range<usize>,
 }
 
 impl Blocks {
-    /// `None` if the file has bytes, and no record of this network.
+    /// What a node would find in the file. `None` if that has bytes, and no record of this network.
     pub(super) fn of(segment: SegmentName, body: &[u8]) -> Option<Self> {
-        let records = records(segment, body);
-        if records.is_empty() && !body.is_empty() {
+        let scan = Scan::of(segment, body);
+        if scan.records.is_empty() && !body.is_empty() {
             return None;
         }
-        let bodies = |kind: Kind| {
-            records.values().filter(move |found| found.kind == kind as u8).map(|found| found.body)
-        };
-        let (mut blocks, mut hashes, mut stored) = (Self::default(), BTreeMap::new(), Vec::new());
-        for Commit { header, .. } in bodies(Kind::Commit).filter_map(|body| decode(body).ok()) {
+        let (mut blocks, mut hashes) = (Self::default(), BTreeMap::new());
+        let commits = scan.records.values().filter(|found| found.kind == Kind::Commit as u8);
+        for Commit { header, .. } in commits.filter_map(|found| decode(found.body).ok()) {
             let id = BlockId::of(&header);
             hashes.insert(id.height, id.hash);
             (blocks.last, blocks.time) = (blocks.last.max(Some(id)), blocks.time.max(header.time));
         }
-        for Contents { compact, batches } in bodies(Kind::Contents).filter_map(|it| decode(it).ok())
-        {
-            let id = BlockId::of(&compact.header);
-            let (here, elsewhere): (Vec<Address>, _) =
-                batches.into_iter().partition(|batch| batch.segment == segment.number);
-            blocks.needs.extend(elsewhere.iter().map(|batch| batch.segment));
-            let is_abandoned = hashes.get(&id.height).is_some_and(|hash| *hash != id.hash);
-            if !is_abandoned && here.iter().all(|batch| records.contains_key(batch)) {
-                stored.push(id.height);
+        let (mut committed, mut stored, mut borrowed) = (Vec::new(), Vec::new(), Vec::new());
+        for Edit { height, block, change } in scan.usable_edits() {
+            let (contents, segments) = match change {
+                Change::Stored { contents, segments } => (contents, segments),
+                Change::Committed { .. } => {
+                    committed.push(height);
+                    continue;
+                }
+                Change::Fingerprinted(_) => continue,
+            };
+            let others = segments.iter().filter(|&&other| other != segment);
+            blocks.needs.extend(others.clone().map(|other| other.number));
+            let is_abandoned = hashes.get(&height).is_some_and(|hash| *hash != block);
+            if is_abandoned {
+                continue;
+            }
+            stored.push(height);
+            for &SegmentName { number, salt } in others {
+                let Contents { batches, .. } = decode(scan.records.get(&contents)?.body).ok()?;
+                let there = batches.into_iter().filter(|batch| batch.segment == number);
+                let runs = RangeSet::from_iter(there.map(Address::range));
+                borrowed.extend(runs.into_iter().map(|bytes| Borrowed { height, salt, bytes }));
             }
         }
-        Some(Self { committed: runs(hashes.into_keys()), stored: runs(stored), ..blocks })
+        let layout = Some(Layout { salt: segment.salt, holes: holes(&scan, body), borrowed });
+        Some(Self { committed: runs(committed), stored: runs(stored), layout, ..blocks })
     }
 
     pub(super) fn heights(&self) -> Heights {
         [&self.committed[..], &self.stored].concat()
     }
+}
+
+fn holes(scan: &Scan, body: &[u8]) -> Vec<Range<usize>> {
+    let sound = RangeSet::from_iter(scan.records.keys().map(|address| address.range()));
+    let is_hole = |gap: &Range<usize>| {
+        gap.len() >= PADDING_BYTES || body[gap.clone()].iter().any(|&byte| byte != 0)
+    };
+    sound.gaps(&(0..body.len())).filter(is_hole).collect()
+}
+
+/// A damaged file, made such that a node can open it and knows what it lacks. A node believes a
+/// catalogue, and so would fetch none of the blocks that this wrongly lists. `None` if it needs no change.
+pub(super) fn correct(segment: SegmentName, file: &[u8]) -> Option<Bytes> {
+    let (header, body) = (runtime_header(), body_of(file));
+    let scan = Scan::of(segment, body);
+    let seal = scan.corrected_seal().map(|seal| seal.into_parts().concat());
+    if scan.records.is_empty() || (seal.is_none() && file.starts_with(&header)) {
+        return None;
+    }
+    Some([&header[..], body, &seal.unwrap_or_default()].concat().into())
 }
 
 /// The number of the file with this name. `None` for the label.

@@ -2,7 +2,7 @@
 
 use std::{fs, ops::Range, path::Path};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use super::{
     HEADER_BYTES, NodeFiles, OwnFile, Section,
     blocks::{self, Blocks},
     headers::Slots,
+    names_in,
 };
 use crate::{
     history::{ShareName, is_sound_share},
@@ -60,6 +61,19 @@ impl Contents {
         }
     }
 
+    /// Whether any of the file fails its check, so that another read of the node's may give more.
+    pub fn shows_damage(&self) -> bool {
+        match self {
+            Self::Blocks(blocks) => blocks.layout.as_ref().is_some_and(|it| !it.holes.is_empty()),
+            _ => *self == Self::Unsound,
+        }
+    }
+
+    /// Whether it was found by a program that checked less.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self, Self::Blocks(Blocks { layout: None, .. }))
+    }
+
     /// Whether it has every header or block that an earlier copy of the file had.
     pub fn covers(&self, earlier: &Self) -> bool {
         let has_all = |own: &Heights, wanted| includes(&RangeSet::from_iter(own.clone()), wanted);
@@ -87,19 +101,24 @@ impl Examiner {
     /// For the node in `dir`, with the epochs that it has saved.
     pub fn of(dir: &Path) -> Result<Self> {
         let folder = Folder::new(dir.join(Config::read(dir)?.network));
-        let (spec, files) = (folder.spec()?, NodeFiles::of(dir));
-        let read = |name: String| {
-            let file = fs::read(files.folder(Section::Epochs).join(name)).ok()?;
-            decode::<Boundary>(body_of(&file)).ok()
-        };
+        let spec = folder.spec()?;
+        let examiner = Self { genesis_keys: folder.account_keys(spec.genesis())?, spec };
+        examiner.learn_epochs(&NodeFiles::of(dir), Vec::new())?;
+        Ok(examiner)
+    }
+
+    /// Adds the epochs that the node's files and these others prove. Each is checked by the one before, so
+    /// a damaged file would otherwise make all later ones seem so.
+    pub fn learn_epochs(&self, node: &NodeFiles, mut files: Vec<Bytes>) -> Result<()> {
+        files.extend(readable_files(&node.folder(Section::Epochs))?);
         let mut boundaries =
-            Vec::from_iter(files.names(Section::Epochs)?.into_iter().filter_map(read));
+            Vec::from_iter(files.iter().filter_map(|file| decode::<Boundary>(body_of(file)).ok()));
         boundaries.sort_by_key(|boundary| boundary.signed.change.epoch);
         for boundary in boundaries {
             // One that fails is found unsound when it is examined.
-            let _ = spec.extend(boundary);
+            let _ = self.spec.extend(boundary);
         }
-        Ok(Self { genesis_keys: folder.account_keys(spec.genesis())?, spec })
+        Ok(())
     }
 
     pub fn slots(&self) -> Slots {
@@ -130,6 +149,11 @@ impl Examiner {
     /// A file of the block log with every sound record of both copies. `None` if `kept` has them all.
     pub fn unite(&self, name: &str, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
         blocks::unite(self.segment(Section::Blocks, name)?, kept, offered)
+    }
+
+    /// The file as a node should get it: one of blocks claims none that it has lost.
+    pub fn corrected(&self, section: Section, name: &str, file: Bytes) -> Bytes {
+        self.segment(section, name).and_then(|it| blocks::correct(it, &file)).unwrap_or(file)
     }
 
     /// Whether the node's file may have records that cannot be read now, and that a copy of which so many
@@ -185,6 +209,11 @@ impl Examiner {
                     .is_ok_and(|ended| it.verify(&self.spec, ended).is_ok())
             })
     }
+}
+
+pub(super) fn readable_files(folder: &Path) -> Result<Vec<Bytes>> {
+    let names = names_in(folder).with_context(|| format!("cannot list {}", folder.display()))?;
+    Ok(names.iter().filter_map(|name| fs::read(folder.join(name)).ok()).map(Bytes::from).collect())
 }
 
 /// What follows the runtime's header in a file of `data`.

@@ -10,10 +10,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
 
-use super::{BlockId, Contents, HEADER_BYTES, contents::runtime_header};
+use super::{BlockId, Contents, HEADER_BYTES, contents::runtime_header, own_file::read_sectors};
 use crate::process::durable;
 
 const WINDOW_SLOTS: u64 = 1 << 14;
@@ -108,6 +109,8 @@ pub struct HeaderFile {
     file: Option<File>,
     pub length: u64,
     slots: Slots,
+    /// The bytes of which a read has failed.
+    unread: Mutex<RangeSet<u64>>,
 }
 
 impl HeaderFile {
@@ -118,7 +121,7 @@ impl HeaderFile {
         let path = folder.join(Self::NAME);
         match File::open(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                Ok(Self { file: None, length: 0, slots })
+                Ok(Self { file: None, length: 0, slots, unread: Mutex::default() })
             }
             opened => opened
                 .and_then(|file| Self::with(file, slots))
@@ -140,26 +143,59 @@ impl HeaderFile {
     pub fn create(folder: &Path, slots: Slots) -> io::Result<Self> {
         let Self { file, .. } = Self::open_to_fill(folder, slots)?;
         file.iter().try_for_each(|file| file.set_len(0))?;
-        Ok(Self { file, length: 0, slots })
+        Ok(Self { file, length: 0, slots, unread: Mutex::default() })
     }
 
     fn with(file: File, slots: Slots) -> io::Result<Self> {
-        Ok(Self { length: file.metadata()?.len(), file: Some(file), slots })
+        Ok(Self {
+            length: file.metadata()?.len(),
+            file: Some(file),
+            slots,
+            unread: Mutex::default(),
+        })
     }
 
-    /// With zeros for what is past the end.
+    /// With zeros for what is past the end, and for bad sectors. It fails if neither end of the file can be
+    /// read, since nothing may then show which chain it is of.
     pub fn read(&self, range: &Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         let present = self.length.min(range.end).saturating_sub(range.start) as usize;
-        if let Some(file) = &self.file {
-            let read = file.read_exact_at(&mut bytes[..present], range.start);
-            read.context("cannot read the file in data/headers")?;
+        if let Some(file) = &self.file
+            && file.read_exact_at(&mut bytes[..present], range.start).is_err()
+        {
+            let probe = |offset| file.read_exact_at(&mut [0], offset);
+            probe(0)
+                .or_else(|_| probe(self.length - 1))
+                .context("cannot read the file in data/headers")?;
+            self.unread.lock().extend(read_sectors(file, &mut bytes[..present], range.start));
         }
         Ok(bytes)
     }
 
+    /// Whether a read so far has met one.
+    pub fn has_bad_sectors(&self) -> bool {
+        !self.unread.lock().is_empty()
+    }
+
+    /// The most that those sectors can hold.
+    pub(super) fn hidden(&self) -> Contents {
+        let end = self.slots.count(self.length);
+        let heights = |bytes: &Range<u64>| {
+            self.slots.count(bytes.start).max(1)..end.min(self.slots.count(bytes.end - 1) + 1)
+        };
+        Contents::Headers(
+            self.unread.lock().iter().map(heights).filter(|it| !it.is_empty()).collect(),
+        )
+    }
+
+    /// It leaves alone what could not be read, which may be readable later.
     pub fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.as_ref().ok_or(ErrorKind::NotFound)?.write_all_at(bytes, offset)
+        let file = self.file.as_ref().ok_or(ErrorKind::NotFound)?;
+        for run in self.unread.lock().gaps(&(offset..offset + bytes.len() as u64)) {
+            let within = (run.start - offset) as usize..(run.end - offset) as usize;
+            file.write_all_at(&bytes[within], run.start)?;
+        }
+        Ok(())
     }
 
     /// For a copy that lacks headers which the mark vouches for.

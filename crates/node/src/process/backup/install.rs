@@ -13,7 +13,8 @@ use bytes::Bytes;
 use tollway_protocol::PublicKey;
 
 use super::{
-    Contents, Examiner, HeaderFile, Merger, NodeFiles, OwnFile, Section, names_in, share_names,
+    Contents, Examiner, HeaderFile, Merger, NodeFiles, OwnFile, Section, contents::readable_files,
+    names_in, share_names,
 };
 use crate::{
     UnusedKey,
@@ -27,6 +28,9 @@ use crate::{
 /// In `data` and in `shares`, which may be different volumes. The first is renamed once it is whole.
 const ARRIVING: &str = "restoring";
 pub(super) const ARRIVED: &str = "restored";
+
+/// What is left of that once it is installed. A new restore may already be writing to the first.
+const SPENT: &str = "restored-spent";
 
 /// Among restored files: the backup shows that this node's key has run.
 const HAS_RUN: &str = "has-run";
@@ -74,7 +78,8 @@ impl NodeFiles {
                 }
             }
         }
-        for volume in [&self.shares, &self.data] {
+        // `data` first, since its epochs are needed to check the shares.
+        for volume in [&self.data, &self.shares] {
             let (arriving, arrived) = (volume.join(ARRIVING), volume.join(ARRIVED));
             if arriving.try_exists()? {
                 fs::rename(&arriving, &arrived)?;
@@ -99,6 +104,10 @@ impl NodeFiles {
 
     /// Under the folder's lock. After a crash it goes on where it was.
     pub(in crate::process) fn install(&self) -> Result<()> {
+        for volume in [&self.data, &self.shares] {
+            // It only takes room.
+            let _ = remove_folder(&volume.join(SPENT));
+        }
         if !self.has_arrivals() {
             return Ok(());
         }
@@ -107,28 +116,33 @@ impl NodeFiles {
 
     fn install_with(&self, examiner: &Examiner) -> Result<()> {
         let install = || {
-            if self.data.join(ARRIVED).join(HAS_RUN).try_exists()? {
-                // A folder that was made afresh for a key that has voted may wrongly have this mark.
-                remove_folder(&self.data.join(UnusedKey::PARTITION))?;
+            // A restore may end meanwhile. What it adds waits for the next start.
+            let has_shares = self.shares.join(ARRIVED).try_exists()?;
+            if self.data.join(ARRIVED).try_exists()? {
+                self.install_data(examiner)?;
+                clear_arrivals(&self.data)?;
             }
-            if self.install_headers(examiner)? {
-                for section in [Section::Snapshots, Section::Blocks, Section::Epochs] {
-                    self.install_files(section, examiner)?;
-                }
-            }
-            self.install_shares(examiner)?;
-            for volume in [&self.shares, &self.data] {
-                // In one step, or a crash could leave blocks without the headers that rule them out.
-                let (arrived, spent) = (volume.join(ARRIVED), volume.join(ARRIVING));
-                if arrived.try_exists()? {
-                    remove_folder(&spent)?;
-                    fs::rename(&arrived, &spent).and_then(|()| durable::sync_name(&spent))?;
-                    remove_folder(&spent)?;
-                }
+            if has_shares {
+                self.install_shares(examiner)?;
+                clear_arrivals(&self.shares)?;
             }
             anyhow::Ok(())
         };
         install().context("cannot put the restored files in place")
+    }
+
+    fn install_data(&self, examiner: &Examiner) -> Result<()> {
+        if self.data.join(ARRIVED).join(HAS_RUN).try_exists()? {
+            // A folder that was made afresh for a key that has voted may wrongly have this mark.
+            remove_folder(&self.data.join(UnusedKey::PARTITION))?;
+        }
+        if self.install_headers(examiner)? {
+            examiner.learn_epochs(self, readable_files(&self.arrived(Section::Epochs))?)?;
+            for section in [Section::Snapshots, Section::Blocks, Section::Epochs] {
+                self.install_files(section, examiner)?;
+            }
+        }
+        Ok(())
     }
 
     /// False if the node has gone on along another chain since the restore.
@@ -155,6 +169,9 @@ impl NodeFiles {
                 return Ok(false);
             }
         }
+        if own.has_bad_sectors() && self.replace_headers(&own, &restored, examiner)? {
+            return Ok(true);
+        }
         // The first window has the mark, which must not vouch for slots that are yet to be written.
         for window in Vec::from_iter(slots.windows(restored.length)).into_iter().rev() {
             let mut bytes = own.read(&window)?;
@@ -162,6 +179,34 @@ impl NodeFiles {
                 own.write(window.start, &bytes).and_then(|()| own.sync())?;
             }
         }
+        Ok(true)
+    }
+
+    /// Puts a new file in place of one with bad sectors. False if those may have headers that it would lack.
+    fn replace_headers(
+        &self,
+        own: &HeaderFile,
+        restored: &HeaderFile,
+        examiner: &Examiner,
+    ) -> Result<bool> {
+        let (from, slots) = (self.arrived(Section::Headers), examiner.slots());
+        let drafts = from.join("merged");
+        let (merged, mut merger) = (HeaderFile::create(&drafts, slots)?, Merger::new(slots));
+        for window in slots.windows(own.length.max(restored.length)) {
+            let mut bytes = own.read(&window)?;
+            merger.fill(window.start, &mut bytes, &restored.read(&window)?)?;
+            merged.write(window.start, &bytes)?;
+        }
+        if !merger.contents().covers(&own.hidden()) {
+            return Ok(false);
+        }
+        merged.sync()?;
+        // By way of the restored file's name, which is taken whole if a crash leaves the node with none.
+        let [draft, arrived, path] =
+            [drafts, from, self.folder(Section::Headers)].map(|it| it.join(HeaderFile::NAME));
+        fs::rename(draft, &arrived).and_then(|()| durable::sync_name(&arrived))?;
+        self.set_aside(Section::Headers, HeaderFile::NAME)?;
+        fs::rename(arrived, &path).and_then(|()| durable::sync_name(&path))?;
         Ok(true)
     }
 
@@ -235,36 +280,54 @@ impl ShareListing {
     /// Whether the node has this share, sound, in the generation that it reads.
     pub fn has(&self, name: &str, examiner: &Examiner) -> bool {
         ShareName::parse(name.as_bytes()).is_some_and(|share| {
-            self.of_seat(share, examiner).contains(&self.place_of(share, examiner))
+            let own = self.of_seat(share, examiner);
+            let (best, has_it) = self.best_of(&own, share, examiner);
+            let generation = generation_for(&best, &own);
+            has_it && best.iter().all(|name| Some(name.generation) == generation)
         })
     }
 
-    /// Moves in the share that is in the folder `from`, unless the node has it.
+    /// Moves in the share that is in the folder `from`, unless the node has it. A node reads a seat's shares
+    /// in one generation, so the other goes with it, even if that is damaged: most of its rows may be sound.
     fn take(&mut self, from: &Path, share: ShareName, examiner: &Examiner) -> io::Result<()> {
         let own = self.of_seat(share, examiner);
         if !own.is_empty() && !is_sound_in(from, share, examiner) {
             return Ok(());
         }
-        let generation = self.place_of(share, examiner).generation;
-        let sound = own.into_iter().filter(|&own| is_sound_in(&self.folder, own, examiner));
+        let (best, has_it) = self.best_of(&own, share, examiner);
+        let generation = generation_for(&best, &own).unwrap_or(share.generation);
+        let mut moves = Vec::from_iter(best.into_iter().map(|name| (&*self.folder, name)));
+        if !has_it {
+            moves.push((from, share));
+        }
         let names = self.segments.entry(share.segment).or_default();
-        for (folder, name) in sound.map(|own| (&*self.folder, own)).chain([(from, share)]) {
+        for (folder, name) in moves {
             let place = ShareName { generation, ..name };
             if names.insert(place) {
                 fs::rename(folder.join(name.to_string()), self.folder.join(place.to_string()))?;
+                if folder == self.folder {
+                    names.remove(&name);
+                }
             }
         }
         Ok(())
     }
 
-    /// The name under which a node would use the share. It reads a seat's shares in one generation, so a
-    /// share joins the highest. If that has a damaged file, the sound shares begin the next.
-    fn place_of(&self, share: ShareName, examiner: &Examiner) -> ShareName {
-        let own = self.of_seat(share, examiner);
-        let highest = own.iter().map(|own| own.generation).max().unwrap_or(share.generation);
-        let mut beside = own.iter().filter(|own| own.generation == highest);
-        let is_usable = beside.all(|&own| is_sound_in(&self.folder, own, examiner));
-        ShareName { generation: if is_usable { highest } else { highest.wrapping_add(1) }, ..share }
+    /// The best of the `own` files of each share, and whether that of `offered` is sound. If not, it is left out.
+    fn best_of(
+        &self,
+        own: &[ShareName],
+        offered: ShareName,
+        examiner: &Examiner,
+    ) -> (Vec<ShareName>, bool) {
+        let rank = |&name: &ShareName| (is_sound_in(&self.folder, name, examiner), name);
+        let mut best = BTreeMap::new();
+        for (is_sound, name) in BTreeSet::from_iter(own.iter().map(rank)) {
+            if is_sound || name.kind != offered.kind {
+                best.insert(name.kind, name);
+            }
+        }
+        (best.values().copied().collect(), best.contains_key(&offered.kind))
     }
 
     /// The node's shares of the same segment, code and seat.
@@ -273,6 +336,21 @@ impl ShareListing {
         let names = self.segments.get(&share.segment).into_iter().flatten().copied();
         names.filter(|name| name.seat(validators) == share.seat(validators)).collect()
     }
+}
+
+/// Where the `best` of a seat's files go: in its highest generation, or the next if another file is in the way.
+fn generation_for(best: &[ShareName], own: &[ShareName]) -> Option<u32> {
+    let highest = own.iter().map(|name| name.generation).max()?;
+    let is_taken = own.iter().any(|name| name.generation == highest && !best.contains(name));
+    Some(if is_taken { highest.wrapping_add(1) } else { highest })
+}
+
+/// In one step, or a crash could leave blocks without the headers that rule them out.
+fn clear_arrivals(volume: &Path) -> io::Result<()> {
+    let spent = volume.join(SPENT);
+    remove_folder(&spent)?;
+    fs::rename(volume.join(ARRIVED), &spent).and_then(|()| durable::sync_name(&spent))?;
+    remove_folder(&spent)
 }
 
 fn is_sound_in(folder: &Path, share: ShareName, examiner: &Examiner) -> bool {

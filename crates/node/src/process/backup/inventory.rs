@@ -6,15 +6,15 @@ use std::{
 };
 
 use rangemap::RangeSet;
-use tollway_protocol::{ChainSpec, Height, PublicKey, Timestamp};
+use tollway_protocol::{ChainSpec, Height, PublicKey, Timestamp, decode};
 
 use super::{
     Contents, Section,
-    blocks::{Blocks, number_of},
+    blocks::{Blocks, Borrowed, number_of},
     contents::includes,
     share_names,
 };
-use crate::{history::ShareName, limits};
+use crate::{epochs::files::Name as EpochName, history::ShareName, limits};
 
 /// Why a node that is restored alone could not use all that it is given.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +23,19 @@ pub enum Flaw {
     Header(Height),
     #[error("it lacks block {0}, without which its last saved state does not lead to its newest")]
     Block(Height),
+}
+
+/// Something that a backup should have, and of which the node had no sound copy to give.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Loss {
+    #[error("block {0} is damaged or missing")]
+    Block(Height),
+    #[error("the header of block {0}, which its shares need, is damaged or missing")]
+    Header(Height),
+    #[error("data/epochs/{0} is damaged")]
+    Epoch(String),
+    #[error("shares/{0} is damaged")]
+    Share(String),
 }
 
 /// One file of a backup.
@@ -45,6 +58,11 @@ pub struct Inventory {
     snapshots: BTreeMap<Height, Height>,
     shares: BTreeSet<ShareName>,
     shared: RangeSet<u64>,
+    /// For each file of blocks, the time of its last and the height of its first.
+    starts: Vec<(Timestamp, u64)>,
+    /// The names of the files that fail their check.
+    unsound: Vec<String>,
+    last_handover: Option<Height>,
 }
 
 /// What tells a file that a node has given up from one that it has lost.
@@ -62,28 +80,55 @@ impl Release<'_> {
     }
 }
 
+fn epoch_name(name: &str) -> Option<EpochName> {
+    decode(&hex::decode(name).ok()?).ok()
+}
+
 impl Inventory {
     /// Of the files that can be read whole.
     pub fn of<'a>(files: impl IntoIterator<Item = Entry<'a>>) -> Self {
-        let mut all = Self::default();
+        let (mut all, mut logs) = (Self::default(), Vec::new());
         for Entry { name, contents, is_whole } in files {
-            match contents.filter(|_| is_whole).unwrap_or(&Contents::Unsound) {
-                Contents::Unsound => {}
-                Contents::Sound => all.shares.extend(ShareName::parse(name.as_bytes())),
+            let Some(contents) = contents.filter(|_| is_whole) else { continue };
+            match contents {
+                Contents::Unsound => all.unsound.push(name.into()),
+                Contents::Sound => {
+                    all.shares.extend(ShareName::parse(name.as_bytes()));
+                    if let Some(EpochName::Handover(height)) = epoch_name(name) {
+                        all.last_handover = all.last_handover.max(Some(height));
+                    }
+                }
                 Contents::Snapshot { state, carrier } => {
                     all.snapshots.insert(*state, carrier.height);
                 }
                 Contents::Headers(heights) => all.headers.extend(heights.clone()),
-                Contents::Blocks(blocks) => {
-                    all.committed.extend(blocks.committed.clone());
-                    all.stored.extend(blocks.stored.clone());
-                    all.time = all.time.max(blocks.time);
-                }
+                Contents::Blocks(blocks) => logs.push(blocks),
             }
         }
+        all.add_blocks(&logs);
         let segments = all.shares.iter().map(|share| share.segment);
         all.shared = segments.map(|it| it.first.0..it.last.next().0).collect();
         all
+    }
+
+    fn add_blocks(&mut self, files: &[&Blocks]) {
+        let layouts = files.iter().filter_map(|blocks| blocks.layout.as_ref());
+        let holes =
+            BTreeMap::from_iter(layouts.map(|it| (it.salt, RangeSet::from_iter(it.holes.clone()))));
+        for blocks in files {
+            let mut stored = RangeSet::from_iter(blocks.stored.clone());
+            for Borrowed { height, salt, bytes } in blocks.layout.iter().flat_map(|it| &it.borrowed)
+            {
+                if holes.get(salt).is_some_and(|holes| holes.overlaps(bytes)) {
+                    stored.remove(height.0..height.next().0);
+                }
+            }
+            self.stored.extend(stored);
+            self.committed.extend(blocks.committed.clone());
+            self.time = self.time.max(blocks.time);
+            let first = blocks.heights().iter().map(|run| run.start).min();
+            self.starts.extend(first.map(|first| (blocks.time, first)));
+        }
     }
 
     /// The highest committed block that is held whole.
@@ -108,6 +153,42 @@ impl Inventory {
         unlinked.map(Flaw::Header).or(unreached.map(Flaw::Block))
     }
 
+    /// What a node that is restored alone would lack of its past. It has given up all below `first_height`.
+    pub fn loss(&self, release: &Release, first_height: Height) -> Option<Loss> {
+        let (whole, end) = (&self.committed & &self.stored, self.tip().next().0);
+        let validators = release.spec.genesis().validators.len();
+        for name in &self.unsound {
+            match (epoch_name(name), ShareName::parse(name.as_bytes())) {
+                (Some(EpochName::Handover(height)), _) if Some(height) < self.last_handover => {}
+                (Some(EpochName::Handover(_) | EpochName::Boundary(_)), _) => {
+                    return Some(Loss::Epoch(name.clone()));
+                }
+                (_, Some(share)) if !share.first_share(validators).is_among(&self.shares) => {
+                    // A node makes a share again from its own blocks.
+                    let heights = share.segment.first.0..share.segment.last.next().0;
+                    if whole.gaps(&heights).next().is_some() {
+                        return Some(Loss::Share(name.clone()));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let first_gap = |held: RangeSet<u64>, first: Option<u64>| {
+            held.gaps(&(first?.max(first_height.0).min(end)..end))
+                .next()
+                .map(|gap| Height(gap.start))
+        };
+        let expiry = release.period().map(|period| self.time.minus(period));
+        let unexpired = self.starts.iter().filter(|(time, _)| Some(*time) >= expiry);
+        let first = unexpired.map(|&(_, first)| first.max(self.first_unexpired(release).0)).min();
+        // A share stands for a block that was pruned, and not for one of which half is left.
+        let mut pruned = self.shared.clone();
+        (&self.committed | &self.stored).into_iter().for_each(|run| pruned.remove(run));
+        let first_shared = self.shared.first().map(|run| run.start);
+        let unlinked = first_gap(&self.headers | &self.committed, first_shared);
+        first_gap(&whole | &pruned, first).map(Loss::Block).or(unlinked.map(Loss::Header))
+    }
+
     /// The names of those of a section's `files` that a backup with no flaw can do without.
     pub fn spent(&self, section: Section, files: &[Entry], release: &Release) -> BTreeSet<String> {
         let is_gone = |file: &Entry| !release.present.contains(file.name);
@@ -130,7 +211,9 @@ impl Inventory {
                     && (self.has_expired(blocks, release)
                         || (!file.is_whole && self.has_all(blocks)))
             }
-            (Section::Blocks, None) => is_gone(file) && self.lacks_no_block(release),
+            (Section::Blocks, None | Some(Contents::Unsound)) => {
+                is_gone(file) && self.lacks_no_block(release)
+            }
             _ => false,
         };
         let (spent, kept): (Vec<_>, Vec<_>) = files.iter().partition(is_spent);

@@ -20,13 +20,17 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     contents::{BlockId, Contents, Examiner},
     headers::{HeaderFile, Merger, TwoChains},
     install::ShareListing,
-    inventory::{Entry, Flaw, Inventory, Release},
+    inventory::{Entry, Flaw, Inventory, Loss, Release},
     own_file::OwnFile,
 };
 use super::{data_files::HEADER_BYTES, share_folder};
@@ -69,7 +73,9 @@ impl NodeFiles {
     pub fn of(dir: &Path) -> Self {
         let (data, beside) = (dir.join("data"), dir.join(share_folder::FOLDER));
         let inside = data.join(share_folder::FOLDER);
-        let is_inside = beside.symlink_metadata().is_err() && inside.is_dir();
+        let is_read_only =
+            matches!(access(dir, Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS | Errno::PERM));
+        let is_inside = beside.symlink_metadata().is_err() && (inside.is_dir() || is_read_only);
         Self { dir: dir.into(), data, shares: if is_inside { inside } else { beside } }
     }
 

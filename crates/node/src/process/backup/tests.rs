@@ -62,6 +62,17 @@ fn a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_fil
         [&[("0.share-2", b"")], &[("0.share-2", first)], &[("1.share-2", first)]],
         [&[("0.damaged", b"")], &[("0.share-2", first)], &[("0.share-2", first)]],
         [&[("0.share-2", first)], &[("1.share-2", cut), ("1.share-6", first)], &[]],
+        [
+            &[("0.share-2", cut), ("0.share-6", second)],
+            &[("0.share-2", cut), ("0.share-6", second)],
+            &[],
+        ],
+        [&[("0.share-2", first), ("0.share-6", cut)], &[("0.share-2", first)], &[]],
+        [
+            &[],
+            &[("0.share-2", cut), ("0.share-6", second)],
+            &[("0.share-2", cut), ("0.share-6", second)],
+        ],
     ];
     for [own, restored, added] in cases {
         let dir = tempfile::tempdir().unwrap();
@@ -81,6 +92,22 @@ fn a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_fil
                 "{end}"
             );
         }
+    }
+}
+
+#[test]
+fn a_seats_other_share_follows_a_mended_one_to_the_next_generation() {
+    let examiner = examiner();
+    let (stem, [first, second]) = segment(&examiner.spec, 1);
+    for other in [&second[..], &second[1..]] {
+        let dir = tempfile::tempdir().unwrap();
+        let files = NodeFiles::of(dir.path());
+        write(&files.shares, &format!("{stem}0.share-2"), &first[1..]);
+        write(&files.shares, &format!("{stem}0.share-6"), other);
+        let fetched = write(&files.arriving(Section::Shares), &format!("{stem}0.share-2"), &first);
+        assert!(files.finish_restore(&[fetched].into(), &examiner).unwrap());
+        let read = |end| fs::read(files.shares.join(format!("{stem}{end}"))).unwrap();
+        assert!(read("1.share-2") == first && read("1.share-6") == other);
     }
 }
 
@@ -215,6 +242,7 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
             last: None,
             time,
             needs,
+            layout: None,
         };
         (log_file(spec, number).0, Contents::Blocks(blocks))
     };

@@ -2,6 +2,7 @@
 //!
 //! It knows which heights it has, always. It knows more of an old block only while its page is open.
 
+mod copies;
 mod pages;
 mod paging;
 
@@ -13,8 +14,11 @@ use std::{
 use rangemap::RangeSet;
 use tollway_protocol::{Hash, Height, Timestamp};
 
-use self::pages::Pages;
 pub use self::pages::{Hold, Paging};
+use self::{
+    copies::{Copies, CopyOf},
+    pages::Pages,
+};
 use super::{
     edit::{Change, Edit},
     fingerprints::Table,
@@ -33,6 +37,7 @@ pub struct Index {
     bytes: u64,
     blocks: BTreeMap<Hash, Stored>,
     commits: BTreeMap<Height, Committed>,
+    copies: Copies,
     /// The stored blocks that no commit names.
     uncommitted: BTreeSet<(Height, Hash)>,
     /// The heights that have both a commit and its block.
@@ -209,7 +214,9 @@ impl Index {
 
     fn store(&mut self, block: Hash, stored: Stored) {
         self.lost_blocks.remove(&block);
-        self.blocks.insert(block, stored);
+        if let Some(earlier) = self.blocks.insert(block, stored) {
+            self.copies.add(earlier.height, block, CopyOf::Block, earlier.contents);
+        }
         self.reconcile(stored.height, block);
     }
 
@@ -217,9 +224,33 @@ impl Index {
         self.lost_commits.remove(&height);
         self.top = self.top.max(height);
         if let Some(earlier) = self.commits.insert(height, committed) {
+            if let Some(record) = earlier.record {
+                let kind = if earlier.has_finalization {
+                    CopyOf::FinalizedCommit
+                } else {
+                    CopyOf::BareCommit
+                };
+                self.copies.add(height, earlier.block, kind, record);
+            }
             self.reconcile(height, earlier.block);
         }
         self.reconcile(height, committed.block);
+    }
+
+    /// Where each copy of the block's contents is, in the order in which to try them.
+    pub fn copies_of_block(&self, block: Hash, stored: Stored) -> Vec<Address> {
+        self.copies.after(stored.contents, stored.height, block, &[CopyOf::Block])
+    }
+
+    /// The same for a commit. A bare one cannot stand in for a finalization, which would then never be repaired.
+    pub fn copies_of_commit(&self, height: Height, committed: Committed) -> Vec<Address> {
+        let Some(record) = committed.record else { return Vec::new() };
+        let kinds: &[_] = if committed.has_finalization {
+            &[CopyOf::FinalizedCommit]
+        } else {
+            &[CopyOf::FinalizedCommit, CopyOf::BareCommit]
+        };
+        self.copies.after(record, height, committed.block, kinds)
     }
 
     /// Forgets a block whose copy at `contents` is damaged. False if it has moved or gone since.
@@ -300,6 +331,7 @@ impl Index {
             self.blocks.remove(&block);
         }
         self.pages.prune(below);
+        self.copies.forget(Height::GENESIS..below);
         self.lost_commits.retain(|&height, _| height >= below);
         self.lost_blocks.retain(|_, stored| stored.height >= below);
         if below > Height::GENESIS {

@@ -72,7 +72,8 @@ impl Index {
         if self.whole.get(&page.start().0)?.end <= page.end().0 {
             return None;
         }
-        let mut segments = BTreeSet::new();
+        let mut segments =
+            BTreeSet::from_iter(self.copies.segments(*page.start()..page.end().next()));
         for committed in self.commits.range(page.clone()).map(|(_, committed)| committed) {
             let stored = self.block(committed.block)?;
             segments.extend([committed.record?.segment, stored.contents.segment]);
@@ -88,6 +89,7 @@ impl Index {
 
     fn close(&mut self, first: Height, page: Closed) {
         let end = page.last.next();
+        self.copies.forget(first..end);
         let commits = self.commits.extract_if(first..end, |_, _| true).map(|(_, it)| it.block);
         let abandoned =
             self.uncommitted.extract_if((first, Hash::ZERO)..(end, Hash::ZERO), |_| true);

@@ -19,6 +19,7 @@ use crate::{
     disk::{self, Cache, Disk, DiskError, File, Io},
     store::{
         PARTITION, Sizes, Store, Unstarted, damage,
+        index::Paging,
         open::{COPY_PARTITION, LABEL_NAME, check_label, copy_label, restore_label},
     },
 };
@@ -372,6 +373,23 @@ fn a_backup_that_is_copied_into_a_used_log_is_read_whole() {
             store.prune(Height(3)).await;
         });
         assert!(machine.run(async |store| holds_all(&store, &blocks[2..]).await));
+    }
+}
+
+#[test]
+fn damage_to_one_of_two_logs_hides_no_block_of_the_other() {
+    let blocks = chain(12, 3, 3);
+    let paging = Paging { page_heights: 2, newest_heights: 2, recent_pages: 1 };
+    let both = [image(&blocks, 1), image(&blocks, 2)].concat();
+    for (file, (_, bytes)) in both.iter().enumerate().filter(|(_, it)| it.0 != LABEL_NAME) {
+        for at in (0..bytes.len()).step_by(211) {
+            let (mut machine, mut damaged) = (Machine::new(), both.clone());
+            damaged[file].1[at] ^= 1;
+            machine.boot(async |context| restore(&context, &damaged).await);
+            let is_whole = machine
+                .run_with(Sizes { paging, ..TINY }, async |store| holds_all(&store, &blocks).await);
+            assert!(is_whole, "byte {at} of file {file}");
+        }
     }
 }
 

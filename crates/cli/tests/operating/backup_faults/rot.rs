@@ -1,0 +1,126 @@
+//! Damage that has reached a backup is reported, and hides nothing that is sound.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
+
+use tollway_protocol::encode;
+
+use super::{
+    INDEX, assert_restores, back_up,
+    past::{DIR, Past, flip},
+    restore,
+};
+use crate::{
+    program::{eventually, fail, preload, running_network, succeed, tollway},
+    traffic::{self, Ledger},
+};
+
+fn offset_in(file: &Path, wanted: &[u8]) -> Option<u64> {
+    Some(fs::read(file).unwrap().windows(wanted.len()).position(|it| it == wanted)? as u64)
+}
+
+/// Flips a byte of the first payment, in a node's `data/blocks`.
+fn flip_payment(blocks: &Path, paid: &Ledger) {
+    let id = encode(&paid.values().next().unwrap().transfer.id);
+    let mut files = fs::read_dir(blocks).unwrap().map(|entry| entry.unwrap().path());
+    let (offset, file) = files.find_map(|file| Some((offset_in(&file, &id)?, file))).unwrap();
+    flip(&file, offset);
+}
+
+#[tokio::test]
+async fn a_backup_fails_until_it_has_a_sound_copy_of_a_block_that_had_rotted() {
+    let mut past = Past::of(2, "forever").await;
+    flip_payment(&past.path("data/blocks"), &past.paid[0]);
+    let height = past.paid[0].keys().next().unwrap().height;
+    for _ in 0..2 {
+        fail(past.root(), &format!("backup saved {DIR}"), &format!("block {height} is damaged"));
+    }
+    past.return_to(1);
+    back_up(&past);
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_node_knows_which_blocks_a_restored_file_has_lost() {
+    let mut past = Past::of(2, "forever").await;
+    flip_payment(&past.path("data/blocks"), &past.paid[0]);
+    tollway(past.root(), &format!("backup saved {DIR}")).output().unwrap();
+    past.lose(&["data", "shares"]);
+    restore(&past);
+    assert_eq!(restore(&past)["files"], 0);
+    past.start().await;
+    let client = traffic::client(past.network.folder(), [0]);
+    let status = async || client.nodes()[0].status().await.ok().filter(|it| !it.gaps.is_empty());
+    eventually("it shows a gap", status).await;
+    assert!(!past.network.log(0).contains("damaged on disk"), "only a read showed the gap");
+}
+
+#[tokio::test]
+async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it() {
+    let mut past = Past::of(2, "forever").await;
+    back_up(&past);
+    let index = past.root().join("saved").join(INDEX);
+    let name = past.files("data/blocks")[0].file_name().unwrap().to_str().unwrap().to_owned();
+    let wrong = format!("{}{}", &name[..23], if name.ends_with('0') { 1 } else { 0 });
+    let sound = fs::read_to_string(&index).unwrap();
+    for (text, error) in [
+        (sound.replace(&name, &format!("1{}", &name[1..])), "index is damaged"),
+        (sound.replace(&name, &wrong).replace("checksum", "none"), "damaged in the backup"),
+        (sound.replace(&name, &wrong), "damaged in the backup"),
+    ] {
+        fs::write(&index, text).unwrap();
+        past.lose(&["data"]);
+        fail(past.root(), &format!("restore saved {DIR}"), error);
+        assert!(!past.files("data/blocks").is_empty(), "the other files are restored");
+    }
+    past.return_to(1);
+    back_up(&past);
+    assert!(!fs::read_to_string(&index).unwrap().contains(&wrong));
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_bad_sector_among_the_headers_stops_no_backup_and_a_restore_replaces_the_file() {
+    let mut past = Past::of(0, "forever").await;
+    past.go_on(|past| past.files("data/headers")[0].metadata().unwrap().len() > 4 * 4096).await;
+    back_up(&past);
+    let path = past.files("data/headers").remove(0);
+    let (sound, inode) = (fs::read(&path).unwrap(), path.metadata().unwrap().ino());
+    for verb in ["backup", "restore"] {
+        let mut command = tollway(past.root(), &format!("{verb} saved {DIR}"));
+        command.env("LD_PRELOAD", preload(past.root(), "bad_sector"));
+        let output = command.env("BAD_INODE", inode.to_string()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_ne!(path.metadata().unwrap().ino(), inode);
+    assert!(fs::read(&path).unwrap() == sound);
+    assert_eq!(past.files("data/set-aside")[0].metadata().unwrap().ino(), inode);
+    assert_restores(&mut past, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rotten_epochs_fail_a_first_backup_and_one_restore_mends_them_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let (root, mut network) = (folder.path(), running_network(folder.path(), "").await);
+    for fee in [98, 99] {
+        succeed(root, &format!("change --dir network --opening-fee {fee}"));
+    }
+    let paid = traffic::send(network.folder(), &traffic::client(network.folder(), [0]), 1).await;
+    let height = paid.keys().last().unwrap().height;
+    network.wait_for(0, |status| status.executed_height > height).await.unwrap();
+    succeed(root, &format!("backup saved {DIR}"));
+    (0..4).for_each(|node| network.kill(node));
+
+    let files = fs::read_dir(network.data_path(0).join("epochs")).unwrap().flatten();
+    let boundaries = files.filter(|file| file.file_name().to_str().unwrap().starts_with("01"));
+    let sound: Vec<(PathBuf, _)> =
+        boundaries.map(|it| (it.path(), fs::read(it.path()).unwrap())).collect();
+    assert!(sound.len() >= 2);
+    sound.iter().for_each(|(path, bytes)| flip(path, bytes.len() as u64 - 20));
+    fail(root, &format!("backup other {DIR}"), "would need peers to restore: data/epochs/01");
+    succeed(root, &format!("restore saved {DIR}"));
+    assert!(sound.iter().all(|(path, bytes)| fs::read(path).unwrap() == *bytes));
+}

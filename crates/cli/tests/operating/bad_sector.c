@@ -1,0 +1,17 @@
+// Preloaded into the program, this fails each read that touches the third 4096 bytes of the inode BAD_INODE.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    struct stat file;
+    if (fstat(descriptor, &file) == 0 && file.st_ino == strtoul(getenv("BAD_INODE"), NULL, 10)
+        && offset < 3 * 4096 && offset + length > 2 * 4096) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_pread64, descriptor, bytes, length, offset);
+}
