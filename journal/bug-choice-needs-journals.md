@@ -6,8 +6,10 @@ Found by the independent tests of history and of changes of validators. It broke
 
 **Cause.** Neither has a journal of the sitting committee's votes. The fence could not rule out lost votes *after* the choice, so it waited for a finalization that needed those validators.
 
-**Fix.** A validator signs a choice only while the chosen block is its last. If it has no journal then, it first notes that it has not voted after the choice. `progress/` or any peer's evidence of a later vote overrules that.
+**Fix, in part.** A validator signs a choice only while the chosen block is its last. If it has no journal then, it first notes that it has not voted after the choice, provided that `progress/` names a last vote in the sitting committee from before the choice, and that its disk had the chosen block. Any peer's evidence of a later vote overrules that.
 
-**Cost.** Such a validator is now like one on an old disk. If a quorum goes back to the chosen block again, without `progress/` and out of reach of every node that knows more, it goes on from there.
+**Still open.** Validators that have also lost `progress/` wait, and over f of them need a new genesis. The first fix let them go on, and [that was undone](bug-empty-disks-sign-an-old-choice.md): nothing tells them from validators that went on from the choice and then lost their disks.
 
-**Tests.** `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss` and `validators_on_disks_from_before_a_handover_go_on_after_a_choice`.
+**Cost.** If a quorum goes back to the chosen block again, with `data/` or a backup of that very block and the `progress/` of that time, and out of reach of every node that knows more, it goes on from there, as on any old disks.
+
+**Tests.** `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss`, `validators_on_disks_from_before_a_handover_go_on_after_a_choice`, and for the open part `known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice`.

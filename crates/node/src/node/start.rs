@@ -27,8 +27,8 @@ use crate::{
     rpc::KEY_CHANGES_PARTITION,
     store::Store,
     sync::{
-        Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Proofs, Retention,
-        Server, Snapshots, Syncer, Upkeep, stop_if_abandoned,
+        Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Journal, Proofs,
+        Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned,
     },
 };
 
@@ -100,6 +100,9 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         let folder = |name| disk::partition(context.child("choice"), name);
         let handover = setup.epochs.handover.get().map(|last| last.header);
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, handover, folder).await;
+        if store.history().is_none_or(|kept| *kept.end() < choice.height) {
+            Journal::note_behind(choice, &context, &host).await;
+        }
         let aside = epoch_files.set_aside(&setup.epochs.undone, context.child("undone"));
         if let Err(error) = aside.await {
             disk::stop(&host, "set a change aside", error).await

@@ -13,7 +13,7 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
 use commonware_storage::journal::{self, segmented::variable};
 use tollway_core::{
-    sync::{Kind, Signed, VoteLog},
+    sync::{Choice, Kind, Signed, VoteLog},
     term::TermLength,
 };
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash, ValidatorIndex};
@@ -34,6 +34,9 @@ use crate::{
 /// Holds a mark while the journal is being set aside. Half a journal could pass for a whole one.
 pub(super) const REMOVAL_MARK: &str = "votes-condemned";
 const REMOVAL_MARK_NAME: &[u8] = b"mark";
+
+/// Has an empty file for each choice whose block the node lacked at a start, named by the choice's view.
+const BEHIND_CHOICE: &str = "behind-choice";
 
 const PAGE_BYTES: NonZeroU16 = NonZeroU16::new(4084).unwrap();
 const CACHED_PAGES: NonZeroUsize = NonZeroUsize::new(64).unwrap();
@@ -162,12 +165,25 @@ impl Journal {
         }
     }
 
-    /// For a validator that signs the operators' choice. Its chain ends at the chosen block, as an old disk's
-    /// would, so an empty journal counts as an old one does: until a later vote is shown.
+    /// For a node that starts without the chosen block. It may have gone on from that choice and lost its
+    /// disk since. Once it has fetched the block, only this note tells it from one that was there at the choice.
+    pub async fn note_behind(choice: Choice, context: &impl Runtime, host: &Host) {
+        if let Err(error) = context.open(BEHIND_CHOICE, &choice.view().to_be_bytes()).await {
+            stop(host, "write data/behind-choice", error).await
+        }
+    }
+
+    /// For a validator that signs the operators' choice. An empty journal counts as an old one does, until a
+    /// later vote is shown, but only if its disk had the chosen block and its last noted vote is from before.
     pub async fn mark_if_lost(&mut self, mark: UnusedKey, context: &impl Runtime, host: &Host) {
         let is_lost = self.votes.0.is_empty() && self.mark.is_none() && !self.is_unreadable;
-        if !is_lost || self.lost_vote.is_some_and(|vote| vote.view > mark.above_view) {
+        if !is_lost || self.lost_vote.is_none_or(|vote| vote.view > mark.above_view) {
             return;
+        }
+        match names(context, BEHIND_CHOICE).await {
+            Ok(views) if views.iter().any(|view| *view == mark.above_view.to_be_bytes()) => return,
+            Ok(_) => {}
+            Err(error) => stop(host, "read data/behind-choice", error).await,
         }
         if let Err(error) = mark.write(context).await {
             stop(host, "write data/not-voted", error).await
