@@ -17,6 +17,7 @@ use crate::{
     disk::{self, Cache, Disk, DiskError},
     limits::MESSAGE_BYTES_MAX,
     p2p::CommitteeLabel,
+    sync::Conflicts,
 };
 
 pub const PARTITION: &str = "epochs";
@@ -58,6 +59,10 @@ impl Saved {
         checkpoint: Option<&ChainSpec>,
         choice: Option<Choice>,
     ) -> Self {
+        let is_halted = match disk::names(&storage, Conflicts::PARTITION).await {
+            Ok(evidence) => !evidence.is_empty(),
+            Err(error) => disk::stop(host, "look for evidence of a conflict", error).await,
+        };
         let files = Files(disk::partition(storage, PARTITION));
         let mut saved = match files.load_after(choice, spec).await {
             Ok(saved) => saved,
@@ -67,7 +72,10 @@ impl Saved {
         let Some(checkpoint) = checkpoint else { return saved };
         let stands = |boundary: &&Boundary| !choice.is_some_and(|choice| choice.undoes(boundary));
         saved.checkpoint = checkpoint.boundaries().take_while(stands).cloned().collect();
-        if !saved.checkpoint.iter().any(|boundary| boundary.signed.change.is_handover()) {
+        // A halted node follows nobody, and the other chain's changes would keep it from serving its own blocks.
+        if is_halted
+            || !saved.checkpoint.iter().any(|boundary| boundary.signed.change.is_handover())
+        {
             return saved;
         }
         if let Err(error) = saved.checkpoint.iter().try_for_each(|it| spec.extend(it.clone())) {

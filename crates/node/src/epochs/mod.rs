@@ -26,7 +26,7 @@ use crate::{
     disk::stop,
     limits,
     p2p::{Peers, Request, Response, Urgency},
-    sync::Finalizations,
+    sync::{Conflicts, Finalizations},
 };
 
 pub const FOREIGN: &str = "data/epochs holds a change that this node's chain has not recorded: move that \
@@ -151,12 +151,16 @@ impl Epochs {
     }
 
     /// Returns once every epoch that a committed block has recorded is on disk and in the spec.
-    pub async fn learn(&self, block: &CompactBlock, finality: &Finality) {
+    pub async fn learn(&self, block: &CompactBlock, finality: &Finality, conflicts: &Conflicts) {
         let Shared { host, spec, .. } = &*self.0;
         let mut is_reported = false;
         while !spec.agrees_with(block) {
             let Some(mark) = block.mark().filter(|&mark| !self.knows(mark)) else {
-                host.fail(FOREIGN);
+                // The change may be a second chain's, which halts only if this node stays to show its own.
+                match host.timeout(limits::FOREIGN_CHANGE_WAIT, conflicts.until_halted()).await {
+                    Some(()) => tracing::error!("{FOREIGN}"),
+                    None => host.fail(FOREIGN),
+                }
                 return pending().await;
             };
             let Some(missing) = self.trace(mark, block, finality).await else {

@@ -66,6 +66,12 @@ pub const DIAL_BACK_AFTER: Duration = Duration::from_secs(5);
 pub const DIAL_BACK_FOR: Duration = Duration::from_secs(3);
 pub const DIAL_BACK_EVERY: Duration = Duration::from_secs(15);
 
+/// A node that hears from no validator for so long tries the other addresses that it has for them.
+pub const ADDRESS_TURN: Duration = Duration::from_secs(10);
+
+/// How long a node that holds another chain's change compares chains with its peers before it exits.
+pub const FOREIGN_CHANGE_WAIT: Duration = Duration::from_secs(10);
+
 /// How long a peer that broke a rule is kept out. It may be an honest one with a damaged disk.
 pub const PEER_BAN: Duration = Duration::from_secs(5);
 

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use tollway_protocol::{Boundary, ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
 
 use super::{Address, Config, silences::Silences};
-use crate::{Setup, Watch, limits::LEAVER_KEPT};
+use crate::{
+    Setup, Watch,
+    limits::{ADDRESS_TURN, LEAVER_KEPT},
+};
 
 pub struct Listed {
     pub identity: PublicKey,
@@ -33,6 +36,14 @@ struct Inputs {
     first_kept: u64,
     /// Validators whose call is overdue.
     dialed_back: Vec<PublicKey>,
+    fallbacks: BTreeMap<PublicKey, Fallback>,
+}
+
+/// An address that is used in place of the one that the latest known change names.
+#[derive(Clone, PartialEq)]
+struct Fallback {
+    replaces: Address,
+    address: Address,
 }
 
 impl PeerList {
@@ -61,6 +72,7 @@ impl PeerList {
             sitting.validators().iter().map(|it| it.identity).filter(|it| dials(it, &self.me));
         let inputs = Inputs {
             dialed_back: callers.filter(|&caller| self.silences.is_time_to_dial(caller)).collect(),
+            fallbacks: self.fallbacks(),
             config: self.config.get(),
             newest_epoch,
             sitting: sitting.committee(),
@@ -74,12 +86,37 @@ impl PeerList {
         Some(listed)
     }
 
+    /// The validators may have moved again since the last change that this node knows of. While it hears from
+    /// none, it tries in turn the checkpoint's addresses, its own chain's and those in node.toml.
+    fn fallbacks(&self) -> BTreeMap<PublicKey, Fallback> {
+        let Self { spec, silences, .. } = self;
+        let validators = spec.newest_epoch().validators().iter();
+        let silence = validators.map(|it| silences.length(it.identity)).min().unwrap_or_default();
+        let config = self.config.get();
+        let tried = match silence.as_secs() / ADDRESS_TURN.as_secs() % 3 {
+            1 => addresses(&config, spec, &[]),
+            2 => configured_addresses(&config),
+            _ => {
+                let mut kept =
+                    self.last.as_ref().map(|it| it.fallbacks.clone()).unwrap_or_default();
+                kept.retain(|&peer, _| silences.length(peer) < ADDRESS_TURN);
+                return kept;
+            }
+        };
+        let mut named = addresses(&config, spec, &self.checkpoint);
+        let fallback = |(peer, address)| {
+            let replaces = named.remove(&peer).filter(|named| *named != address)?;
+            Some((peer, Fallback { replaces, address }))
+        };
+        tried.into_iter().filter_map(fallback).collect()
+    }
+
     /// Validators dial only validators. A follower dials every node whose address it has, since it cannot
     /// know whether another follower has its own. A validator goes on dialing those that sat before it joined:
     /// one that missed the handover takes it for a follower, and would never call.
     fn list(
         &self,
-        Inputs { config, first_kept, dialed_back, .. }: &Inputs,
+        Inputs { config, first_kept, dialed_back, fallbacks, .. }: &Inputs,
         sitting: &Epoch,
     ) -> Vec<Listed> {
         let Self { spec, me, .. } = self;
@@ -99,7 +136,11 @@ impl PeerList {
             (addresses(config, spec, &self.checkpoint), Vec::<Listed>::new());
         for identity in followers.chain([*me]).chain(validators.iter().copied()) {
             if listed.iter().all(|earlier| earlier.identity != identity) {
-                let address = addresses.remove(&identity);
+                let address =
+                    addresses.remove(&identity).map(|named| match fallbacks.get(&identity) {
+                        Some(fallback) if fallback.replaces == named => fallback.address.clone(),
+                        _ => named,
+                    });
                 let is_due = match sitting.index_of(me) {
                     Some(_) => {
                         validators.contains(&identity)
@@ -116,16 +157,20 @@ impl PeerList {
     }
 }
 
+fn configured_addresses(config: &Config) -> BTreeMap<PublicKey, Address> {
+    let validators = config.validators.iter().map(|peer| (peer.identity, peer.address.clone()));
+    let followers =
+        config.followers.iter().filter_map(|it| Some((it.identity, it.address.clone()?)));
+    validators.chain(followers).collect()
+}
+
 /// A change of address comes before node.toml, and that before the address with which a validator joined.
 fn addresses(
     config: &Config,
     spec: &ChainSpec,
     checkpoint: &[Boundary],
 ) -> BTreeMap<PublicKey, Address> {
-    let validators = config.validators.iter().map(|peer| (peer.identity, peer.address.clone()));
-    let followers =
-        config.followers.iter().filter_map(|it| Some((it.identity, it.address.clone()?)));
-    let mut addresses = BTreeMap::from_iter(validators.chain(followers));
+    let mut addresses = configured_addresses(config);
     // A node that is behind can learn of the later changes only at the addresses that they name.
     let newest = spec.newest_epoch().mark();
     let later = checkpoint.iter().skip_while(|boundary| boundary.signed.change.replaces != newest);

@@ -1,6 +1,10 @@
 //! When to dial a validator that should have called. Its name look-ups may be failing.
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use parking_lot::Mutex;
 use tollway_protocol::PublicKey;
@@ -26,9 +30,13 @@ impl Silences {
         self.began.lock().insert(peer, self.host.clock());
     }
 
-    pub fn is_time_to_dial(&self, peer: PublicKey) -> bool {
+    pub fn length(&self, peer: PublicKey) -> Duration {
         let began = *self.began.lock().entry(peer).or_insert(self.host.clock());
-        let overdue = self.host.since(began).checked_sub(DIAL_BACK_AFTER);
+        self.host.since(began)
+    }
+
+    pub fn is_time_to_dial(&self, peer: PublicKey) -> bool {
+        let overdue = self.length(peer).checked_sub(DIAL_BACK_AFTER);
         overdue.is_some_and(|overdue| {
             overdue.as_millis() % DIAL_BACK_EVERY.as_millis() < DIAL_BACK_FOR.as_millis()
         })

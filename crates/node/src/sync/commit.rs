@@ -124,7 +124,7 @@ impl Committer {
             }
         };
         let record = async {
-            self.epochs.learn(valid.block.compact(), &finality).await;
+            self.epochs.learn(valid.block.compact(), &finality, &self.source.conflicts).await;
             store.commit(valid.block.header(), own).await;
             is_synced || self.publisher.sync_if_current(&finality).await
         };

@@ -31,8 +31,6 @@ use crate::{
     store::Store,
 };
 
-/// The folder that holds the evidence. A node that finds anything in it starts halted.
-const PARTITION: &str = "conflict";
 const FIRST_BLOCK_PARTITION: &str = "first-block";
 const FIRST_BLOCK_NAME: &[u8] = b"proof";
 
@@ -69,6 +67,9 @@ pub struct Conflicts {
 }
 
 impl Conflicts {
+    /// The folder that holds the evidence. A node that finds anything in it starts halted.
+    pub const PARTITION: &str = "conflict";
+
     /// Starts halted if the node had met a conflicting chain before.
     pub async fn start(
         folder: impl Fn(&'static str) -> Box<dyn Disk>,
@@ -89,7 +90,7 @@ impl Conflicts {
             chain: chain.clone(),
             finalized: Watch::default(),
             alarm: host.metric("conflicting_chain", help, Gauge::default()),
-            evidence: folder(PARTITION).into(),
+            evidence: folder(Self::PARTITION).into(),
             first_block: Watch::default(),
             lineage: Lineage::start(host, spec, peers, store, folder(lineage::PARTITION)).await,
             descendant: Watch::default(),

@@ -18,6 +18,14 @@ enum Handover {
     Replace { leaver: u16, joiner: u16 },
 }
 
+/// What has become of a validator's `progress/`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Notes {
+    Kept,
+    Old,
+    Lost,
+}
+
 impl Scene {
     /// Waits until node 0 has recorded it. Returns the height of the old committee's last block.
     async fn record(&self, handover: Handover, notice_blocks: u32) -> u64 {
@@ -260,33 +268,93 @@ fn validators_on_disks_from_before_a_handover_go_on_after_a_choice() {
 }
 
 /// A backup has no journal.
+fn validators_without_journals_make_a_choice(notes: Notes) {
+    let keeps_notes = notes == Notes::Kept;
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        for machine in &world.machines {
+            *machine.last_vote.lock() = keeps_notes.then(Watch::default);
+        }
+        let lose_journals = || {
+            for machine in &world.machines[2..4] {
+                machine.start(world, machine.stop(world, false).without("votes"));
+            }
+        };
+        scene.copy_disks().await;
+        scene.grow(4).await;
+        lose_journals();
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        let disks = scene.stop_and_choose().await;
+        scene.start_nodes(0..4, &disks);
+        assert!(scene.pays_within(LIMIT, 0).await, "the chain goes on after the choice");
+        scene.grow(4).await;
+
+        lose_journals();
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        scene.stop_nodes(2..4);
+        scene.start_nodes(2..4, &disks);
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+    });
+}
+
 #[test]
 fn validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss() {
-    for keeps_notes in [false, true] {
+    validators_without_journals_make_a_choice(Notes::Kept);
+}
+
+/// `journal/bug-choice-needs-journals.md` says why they wait.
+#[test]
+#[should_panic(expected = "the chain goes on after the choice")]
+fn known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice() {
+    validators_without_journals_make_a_choice(Notes::Lost);
+}
+
+#[test]
+fn validators_that_went_on_from_a_choice_and_lost_their_disks_do_not_go_on_from_it_again() {
+    for (notes, has_backup) in [(Notes::Lost, false), (Notes::Old, false), (Notes::Lost, true)] {
         Scene::play(with_joiners(0), async |scene @ Scene(world)| {
-            for machine in &world.machines {
-                *machine.last_vote.lock() = keeps_notes.then(Watch::default);
-            }
-            let lose_journals = || {
-                for machine in &world.machines[2..4] {
-                    machine.start(world, machine.stop(world, false).without("votes"));
-                }
-            };
-            scene.copy_disks().await;
+            world.machines.iter().for_each(|it| *it.last_vote.lock() = Some(Watch::default()));
             scene.grow(4).await;
-            lose_journals();
-            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
             let disks = scene.stop_and_choose().await;
-            scene.start_nodes(0..4, &disks);
+            let note = |node: usize| world.machines[node].last_vote.lock().clone().unwrap();
+            let old_notes = [0, 1].map(|node| note(node).get());
+            scene.start_nodes(0..3, &disks);
             scene.grow(4).await;
 
-            lose_journals();
-            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
-            scene.stop_nodes(2..4);
-            scene.start_nodes(2..4, &disks);
-            assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+            scene.stop_nodes(0..3);
+            for (node, old_note) in old_notes.into_iter().enumerate() {
+                note(node).set(old_note.filter(|_| notes == Notes::Old));
+                let backup = has_backup.then(|| disks[node].clone().without("votes"));
+                world.machines[node].start(world, backup.unwrap_or_default());
+            }
+            scene.start_nodes(3..4, &disks);
+            assert!(!scene.pays_within(LIMIT, 3).await, "{notes:?}, {has_backup}");
+            assert!(scene.height(0) > 4, "it has fetched the chosen chain");
+            scene.start_nodes(0..2, &scene.stop_nodes(0..2));
+            assert!(!scene.pays_within(LIMIT, 3).await, "restarted: {notes:?}, {has_backup}");
         });
     }
+}
+
+#[test]
+fn a_node_with_the_other_chains_checkpoint_halts_that_chain_and_executes_its_own_after_a_restart() {
+    Scene::play(with_joiners(0), async |scene| {
+        let copies = scene.copy_disks().await;
+        scene.grow(20).await;
+        let (top, ends) = (scene.height(3), scene.stop_nodes(0..4));
+        scene.start_nodes(0..3, &copies);
+        scene.grow(2).await;
+        let last = scene.record(Handover::Limits, 30).await;
+        assert!(top < last && scene.within(LIMIT, || scene.height(0) > last + 3).await);
+        scene.hand_out_checkpoint();
+        scene.start_nodes(3..4, &ends);
+        assert!(scene.within(LIMIT, || (0..4).all(|node| scene.has_halted(node))).await);
+        scene.0.sleep(Duration::from_secs(15)).await;
+        assert!(scene.has_halted(3), "it still runs");
+
+        scene.0.machines[3].start(&scene.0, scene.stop_nodes(3..4).remove(0));
+        let executed = || scene.0.machines[3].gateway().map(|it| it.status().executed_height.0);
+        assert!(scene.within(LIMIT, || executed() >= Some(top)).await);
+    });
 }
 
 #[test]
