@@ -1,6 +1,13 @@
-"""Copies of the nodes' folders."""
+"""What the scripts about two chains share."""
 
 import shutil
+
+from .transfers import sign, try_to_pay
+
+
+def spend(net, node, to, amount=999_000):
+    """Account 1, which began with 1,000,000, pays. Returns the height, if it was ordered."""
+    return try_to_pay(net, node, sign(net, 1, to, amount), 10_000)
 
 
 def take_copy(net):
