@@ -6,7 +6,7 @@ Found by an independent test of the commands. It broke C16 and O12.
 
 **Cause.** One decimal was suspected only before a column of notes, and two only if no other row had a number there. `fares.py` had no check.
 
-**Fix.** Either refuses an unquoted amount that a comma joins to one, two or three digits, if the row can be read in both ways. In Rust, a column that counts the rows is not taken for decimals.
+**Fix.** Either refuses an unquoted amount that a comma joins to one, two or three digits, if the row can be read in both ways.
 
 **Cost.** A sound file with small numbers after its amounts, such as zones, needs quotes, another separator or another order of columns.
 

@@ -19,9 +19,6 @@ pub struct Shifts {
     first_line_without: Option<u64>,
     first_line_with_number: Option<u64>,
     first_decimals: Option<Error>,
-    rows: u64,
-    /// Whether the spare column counts the rows so far from 0, and whether from 1.
-    counts_rows: [bool; 2],
 }
 
 impl Shifts {
@@ -36,17 +33,10 @@ impl Shifts {
             first_line_without: None,
             first_line_with_number: None,
             first_decimals: None,
-            rows: 0,
-            counts_rows: [true; 2],
         })
     }
 
     pub fn check_row(&mut self, row: &Rows<impl std::io::Read>) -> Result<()> {
-        for (number, counts_rows) in (self.rows..).zip(&mut self.counts_rows) {
-            let is_next = |spare: &[u8]| spare.trim_ascii() == number.to_string().as_bytes();
-            *counts_rows = *counts_rows && row.cells.get(self.spare).is_some_and(is_next);
-        }
-        self.rows += 1;
         let Some(spare) = row.cells.get(self.spare) else {
             self.first_line_without.get_or_insert(row.line);
             return Ok(());
@@ -79,12 +69,9 @@ impl Shifts {
         Ok(())
     }
 
-    /// What takes every row to judge. A column that counts the rows is not taken for decimals.
+    /// What takes every row to judge.
     pub fn check_file(self) -> Result<()> {
-        let [from_zero, from_one] = self.counts_rows;
-        if let Some(doubt) = self.first_decimals
-            && !(from_zero || (from_one && self.rows > 1))
-        {
+        if let Some(doubt) = self.first_decimals {
             return Err(doubt);
         }
         if let (Some(short), Some(long)) = (self.first_line_without, self.first_line_with_number) {

@@ -68,6 +68,7 @@ fn what_could_be_misread_is_refused_with_its_cause_and_line() {
         (b"name,amount,note\na,1,000,\n", "line 2: it has more values"),
         (b"name,amount\na,1\nb,25", "line 3: the file ends without a line break, so `amount`"),
         (b"amount;name\n1;a", "line 2: the file ends without a line break, so `name`"),
+        (b"name,amount,note\na,12,0\n", "line 2: `amount` may be 12 or 12,0"),
         (b"name,amount,zone\na,250,5\n", "line 2: `amount` may be 250 or 250,5"),
         (b"name,amount,zone\na,1,250\n", "line 2: `amount` may be 1 or 1,250"),
         (b"name,amount,zone\na,1,12\nb,20,3\n", "line 2: `amount` may be 1 or 1,12"),
