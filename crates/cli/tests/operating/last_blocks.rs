@@ -113,6 +113,28 @@ async fn an_export_does_not_count_the_shares_of_another_chain() {
 }
 
 #[tokio::test]
+async fn an_export_chooses_neither_of_two_chains_that_are_only_in_shares() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    stop_once_sealed(&mut network, paid).await;
+    let shares = network.folder().node_path(0).join("shares");
+    copy(&shares, &root.join("first"));
+    network.erase(0).unwrap();
+    network.start(0).unwrap();
+    stop_once_sealed(&mut network, paid).await;
+
+    empty_data(&network);
+    copy(&root.join("first"), &shares);
+    let (said, proof) = export(root, "neither", "");
+    assert_eq!(
+        (&said["height"], &proof["leaves_out_transfers"]),
+        (&0.into(), &true.into()),
+        "{said}"
+    );
+}
+
+#[tokio::test]
 async fn an_export_counts_the_blocks_that_its_saved_changes_prove() {
     let folder = tempdir().unwrap();
     let root = folder.path();

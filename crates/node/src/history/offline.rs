@@ -116,20 +116,25 @@ impl OfflineShares {
         None
     }
 
+    /// A node keeps the shares of a chain that it has left. So this is `None` unless every segment at that
+    /// height either agrees, or is shown not to follow `parent`.
     async fn header_after(&mut self, parent: &Header) -> Option<(Arc<Opened>, Header)> {
         let height = parent.height.next();
         let lowest = SegmentId { last: height, first: Height::GENESIS, hash: Hash::ZERO };
         let reaching = self.names.range(lowest..).map(|(segment, _)| *segment);
         let near = reaching.take_while(|it| it.last.above(height) < SEGMENT_HEIGHTS);
+        let mut found: Option<(Arc<Opened>, Header)> = None;
         for segment in Vec::from_iter(near.filter(|it| it.first <= height)) {
             let opened = self.open(segment).await;
-            if let Some(header) = opened.header(height).await
-                && (header.height, header.parent) == (height, parent.hash())
-            {
-                return Some((opened, header));
+            let header = opened.header(height).await?;
+            if (header.height, header.parent) == (height, parent.hash()) {
+                let hash = header.hash();
+                if found.get_or_insert((opened, header)).1.hash() != hash {
+                    return None;
+                }
             }
         }
-        None
+        found
     }
 
     async fn contradicts(&self, opened: &Opened, store: &Store, top: Height) -> bool {

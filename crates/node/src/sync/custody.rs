@@ -44,14 +44,11 @@ impl Custody {
         Some(needed)
     }
 
-    /// The same before the node has started. It asks the validators only if nothing was ever noted.
+    /// The same before the node has started. The note may be long out of date, so it counts only if too few
+    /// validators answer.
     pub async fn first_needed_at_start(&self, host: &Host) -> Option<Height> {
         if !self.applies() {
             return None;
-        }
-        let names = self.notes.names().await.unwrap_or_default();
-        if let Some(noted) = names.iter().filter_map(|name| decode::<Height>(name).ok()).min() {
-            return Some(noted);
         }
         let poll = Poll::new(host.clone(), self.peers.clone(), self.shelves.clone());
         let ask = async {
@@ -61,7 +58,11 @@ impl Custody {
             }
         };
         host.timeout(4 * limits::POLL_INTERVAL, ask).await;
-        self.first_needed(&poll.census.get()).await
+        let (census, names) = (poll.census.get(), self.notes.names().await.unwrap_or_default());
+        match names.iter().filter_map(|name| decode::<Height>(name).ok()).min() {
+            Some(noted) if !self.is_informed(&census) => Some(noted),
+            _ => self.first_needed(&census).await,
+        }
     }
 
     /// A validator goes by its shares. A node that can have none, as only in tests, goes by age alone.
