@@ -34,6 +34,10 @@ const BLOCKS_IN_FLIGHT: usize = 4;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
+/// Outlasts a limit that is counted by the minute.
+const RATE_LIMIT_TIMEOUT: Duration = Duration::from_secs(120);
+const PROXY_PAUSE_MAX: Duration = Duration::from_secs(5);
+
 const BLOCKS_FILE: &str = "blocks.csv";
 const TRANSFERS_FILE: &str = "transfers.csv";
 const ACTIONS_FILE: &str = "actions.csv";
@@ -79,19 +83,25 @@ pub async fn run(options: Options) -> Result<Exported> {
         ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
     }
     let signer = options.credential.signer(None, None)?;
-    let node = Node::trusted(&options.node).await?.with_signer(signer);
-    ensure!(!node.status().await?.conflicting_chain, "the node has halted. {LAST_RESORT}");
+    let node = with_retries(|| Node::trusted(&options.node)).await?.with_signer(signer);
+    ensure!(
+        !with_retries(|| node.status()).await?.conflicting_chain,
+        "the node has halted. {LAST_RESORT}"
+    );
     let result = export(&node, &options).await;
     let code = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()?.code());
     ensure!(
         code != Some(Code::Pruned),
         "the node has pruned the blocks below {}: give a later --from, or ask a follower. To \
          export blocks that it keeps below a gap, end below the gap with --through",
-        node.status().await?.earliest_height.unwrap_or_default()
+        with_retries(|| node.status()).await?.earliest_height.unwrap_or_default()
     );
     if code == Some(Code::NotReady)
-        && let Some(gap) =
-            node.status().await?.gaps.iter().find(|gap| gap.last_height.0 >= options.from)
+        && let Some(gap) = with_retries(|| node.status())
+            .await?
+            .gaps
+            .iter()
+            .find(|gap| gap.last_height.0 >= options.from)
     {
         bail!(
             "the node lacks {gap}, and is fetching them: try later, or ask another follower. To end just \
@@ -104,7 +114,7 @@ pub async fn run(options: Options) -> Result<Exported> {
 async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Result<Exported> {
     let (last_height, latest) = match through {
         Some(height) => {
-            let ordered = node.status().await?.ordered_height;
+            let ordered = with_retries(|| node.status()).await?.ordered_height;
             ensure!(*height <= ordered.0, "the node has only ordered up to block {ordered}");
             ensure!(from <= height, "--through is below --from");
             (Height(*height), None)
@@ -127,8 +137,7 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
 
     // A node that is recovering may have blocks whose changes it has yet to fetch again.
     let last = with_retries(|| node.block(last_height)).await?;
-    let lanes = last.finality.map_or(0, |finality| usize::from(finality.0.header.lanes));
-    if lanes > node.spec().epoch_at(last_height).validators().len() {
+    if last.finality.is_some_and(|finality| node.spec().is_marked(&finality.0.header)) {
         let learn = async || {
             if node.learn_epochs().await? < last_height {
                 return Err(Error::Refused(Problem::new(Code::NotReady, 0).into()));
@@ -274,20 +283,29 @@ async fn accounts_before(node: &Node, block: &Block, opened: u32) -> Result<u32>
     Ok(accounts)
 }
 
-/// Asks again for a while, if the node is busy, does not have it yet, or closed the connection at a bound.
+/// Asks again for a while, if the node or a proxy is busy, or the node does not have it yet, or closed the connection at a bound.
 async fn with_retries<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error>
 where
     Reading: Future<Output = Result<T, Error>>,
 {
-    let deadline = Instant::now() + TIMEOUT;
+    let (began_at, mut pause) = (Instant::now(), RETRY_PAUSE);
+    let patience = |error: &Error| match error {
+        Error::Status(429) => RATE_LIMIT_TIMEOUT,
+        _ => TIMEOUT,
+    };
     let may_pass = |error: &Error| {
-        matches!(error, Error::Interrupted(_))
+        // A proxy says 429 or 503 at its limit, and 502 or 504 if the node closed the connection or was slow.
+        matches!(error, Error::Interrupted(_) | Error::Status(429 | 502..=504))
             || error.code().is_some_and(|code| code.is_retryable() || code == Code::NotFound)
     };
     loop {
         match read().await {
-            Err(error) if may_pass(&error) && Instant::now() < deadline => {
-                tokio::time::sleep(RETRY_PAUSE).await;
+            Err(error) if may_pass(&error) && began_at.elapsed() < patience(&error) => {
+                tokio::time::sleep(pause).await;
+                // Some proxies count the requests that they refuse.
+                if matches!(error, Error::Status(_)) {
+                    pause = (2 * pause).min(PROXY_PAUSE_MAX);
+                }
             }
             result => return result,
         }

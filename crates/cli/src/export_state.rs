@@ -56,6 +56,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         state,
         carrier,
         block,
+        openings,
         settled_height,
         later_blocks,
         committed_height,
@@ -95,6 +96,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         leaves_out_transfers,
         rules,
         epochs,
+        openings,
         first_keys,
         profiles: state.prove_profiles().map(Hex),
     };

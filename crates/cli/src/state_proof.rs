@@ -48,6 +48,9 @@ pub struct Proof {
     /// The changes that lead from genesis to those rules.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub epochs: Vec<Hex<Boundary>>,
+    /// The indexes of the last block's transfers that opened accounts. With them, `state` proves the fees.
+    /// Older programs did not say.
+    pub openings: Option<Vec<u32>>,
     /// The keys that accounts began with, where the list has others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub first_keys: Vec<(AccountId, PublicKey)>,
@@ -98,11 +101,19 @@ impl Coverage {
             "{file} has {listed} accounts, and the {PROOF_FILE} beside it is of {exported}. {advice}"
         );
         // Programs that recorded no rules may have hashed balances in another way.
-        if coverage.rules.is_some() {
+        if let Some(rules) = coverage.rules {
             let (_, state) = accounts.as_genesis();
+            let proof: Proof = read_json(&path)?;
             ensure!(
-                state.balances_root == read_json::<Proof>(&path)?.proved_profiles().0.balances_root,
+                state.balances_root == proof.proved_profiles().0.balances_root,
                 "{file} has other balances than the {PROOF_FILE} beside it. {advice}"
+            );
+            // A state names its fees only if they are not those of genesis.
+            let changed = Rules { genesis_fees: Some(rules.fees()), ..rules };
+            ensure!(
+                [rules, changed].iter().any(|rules| proof.has_fees_of(rules) != Some(false)),
+                "{} names other fees than its state was made with. {advice}",
+                path.display()
             );
         }
         Ok(Some(coverage))
@@ -143,6 +154,7 @@ impl Proof {
             );
             return Err(advice.context(Exit::Unknown));
         }
+        self.check_fees(spec)?;
         Ok(Proved {
             accounts: state.accounts,
             height: state.height,
@@ -165,6 +177,36 @@ impl Proof {
             anchor = Some(block.header.clone());
         }
         Ok(Included { anchor: anchor.context("it proves no block")?, last: self.state.height })
+    }
+
+    /// The file may have lost its last epochs, so those that it has do not show which fees were in force.
+    fn check_fees(&self, spec: &ChainSpec) -> Result<()> {
+        let anchor = self.block.as_ref().or(self.carrier.as_ref());
+        if self.rules.is_none() || !anchor.is_some_and(|Hex(it)| spec.is_marked(&it.header)) {
+            return Ok(());
+        }
+        match self.has_fees_of(spec.epoch_at(self.state.height).rules()) {
+            Some(true) => Ok(()),
+            Some(false) => {
+                Err(anyhow!("it names other fees than its state was made with")
+                    .context(Exit::Unproven))
+            }
+            None => {
+                let advice =
+                    anyhow!("its accounts are proved, and its fees are not. Export it again");
+                Err(advice.context(Exit::Unknown))
+            }
+        }
+    }
+
+    /// Whether the last block was executed with these fees. `None` if the file does not show its openings.
+    fn has_fees_of(&self, rules: &Rules) -> Option<bool> {
+        let openings = self.openings.as_deref().unwrap_or_default();
+        if StateSummary::hash_receipts(rules, openings) == self.state.openings {
+            return Some(true);
+        }
+        let is_empty = self.block.as_ref().is_some_and(|Hex(block)| block.header.transfers == 0);
+        if self.openings.is_some() || is_empty { Some(false) } else { None }
     }
 
     /// With the summary whose roots have no salt.

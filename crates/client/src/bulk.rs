@@ -15,7 +15,9 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Client, Error, Node, OrderOutcome, Outcome, limits::BULK_READS_MAX, updates::outcomes_among,
+    Client, Error, Node, OrderOutcome, Outcome,
+    limits::{BULK_READS_MAX, STEADY_ROWS_MAX},
+    updates::outcomes_among,
 };
 
 /// What became of one account in [`Client::open_accounts`].
@@ -50,8 +52,12 @@ impl Client {
             Ok((Order::new(&id, placed_at, sponsor, Payee::New(owner), amount)?, key.clone()))
         };
         let orders = accounts.iter().map(order).collect::<Result<_, _>>()?;
+        if accounts.len() > STEADY_ROWS_MAX {
+            self.learn_keys(&[(sponsor, &key)], timeout / 10).await;
+        }
+        let left = timeout.saturating_sub(began_at.elapsed());
         // An order that cannot be paid takes all of the time, so the others' numbers are read meanwhile.
-        let updates = stream::unfold(self.pay_each(orders, timeout), |mut updates| async {
+        let updates = stream::unfold(self.pay_each(orders, left), |mut updates| async {
             Some((updates.next().await?, updates))
         });
         let with_numbers = |updates| async move {

@@ -7,14 +7,15 @@ use std::{
 
 use tokio::sync::Mutex;
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Finality, Header, Height, Payee, ProofError, Question,
-    Receipt, ReceiptProof, SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
+    AccountId, Amount, ChainSpec, Code, Header, Height, Payee, Question, Receipt, ReceiptProof,
+    SignedTransfer, StateSummary, Timestamp, Transfer, TransferId,
     api::{self, Stage},
 };
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
     feed::PageSize,
+    learning::NamedKeys,
     order::Absences,
     per_runtime::PerRuntime,
     pipeline::{Handle, Report, Timeout},
@@ -33,6 +34,7 @@ pub struct Client {
     driver: Arc<PerRuntime<Handle>>,
     latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
     pub(crate) absences: Arc<Absences>,
+    pub(crate) named_keys: Arc<NamedKeys>,
     /// What validators must sign for a transfer to end as [`Outcome::Expired`].
     question: Question,
 }
@@ -87,6 +89,7 @@ impl Client {
             driver: PerRuntime::new().into(),
             latest: PerRuntime::new().into(),
             absences: Absences::new().into(),
+            named_keys: NamedKeys::new().into(),
             question: Question::Vacancy,
         }
     }
@@ -107,42 +110,6 @@ impl Client {
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
         let (id, fee_limit) = (TransferId::random(), self.spec.fee_limit(&to, amount));
         Transfer { from, to, amount, fee_limit, id, expires_at }
-    }
-
-    /// Learns the changes that the network has made, from the first node to answer.
-    ///
-    /// Any other answer brings them too. Call this before the first [`Self::new_transfer`], which would
-    /// otherwise go by the fees of genesis.
-    pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
-        let read = |node: Node| async move { node.learn_epochs().await.map(drop) };
-        self.reader.any(timeout, Some(Code::NotFound), read).await
-    }
-
-    /// Learns enough to judge a saved proof: after this, one that does not verify is false.
-    ///
-    /// One that verifies already needs no node, and a true one needs only one node's epochs. Only a
-    /// fresh block shows that there are no validators left to learn of.
-    pub async fn learn_validators_of(
-        &self,
-        finality: &Finality,
-        timeout: Duration,
-    ) -> Result<(), Error> {
-        let (spec, finality) = (self.spec.clone(), finality.clone());
-        let are_known = move || finality.verify(&spec) != Err(ProofError::Finalization);
-        if are_known() {
-            return Ok(());
-        }
-        let read = |node: Node| {
-            let are_known = are_known.clone();
-            async move {
-                node.learn_epochs().await?;
-                if !are_known() {
-                    node.latest_block().await?;
-                }
-                Ok(())
-            }
-        };
-        self.reader.any(timeout, None, read).await
     }
 
     /// Gets each transfer ordered if it can be, and returns their outcomes in the same order.

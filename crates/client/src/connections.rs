@@ -9,6 +9,7 @@ use std::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use hyper_util::client::legacy::connect::HttpInfo;
@@ -45,6 +46,8 @@ pub(crate) enum Reuse {
 /// What is known of the way to one node.
 pub(crate) struct Route {
     pools: Arc<Pools>,
+    /// The pools that have taken their place, and when they did.
+    renewed: PerProcess<Mutex<Option<(Arc<Pools>, Instant)>>>,
     has_tls: bool,
     negotiates: AtomicBool,
     has_spoken_http2: AtomicBool,
@@ -59,9 +62,13 @@ impl Pools {
     pub fn new(needs_tls: bool) -> Result<Arc<Self>, Error> {
         // Certificate roots that cannot be loaded are reported now, and not as a node's failure.
         http_client(needs_tls, Protocol::Negotiated).build()?;
+        Ok(Self::empty(needs_tls, Resolver::default()))
+    }
+
+    fn empty(needs_tls: bool, resolver: Resolver) -> Arc<Self> {
         let shared = std::array::from_fn(|_| std::array::from_fn(|_| PerRuntime::new()));
         let single_use = std::array::from_fn(|_| PerRuntime::new());
-        Ok(Arc::new(Self { needs_tls, resolver: Resolver::default(), shared, single_use }))
+        Arc::new(Self { needs_tls, resolver, shared, single_use })
     }
 
     fn get(&self, protocol: Protocol, reuse: Reuse, number: usize) -> reqwest::Result<Client> {
@@ -82,6 +89,7 @@ impl Route {
         let has_tls = url.scheme() == "https";
         Arc::new(Self {
             pools,
+            renewed: PerProcess::default(),
             has_tls,
             negotiates: has_tls.into(),
             has_spoken_http2: false.into(),
@@ -106,6 +114,24 @@ impl Route {
         self.last_contact.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    pub fn is_proxied(&self) -> bool {
+        self.is_proxied.load(Relaxed)
+    }
+
+    /// Later requests go over new connections. Those under way end on the old ones.
+    pub fn reconnect(&self) {
+        let mut renewed = self.renewed.lock().unwrap_or_else(PoisonError::into_inner);
+        if renewed.as_ref().is_none_or(|(_, at)| at.elapsed() >= limits::RECONNECT_PAUSE) {
+            let pools = Pools::empty(self.pools.needs_tls, self.pools.resolver.clone());
+            *renewed = Some((pools, Instant::now()));
+        }
+    }
+
+    fn pools(&self) -> Arc<Pools> {
+        let renewed = self.renewed.lock().unwrap_or_else(PoisonError::into_inner);
+        renewed.as_ref().map_or(&self.pools, |(pools, _)| pools).clone()
+    }
+
     /// Without TLS it tries HTTP/2 first. If that has never worked and fails, it turns to HTTP/1.1,
     /// and keeps to that for as long as a proxy answers.
     async fn send_by_any_protocol(
@@ -116,7 +142,7 @@ impl Route {
         let (number, place) = self.take_place().await;
         let protocol =
             if self.negotiates.load(Relaxed) { Protocol::Negotiated } else { Protocol::Http2 };
-        let (http, first) = request(&self.pools.get(protocol, reuse, number)?).build_split();
+        let (http, first) = request(&self.pools().get(protocol, reuse, number)?).build_split();
         let first = first?;
         let is_read = first.method() == Method::GET;
         let mut response = match http.execute(first).await {
@@ -126,7 +152,7 @@ impl Route {
                 if !is_read && !was_never_read(&error) {
                     return Err(error.into());
                 }
-                request(&self.pools.get(Protocol::Negotiated, reuse, number)?).send().await?
+                request(&self.pools().get(Protocol::Negotiated, reuse, number)?).send().await?
             }
             sent => sent?,
         };

@@ -53,7 +53,7 @@ impl Client {
         let query =
             api::EntriesQuery { height: cursor.height, index: cursor.index, account, limit };
         let read = |node: Node| async move { node.entries(query).await };
-        let page = self.reader.any(timeout, Some(Code::Pruned), read).await?;
+        let page = self.reader.page(timeout, Code::Pruned, read).await?;
         self.note_page(page.entries.len(), began_at);
         Ok(page)
     }
@@ -67,7 +67,7 @@ impl Client {
     ) -> Result<api::FeedPage, Error> {
         let (began_at, limit) = (Instant::now(), Some(self.page_size.within(limit)));
         let read = |node: Node| async move { node.feed(cursor, limit).await };
-        let page = self.reader.any(timeout, Some(Code::Pruned), read).await?;
+        let page = self.reader.page(timeout, Code::Pruned, read).await?;
         self.note_page(page.entries.len(), began_at);
         Ok(page)
     }
@@ -81,7 +81,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<api::Statement, Error> {
         let read = |node: Node| async move { node.statement(account, query).await };
-        self.reader.any(timeout, Some(Code::NotFound), read).await
+        self.reader.page(timeout, Code::NotFound, read).await
     }
 
     fn note_page(&self, entries: usize, began_at: Instant) {

@@ -44,6 +44,7 @@ mod connections;
 mod error;
 mod fares;
 mod feed;
+mod learning;
 mod limits;
 mod node;
 mod order;

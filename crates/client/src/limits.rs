@@ -23,6 +23,15 @@ pub const WINDOW_MEMORY: Duration = Duration::from_secs(2);
 /// about this far apart.
 pub const FULL_LINK_MEMORY: Duration = Duration::from_secs(8);
 
+/// A client that lists no more addresses than this may be listing balancers.
+pub const BALANCERS_MAX: usize = 3;
+
+/// While every window is full, a balancer that acknowledges nothing gets one row this often.
+pub const PROBE_PAUSE: Duration = Duration::from_secs(1);
+
+/// A node that runs has answered a request by then, if only to say that its body came too slowly.
+pub const STUCK_AFTER: Duration = Duration::from_secs(11);
+
 /// A window counts as full until one of so many parts of it is free.
 pub const WINDOW_PARTS_MAX: usize = 4;
 
@@ -75,6 +84,15 @@ pub const READ_PATIENCE_FACTOR: u32 = 4;
 
 /// The requests that one call for many balances or receipts has under way.
 pub const BULK_READS_MAX: usize = 16;
+
+/// The payers of one call whose keys are asked about at once. They share a fresh block.
+pub const KEY_INQUIRIES_MAX: usize = 64;
+
+/// How long after one node's word on the epochs or on a key the client waits for that of f + 1.
+pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The same where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.
+pub const WITNESS_PATIENCE_AMONG_FEW: Duration = Duration::from_millis(500);
 
 /// However slow the link, a page of the feed may have so many entries.
 pub const PAGE_ENTRIES_MIN: u32 = 128;
@@ -152,6 +170,9 @@ pub const PROXY_STREAMS_MIN: usize = 100;
 
 /// So many times that many requests may be open at one proxy. The rest wait.
 pub const PROXY_CONNECTIONS_MAX: usize = 16;
+
+/// The least time between two changes of the connections to a balancer.
+pub const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 
 /// For how long requests to one node carry the same token.
 pub const TOKEN_REUSE: Duration = Duration::from_secs(60);

@@ -16,8 +16,8 @@ use reqwest::{RequestBuilder, Response, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Header, Height, Malformed, Nonce, PerProcess, Position, Question,
-    SignedTransfer, StateSummary, Timestamp, TransferId,
+    AccountId, Amount, ChainSpec, Code, Header, Height, Malformed, Nonce, PerProcess, Position,
+    Question, SignedTransfer, StateSummary, Timestamp, TransferId,
     access::SHOWN_TRANSFER_HEADER,
     api::{self, Hex},
     decode, encode,
@@ -38,6 +38,8 @@ pub struct Node {
     url: Arc<str>,
     origin: Arc<str>,
     has_password: bool,
+    /// The client lists no other address.
+    is_alone: bool,
     route: Arc<Route>,
     signer: Option<Arc<Signer>>,
     verifier: Arc<Verifier>,
@@ -80,6 +82,7 @@ impl Node {
             url: base(url).into(),
             origin: url.origin().ascii_serialization().into(),
             has_password: url.authority().contains('@'),
+            is_alone: false,
             route,
             signer: None,
             verifier,
@@ -107,7 +110,10 @@ impl Node {
         }
         let pools = Pools::new(urls.iter().any(|url| url.scheme() == "https"))?;
         let verifier = Verifier::new(spec);
-        let node = |url| Self::new(url, Route::new(pools.clone(), url), verifier.clone());
+        let node = |url| Self {
+            is_alone: urls.len() == 1,
+            ..Self::new(url, Route::new(pools.clone(), url), verifier.clone())
+        };
         Ok(urls.iter().map(node).collect())
     }
 
@@ -148,6 +154,16 @@ impl Node {
     pub(crate) fn over_new_connection(&self) -> Self {
         let permit = Arc::<Semaphore>::clone(&self.single_use_permits).try_acquire_owned();
         Self { single_use: permit.ok().map(Arc::new), ..self.clone() }
+    }
+
+    /// A balancer of connections keeps a client at a node that has lost touch with the chain, until it connects anew.
+    /// One that keeps the client's port cannot be seen, so a lone address is taken for one too.
+    pub(crate) fn note_refusal(&self, code: Code) {
+        if matches!(code, Code::NotReady | Code::Unconfirmed)
+            && (self.is_alone || self.route.is_proxied())
+        {
+            self.route.reconnect();
+        }
     }
 
     pub fn spec(&self) -> &ChainSpec {
@@ -441,7 +457,11 @@ impl Node {
     ) -> Result<Response, Error> {
         let response = self.exchange(request).await?;
         self.follow_epochs(response.headers()).await;
-        accepted(response).await
+        let response = accepted(response).await;
+        if let Err(Error::Refused(problem)) = &response {
+            self.note_refusal(problem.code);
+        }
+        response
     }
 
     async fn exchange(

@@ -2,6 +2,7 @@
 
 mod attempts;
 mod grants;
+mod key_forms;
 mod payer;
 
 use std::{sync::Arc, time::Duration};

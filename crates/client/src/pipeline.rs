@@ -17,7 +17,7 @@ use tokio::{
 use tollway_protocol::{Code, Question, SignedTransfer, Transfer};
 
 use crate::{
-    Client, Error, Node, Outcome,
+    Answer, Client, Error, Node, Outcome,
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
     submitter::{
         Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
@@ -330,6 +330,11 @@ async fn request(
         };
         report(Progress::QueueWait(attempt.queue_wait())).await;
         while let Some(answer) = attempt.next().await? {
+            if let Answer::Refused(refusals) = &answer
+                && let Some(refusal) = refusals.first()
+            {
+                node.note_refusal(refusal.code);
+            }
             report(Progress::Answer(answer)).await;
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -23,6 +23,8 @@ pub(crate) struct Reader {
     nodes: Vec<Node>,
     /// The one to ask first: the last to answer, unless it was slow.
     first: AtomicUsize,
+    /// How long pages have taken since their turn last passed to another node.
+    turn_micros: AtomicU64,
     faults: usize,
     timing: Timing,
 }
@@ -34,6 +36,7 @@ impl Reader {
         Self {
             nodes,
             first: 0.into(),
+            turn_micros: 0.into(),
             faults: spec.faults(),
             timing: Timing::new(spec.newest_epoch().rules()),
         }
@@ -105,6 +108,36 @@ impl Reader {
         let (next, answer) = found.ok().flatten().ok_or(failure)?;
         self.first.store(next % count, Relaxed);
         Ok(answer)
+    }
+
+    /// As [`Self::any`], for one page of many. The nodes take turns of a block interval.
+    ///
+    /// Nothing shows that a true page could have been longer. So a node that kept its turn while it answered
+    /// in time could keep a reader ever further behind.
+    pub async fn page<T, Reading>(
+        &self,
+        timeout: Duration,
+        denial: Code,
+        read: impl Fn(Node) -> Reading,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        Reading: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let (began_at, first) = (Instant::now(), self.first.load(Relaxed));
+        let page = self.any(timeout, Some(denial), read).await?;
+        let turn = Duration::from_micros(self.turn_micros.swap(0, Relaxed)) + began_at.elapsed();
+        if turn > self.timing.interval {
+            _ = self.first.compare_exchange(
+                first,
+                (first + 1) % self.nodes.len(),
+                Relaxed,
+                Relaxed,
+            );
+        } else if self.first.load(Relaxed) == first {
+            self.turn_micros.fetch_add(turn.as_micros() as u64, Relaxed);
+        }
+        Ok(page)
     }
 
     /// So many of the listed nodes likely include an honest one. Only pauses may rest on that.

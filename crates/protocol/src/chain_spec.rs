@@ -124,9 +124,20 @@ impl ChainSpec {
         self.epochs().filter_map(|epoch| epoch.boundary())
     }
 
+    /// Those up to the last handover, which are all that it takes to check a validator's signature.
+    pub fn boundaries_of_committees(&self) -> impl Iterator<Item = &Boundary> {
+        let last = self.committees().last().map_or(0, |epoch| epoch.number());
+        self.boundaries().take(last as usize)
+    }
+
     /// Whether the changes that are known here, up to this block, are the ones that it has recorded.
     pub fn agrees_with(&self, block: &CompactBlock) -> bool {
         self.recorded_by(block.header.height).mark() == block.mark()
+    }
+
+    /// Whether the chain had recorded any change by this verified block, known here or not.
+    pub fn is_marked(&self, header: &Header) -> bool {
+        usize::from(header.lanes) > self.epoch_at(header.height).validators().len()
     }
 
     /// The epoch before the one that `change` begins.

@@ -49,6 +49,16 @@ async def test_a_new_client_pays_the_new_fee_on_its_first_attempt(changed: Folde
 
 
 @pytest.mark.anyio
+async def test_a_new_client_signs_its_own_transfer_for_the_fee_in_force(
+    changed: Folder, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tollway.client._ENTERING_TIMEOUT", 120)
+    spec = from_genesis(changed)
+    async with Client(spec, changed.urls):
+        assert Transfer.new(spec, 1, 2, 10).fee_limit == 3
+
+
+@pytest.mark.anyio
 async def test_a_fee_that_is_no_longer_in_force_is_not_signed_for(changed: Folder) -> None:
     spec = from_genesis(changed)
     async with Client(spec, changed.urls) as client:

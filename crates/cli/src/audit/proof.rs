@@ -12,7 +12,7 @@ use tollway_node::process::{
     read_json,
 };
 use tollway_protocol::{
-    AccountId, Amount, Boundary, ChainSpec, Height, Position, ReceiptProof, TransferId,
+    AccountId, Amount, ChainSpec, Height, Position, ReceiptProof, TransferId,
     api::{Hex, Stage, TransferReport},
 };
 
@@ -58,9 +58,6 @@ struct ProofFile {
 #[derive(Serialize, Deserialize)]
 struct More {
     receipt: Option<Hex<ReceiptProof>>,
-    /// The changes since genesis, so that the file needs nothing else.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    epochs: Vec<Hex<Boundary>>,
 }
 
 #[derive(Serialize)]
@@ -96,8 +93,9 @@ pub async fn prove(options: Options) -> Result<Verified> {
     };
     let mut record = Record::new(client.spec(), transfer.into(), None);
     record.certificate = report.certificate;
-    let epochs = client.spec().boundaries().cloned().map(Hex).collect();
-    let proof = ProofFile { record, more: More { receipt: report.receipt_proof, epochs } };
+    // A receipt needs the changes of fee as well.
+    record.epochs = client.spec().boundaries().cloned().map(Hex).collect();
+    let proof = ProofFile { record, more: More { receipt: report.receipt_proof } };
     let file = out.unwrap_or_else(|| format!("proof-{height}-{index}.json").into());
     durable::create(&file, Readers::Owner, serde_json::to_string_pretty(&proof)? + "\n")
         .with_context(|| format!("cannot create {}", file.display()))?;
@@ -120,9 +118,8 @@ pub async fn find(
 
 /// Checks a file that `prove`, `pay` or `open` wrote.
 pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Verified> {
-    Record::read(&file, spec).context(Exit::Unproven)?;
-    let More { receipt, epochs } = read_json(&file).context(Exit::Unproven)?;
-    epochs.into_iter().try_for_each(|Hex(it)| spec.extend(it)).context(Exit::Unproven)?;
+    Record::read(&file, spec).context(Exit::Unproven)?.add_epochs_to(spec)?;
+    let More { receipt } = read_json(&file).context(Exit::Unproven)?;
     let (mut paid, mut fee) = (pay::verify(file, spec)?, None);
     if let Some(Hex(proof)) = receipt {
         let receipts = proof.verify(spec).context(Exit::Unproven)?;

@@ -5,8 +5,8 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use tollway_client::{Client, Node};
-use tollway_protocol::{ChainSpec, Change, ChangeError, Header, SignedChange, api};
+use tollway_client::Client;
+use tollway_protocol::{ChainSpec, Change, ChangeError, SignedChange, api};
 
 use super::{
     describe::{Described, History},
@@ -31,16 +31,8 @@ pub struct Caution {
 /// A client that knows the network's epochs.
 pub async fn connect(connection: &Connection) -> Result<Client> {
     let client = connection.client()?;
-    catch_up(&client, *connection.timeout).await?;
+    client.catch_up(*connection.timeout).await?;
     Ok(client)
-}
-
-/// Returns a fresh block. Every node is then asked for its epochs, since one could withhold the newest.
-async fn catch_up(client: &Client, limit: Duration) -> Result<Header> {
-    let latest = client.latest_block(limit).await?;
-    let patience = client.spec().newest_epoch().rules().block_interval();
-    let _ = timeout(patience, join_all(client.nodes().iter().map(Node::learn_epochs))).await;
-    Ok(latest)
 }
 
 /// Makes a whole change on a test network, after appointing its operators if that has not been done.
@@ -96,7 +88,7 @@ async fn record(
     let interval = ended.rules().block_interval();
     let recorded = || spec.boundaries().find(|it| it.signed.change.epoch == change.epoch);
     let is_recorded = async || {
-        let latest = catch_up(client, limit).await.context(Exit::Unknown)?;
+        let latest = client.catch_up(limit).await.context(Exit::Unknown)?;
         match recorded() {
             Some(boundary) if boundary.signed.change == *change => Ok(true),
             Some(_) => {

@@ -25,6 +25,9 @@ use crate::{
     output::{Output, progress},
 };
 
+/// So many payers' keys are asked about before anything is sent, and the others' only if they are refused.
+const PAYERS_ASKED_FIRST_MAX: usize = 64;
+
 const COLUMNS: [Column; 6] = [
     Column { names: &["order", "order_id"], content: Content::Text, is_required: true },
     Column { names: &["placed_at"], content: Content::NumberOrKey, is_required: true },
@@ -92,20 +95,11 @@ pub async fn pay(
     let (names, orders) = csv_file::read(file, |file| read(file))?;
     super::respelt::guard(&connection.trust, client.spec(), &names, &orders)?;
     let keys = keys(&orders, key, connection, client.spec())?;
-    let mut named = HashMap::new();
     if key.is_some() {
-        let name = async |(&payer, key): (&AccountId, &Arc<SecretKey>)| {
-            Some((
-                payer,
-                super::signing::key_to_name(&client, payer, (**key).clone(), connection).await?,
-            ))
-        };
-        named.extend(futures::future::join_all(keys.iter().map(name)).await.into_iter().flatten());
+        let payers = busiest_payers(&orders).map(|payer| (payer, &*keys[&payer]));
+        client.learn_keys(&Vec::from_iter(payers), *connection.timeout / 10).await;
     }
-    let with_key = |order: Order| {
-        (order.with_key(named.get(&order.payer()).copied()), keys[&order.payer()].clone())
-    };
-    let orders = orders.into_iter().map(with_key).collect();
+    let orders = orders.into_iter().map(|order| (order, keys[&order.payer()].clone())).collect();
     let outcomes = pay_showing_progress(&client, orders, connection).await;
     let opened = client.opened_accounts(&outcomes, *connection.timeout).await;
 
@@ -170,6 +164,14 @@ fn keys(
         Ok((payer, seed.account_key(payer).into()))
     };
     payers.into_par_iter().map(test_key).collect()
+}
+
+fn busiest_payers(orders: &[Order]) -> impl Iterator<Item = AccountId> {
+    let mut rows = HashMap::<_, usize>::new();
+    orders.iter().for_each(|order| *rows.entry(order.payer()).or_default() += 1);
+    let mut payers = Vec::from_iter(rows);
+    payers.sort_unstable_by_key(|&(_, rows)| std::cmp::Reverse(rows));
+    payers.into_iter().take(PAYERS_ASKED_FIRST_MAX).map(|(payer, _)| payer)
 }
 
 async fn pay_showing_progress(

@@ -1,6 +1,6 @@
 //! `tollway cancel`: a final no, for a payment that is signed and in no block yet.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
@@ -46,7 +46,7 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
     let payment = record.signed();
     let conclude = |holder: SignedTransfer, position: Position, certificate: &Certificate| {
         let mut record = Record::new(spec, holder, None);
-        record.certificate = Some(Hex(certificate.clone()));
+        record.certify(spec, certificate);
         let Position { height, index } = position;
         let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.transfer.id));
         let dated = record.dated();
@@ -69,7 +69,6 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
             .context(Exit::Unknown));
     }
 
-    let _ = client.learn_epochs(timeout / 10).await;
     let mut cancel = match as_payee {
         true => {
             payment.decline(spec).context("only its sender can cancel this kind of transfer")?
@@ -77,8 +76,12 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
         false => payment.transfer.cancel(spec),
     };
     let secret = signing::secret_key(key.as_deref(), cancel.signer(), &connection.trust, spec)?;
-    let named = signing::key_to_name(&client, cancel.signer(), secret.clone(), &connection).await;
-    cancel.to = cancel.to.with_key(named);
+    let began_at = Instant::now();
+    let named = client.key_to_name(cancel.signer(), &secret, timeout).await;
+    let advice = "no certificate came, since no node proved the fees. Run the same command again";
+    cancel.to = cancel.to.with_key(named.context(advice).context(Exit::Unknown)?);
+    cancel.fee_limit = spec.fee_limit(&cancel.to, cancel.amount);
+    let timeout = timeout.saturating_sub(began_at.elapsed());
     let cancel = [cancel.sign(spec, &secret)];
     match explaining_delay(client.deliver(&cancel, timeout), "the cancel").await.remove(0) {
         Outcome::Certified { position, certificate } => conclude(cancel[0], position, &certificate),

@@ -32,7 +32,8 @@ impl Included {
 
 #[derive(Clone, Copy)]
 pub enum Sought {
-    Transfer(Transfer),
+    /// That transfer, with any fee limit, and whether or not it names its key.
+    AnyVersion(Transfer),
     /// That transfer, or another with its sender and id that has ruled it out.
     HolderOfId(Transfer),
     /// Any of its attempts, on any terms.
@@ -43,7 +44,7 @@ impl Sought {
     /// The times of the blocks that could hold it.
     fn times(&self, spec: &ChainSpec) -> RangeInclusive<Timestamp> {
         let (first, last) = match self {
-            Self::Transfer(transfer) => (transfer.expires_at, transfer.expires_at),
+            Self::AnyVersion(transfer) => (transfer.expires_at, transfer.expires_at),
             Self::HolderOfId(Transfer { expires_at, .. }) => (
                 expires_at.minus(spec.longest_lifetime()),
                 expires_at.plus(spec.longest_lifetime()),
@@ -58,7 +59,7 @@ impl Sought {
 
     fn matches(&self, ordered: &Transfer, spec: &ChainSpec) -> bool {
         match self {
-            Self::Transfer(transfer) => transfer == ordered,
+            Self::AnyVersion(transfer) => super::record::are_versions(transfer, ordered),
             Self::HolderOfId(transfer) => {
                 (transfer.from, transfer.id) == (ordered.from, ordered.id)
                     && transfer.overlaps(ordered.expires_at, spec.longest_lifetime())

@@ -36,6 +36,7 @@ use tollway_protocol::{AccountId, Action, Amount, ChainSpec, Leg, PublicKey, Sec
 use crate::{
     audit, conviction,
     credentials::CredentialOption,
+    exit::Exit,
     output::{Output, note},
     state_proof::Proof,
 };
@@ -150,6 +151,7 @@ fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
     let has_transfer = serde_json::from_slice::<HashMap<String, IgnoredAny>>(&bytes)
         .is_ok_and(|fields| fields.contains_key("transfer"));
     if has_one_object && let Some(accusation) = Accusation::from_file(&bytes) {
+        Accusation::add_epochs_of_file(&bytes, spec).context(Exit::Unproven)?;
         output.print(&conviction::verify(&accusation, spec)?)
     } else if !has_transfer && let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
         output.print(&proof.verify(&file, spec)?)

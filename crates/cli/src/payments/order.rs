@@ -2,13 +2,13 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, OrderOutcome, Payment};
 use tollway_node::process::read_json;
-use tollway_protocol::{ChainSpec, Order, api::Hex};
+use tollway_protocol::{ChainSpec, Order};
 
 use super::{
     ended::{self, Sought},
@@ -33,7 +33,14 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
         Some(proof) => find_in_export(&client, order, proof, timeout).await?,
         None => {
             let key = options.secret_key(spec)?;
-            explaining_delay(client.pay(order, &key, timeout), format!("transfer {id}")).await
+            let pay = async {
+                let began_at = Instant::now();
+                if options.key.is_some() {
+                    client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
+                }
+                client.pay(order, &key, timeout.saturating_sub(began_at.elapsed())).await
+            };
+            explaining_delay(pay, format!("transfer {id}")).await
         }
     };
     match outcome {
@@ -82,7 +89,7 @@ async fn find_in_export(
 async fn conclude(client: &Client, payment: Payment, options: &Options) -> Result<Paid> {
     let Payment { signed, position, certificate } = payment;
     let mut record = Record::new(client.spec(), signed, None);
-    record.certificate = Some(Hex((*certificate).clone()));
+    record.certify(client.spec(), &certificate);
     if signed.transfer.opens_account() && options.in_export.is_none() {
         let advice = "it is open, but for its number run the same command again";
         let receipt = client.receipt(&signed, *options.connection.timeout).await;

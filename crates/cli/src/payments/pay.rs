@@ -5,7 +5,7 @@ use std::{
     fmt,
     io::IsTerminal,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -15,8 +15,7 @@ use tollway_client::{Client, Holder, Node, Outcome, Payment};
 use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
     AccountId, Action, Amount, ChainSpec, Code, Height, Order, Payee, Position, SecretKey,
-    SignedTransfer, Timestamp, Transfer, TransferId,
-    api::{self, Hex},
+    SignedTransfer, Timestamp, Transfer, TransferId, api,
 };
 
 use super::{
@@ -116,13 +115,25 @@ impl Options {
         Ok(self.secret.get_or_init(|| secret).clone())
     }
 
-    /// With the signer's key in it, if the account needs that.
-    async fn naming_key(&self, client: &Client, to: Payee) -> Result<Payee> {
+    /// Learns the fees, and returns `to` with the signer's key in it if the account needs that.
+    async fn learn(
+        &self,
+        client: &Client,
+        to: Payee,
+        key: &SecretKey,
+        timeout: Duration,
+    ) -> Result<Payee, tollway_client::Error> {
+        // A test network's seed gives only first keys.
         if self.key.is_none() {
-            return Ok(to);
+            return client.learn_epochs(timeout).await.map(|()| to);
         }
+        Ok(to.with_key(client.key_to_name(self.from, key, timeout).await?))
+    }
+
+    /// `None` if the network does not answer soon. The payment is then saved as provisional.
+    async fn learn_soon(&self, client: &Client, to: Payee) -> Result<Option<Payee>> {
         let key = self.secret_key(client.spec())?;
-        Ok(to.with_key(signing::key_to_name(client, self.from, key, &self.connection).await))
+        Ok(self.learn(client, to, &key, *self.connection.timeout / 10).await.ok())
     }
 
     pub fn default_file(&self, id: TransferId) -> PathBuf {
@@ -175,11 +186,7 @@ struct Cancelled {
 
 pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
     if let (Some(order_id), Some(placed_at)) = (&options.order, options.placed_at) {
-        let mut order = Order::new(order_id, placed_at, options.from, to, amount)?;
-        if options.key.is_some() && options.in_export.is_none() {
-            let to = options.naming_key(&options.connection.client()?, to).await?;
-            order = Order::new(order_id, placed_at, options.from, to, amount)?;
-        }
+        let order = Order::new(order_id, placed_at, options.from, to, amount)?;
         return output.print_done(&Described::from(order::pay(&order, &options).await?));
     }
     let mut claim = None;
@@ -219,11 +226,6 @@ async fn in_doubt_if_saved(file: &Path, run: impl Future<Output = Result<Paid>>)
     }
 }
 
-/// If no node answers in time, the payment goes by the fees of genesis, and is refused if those have risen.
-async fn learn_fees(client: &Client, options: &Options) {
-    let _ = client.learn_epochs(*options.connection.timeout / 10).await;
-}
-
 /// Makes the payment, or finishes the one that `file` holds.
 async fn send(
     to: Payee,
@@ -236,11 +238,10 @@ async fn send(
     let record = if file.try_exists()? {
         Record::read_to_send(file, client.spec())?
     } else {
-        learn_fees(&client, options).await;
+        let learnt = options.learn_soon(&client, to).await?;
         // The id is drawn at random now, by this run or by one that saves the file first.
         client = client.as_sole_signer();
-        sign(&client, options.naming_key(&client, to).await?, amount, options)?
-            .create_or_read(file, client.spec())?
+        sign(&client, (to, amount), learnt, options)?.create_or_read(file, client.spec())?
     };
     *claim = Claim::on(&options.connection.trust, client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
@@ -255,11 +256,10 @@ async fn send_unnamed(
 ) -> Result<Paid> {
     let (client, trust) =
         (options.connection.client()?.as_sole_signer(), &options.connection.trust);
-    learn_fees(&client, options).await;
-    let to = options.naming_key(&client, to).await?;
+    let learnt = options.learn_soon(&client, to).await?;
     // It comes round again only after it has removed a claim that another run left.
     loop {
-        let new = sign(&client, to, amount, options)?;
+        let new = sign(&client, (to, amount), learnt, options)?;
         let new_id = new.signed().transfer.id;
         let (taken, record) = Claim::take(trust, client.spec(), new)?;
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
@@ -321,7 +321,7 @@ async fn deliver(
     client: &Client,
     (to, amount): (Payee, Amount),
     file: PathBuf,
-    record: Record,
+    mut record: Record,
     options: &Options,
 ) -> Result<Paid> {
     let saved = record.signed().transfer;
@@ -336,8 +336,35 @@ async fn deliver(
             another.context(DAMAGED)
         });
     }
-    let (signed, timeout) = ([record.signed()], *options.connection.timeout);
-    finish(client, file, record, timeout, client.deliver(&signed, timeout)).await
+    let (began_at, timeout) = (Instant::now(), *options.connection.timeout);
+    if record.is_provisional(client.spec()) {
+        record = explaining_delay(confirm(client, &file, record, options), file.display()).await?;
+    }
+    let (signed, left) = ([record.signed()], timeout.saturating_sub(began_at.elapsed()));
+    finish(client, file, record, timeout, client.deliver(&signed, left)).await
+}
+
+/// Gives a provisional payment the fee limit and the form of key that the network asks for. It keeps its id and
+/// expiry, so the ledger takes at most one of the two versions, whoever may have sent the first.
+async fn confirm(
+    client: &Client,
+    file: &Path,
+    record: Record,
+    options: &Options,
+) -> Result<Record> {
+    let (spec, saved) = (client.spec(), record.signed().transfer);
+    let key = options.secret_key(spec).ok().filter(|key| Some(key.public()) == record.signer());
+    let Some(key) = key else { return Ok(record) };
+    let to = match options.learn(client, saved.to, &key, *options.connection.timeout).await {
+        Ok(to) => to,
+        Err(error) => {
+            let (why, file) = (why_unknown(client, error.code()).await, file.display());
+            let advice = anyhow!("no certificate came{why}. Ask later with `resolve {file}`");
+            return Err(advice.context(Exit::Unknown));
+        }
+    };
+    let transfer = Transfer { to, fee_limit: spec.fee_limit(&to, saved.amount), ..saved };
+    record.confirm(transfer.sign(spec, &key), file)
 }
 
 async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<Paid> {
@@ -360,7 +387,10 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
             return Err(displaced(&file, signed[0].transfer, &holder, client.spec()));
         }
     }
-    record.certificate = found.map(|payment| Hex((*payment.certificate).clone()));
+    record.certificate = None;
+    if let Some(payment) = found {
+        record.certify(client.spec(), &payment.certificate);
+    }
     let absent = || included.absence();
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
@@ -404,16 +434,23 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     })
 }
 
-fn sign(client: &Client, to: Payee, amount: Amount, options: &Options) -> Result<Record> {
+/// `learnt` is `to` in the form that the network asks for, if that is known.
+fn sign(
+    client: &Client,
+    (to, amount): (Payee, Amount),
+    learnt: Option<Payee>,
+    options: &Options,
+) -> Result<Record> {
     let key = options.secret_key(client.spec())?;
-    let unsigned = client.new_transfer(options.from, to, amount);
+    let unsigned = client.new_transfer(options.from, learnt.unwrap_or(to), amount);
     let intervals_ms =
         client.spec().newest_epoch().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().newest_epoch().rules()).context(Exit::Refused)?;
     let signed = Transfer { expires_at, ..unsigned }.sign(client.spec(), &key);
-    Ok(Record::new(client.spec(), signed, Some(key.public())))
+    let record = Record::new(client.spec(), signed, Some(key.public()));
+    Ok(if learnt.is_some() { record } else { record.provisional() })
 }
 
 /// Runs `errand` unless the record has its certificate already.
@@ -429,7 +466,7 @@ async fn finish(
         Some(position) => position,
         None => match explaining_delay(errand, file.display()).await.remove(0) {
             Outcome::Certified { position, certificate } => {
-                record.certificate = Some(Hex((*certificate).clone()));
+                record.certify(client.spec(), &certificate);
                 // Plain failure would invite paying again.
                 file = record.update(&file).context(Exit::Unknown)?;
                 position
@@ -455,9 +492,11 @@ async fn finish(
                 let why = because(Some(code));
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
-            Outcome::Unknown { last_refusal: Some(code @ Code::BadSignature), .. }
-                if record.is_intact(client.spec())
-                    && expired_in_no_block(client, signed, timeout).await =>
+            Outcome::Unknown {
+                last_refusal: Some(code @ (Code::BadSignature | Code::WrongKey)),
+                ..
+            } if record.is_intact(client.spec())
+                && expired_in_no_block(client, &record, timeout).await =>
             {
                 let why = because(Some(code));
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
@@ -496,7 +535,7 @@ fn displaced(file: &Path, transfer: Transfer, holder: &Holder, spec: &ChainSpec)
         return unpaid(file, Cancelled { transfer, by, height }.into());
     }
     let mut record = Record::new(spec, holder.signed, None);
-    record.certificate = Some(Hex(holder.certificate.clone()));
+    record.certify(spec, &holder.certificate);
     let (transfer, position) = (holder.signed.into(), holder.position);
     let Position { height, index } = position;
     let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.signed.transfer.id));
@@ -530,7 +569,10 @@ async fn expired_without_sender(client: &Client, transfer: &Transfer) -> bool {
 
 /// Nor do they for a bad signature. An intact record that was signed with the wrong key is shown to
 /// be unpaid by reading every block of its life.
-async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: Duration) -> bool {
+async fn expired_in_no_block(client: &Client, record: &Record, timeout: Duration) -> bool {
+    let signed = record.signed();
+    // Another run may have paid another version of it.
+    let sought = Sought::AnyVersion(signed.transfer);
     let latest = client.latest_block(PROOF_TIME).await.ok();
     let Some(anchor) = latest.filter(|block| block.time > signed.transfer.expires_at) else {
         return false;
@@ -539,8 +581,7 @@ async fn expired_in_no_block(client: &Client, signed: SignedTransfer, timeout: D
     // One node may use up all the time, so the others join in one by one.
     let search = async |(node, turn): (&Node, u32)| {
         tokio::time::sleep(SEARCH_HEAD_START * turn).await;
-        ended::find(&client.through(node), Sought::Transfer(signed.transfer), &included, timeout)
-            .await
+        ended::find(&client.through(node), sought, &included, timeout).await
     };
     let searches = client.nodes().iter().zip(0..).map(|next| Box::pin(search(next)));
     let first = tokio::time::timeout(timeout, futures::future::select_ok(searches));

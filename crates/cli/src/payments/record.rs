@@ -17,7 +17,8 @@ use tollway_node::process::{
     read_json,
 };
 use tollway_protocol::{
-    AccountId, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
+    AccountId, Amount, Boundary, Certificate, ChainSpec, Hash, Position, ProofError, PublicKey,
+    SignedTransfer, Transfer,
     api::{self, Hex},
 };
 
@@ -27,6 +28,9 @@ use crate::{audit::Dated, exit::Exit};
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_PAUSE: Duration = Duration::from_millis(10);
 
+const UNKNOWN_VALIDATORS: &str =
+    "its certificate is not of the validators known here, and there may be later ones";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
     network: Hash,
@@ -34,7 +38,13 @@ pub struct Record {
     /// The key that signed it. Where the sender does not exist, nothing else shows the file undamaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signer: Option<PublicKey>,
+    /// It was signed while no node could tell the fees or the key's form. It is confirmed before it is sent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    provisional: bool,
     pub certificate: Option<Hex<Certificate>>,
+    /// The changes that lead from genesis to the certificate's validators, so that the file needs nothing else.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epochs: Vec<Hex<Boundary>>,
     /// The account that it opened, from its verified receipt, which nodes may prune later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     opened: Option<AccountId>,
@@ -46,7 +56,47 @@ pub struct Record {
 impl Record {
     pub fn new(spec: &ChainSpec, signed: SignedTransfer, signer: Option<PublicKey>) -> Self {
         let (network, transfer) = (spec.id(), signed.into());
-        Self { network, transfer, signer, certificate: None, opened: None, opened_checksum: None }
+        Self {
+            network,
+            transfer,
+            signer,
+            provisional: false,
+            certificate: None,
+            epochs: Vec::new(),
+            opened: None,
+            opened_checksum: None,
+        }
+    }
+
+    pub fn provisional(self) -> Self {
+        Self { provisional: true, ..self }
+    }
+
+    pub fn is_provisional(&self, spec: &ChainSpec) -> bool {
+        self.provisional && self.certificate.is_none() && self.is_intact(spec)
+    }
+
+    /// Saves `signed` in place of this provisional version, or returns the version that another run has saved.
+    pub fn confirm(self, signed: SignedTransfer, path: &Path) -> Result<Self> {
+        let confirmed = Self { transfer: signed.into(), provisional: false, ..self };
+        let confirm = || {
+            let Some((_lock, saved)) = confirmed.lock_own(path)? else { return Ok(confirmed) };
+            if !saved.provisional || saved.certificate.is_some() {
+                return Ok(saved);
+            }
+            confirmed.draft(path)?.replace()?;
+            anyhow::Ok(confirmed)
+        };
+        confirm().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn is_version_of(&self, other: &Self) -> bool {
+        are_versions(&self.signed().transfer, &other.signed().transfer)
+    }
+
+    pub fn certify(&mut self, spec: &ChainSpec, certificate: &Certificate) {
+        (self.certificate, self.provisional) = (Some(Hex(certificate.clone())), false);
+        self.epochs = spec.boundaries_of_committees().cloned().map(Hex).collect();
     }
 
     /// Saves this, or reads what another run has saved first. Only that may be sent.
@@ -134,13 +184,8 @@ impl Record {
     /// A finished file is never replaced, since its owner may be moving it away at this moment. And
     /// while this run has the lock, no other can finish it.
     fn replace_own(&self, path: &Path) -> Result<bool> {
-        let Some(mut file) = lock(path, LOCK_TIMEOUT)? else { return Ok(false) };
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let saved = serde_json::from_slice::<Self>(&bytes).ok();
-        let Some(saved) = saved.filter(|saved| saved.signed() == self.signed()) else {
-            return Ok(false);
-        };
+        let own = self.lock_own(path)?.filter(|(_, saved)| saved.signed() == self.signed());
+        let Some((_lock, saved)) = own else { return Ok(false) };
         let is_news = (saved.certificate.is_none() && self.certificate.is_some())
             || self.opened().is_some_and(|opened| saved.opened != Some(opened));
         if is_news {
@@ -152,10 +197,36 @@ impl Record {
         Ok(true)
     }
 
+    /// The lock on `path` and what it holds, if that is a version of this payment.
+    fn lock_own(&self, path: &Path) -> Result<Option<(File, Self)>> {
+        let Some(mut file) = lock(path, LOCK_TIMEOUT)? else { return Ok(None) };
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let saved = serde_json::from_slice::<Self>(&bytes).ok();
+        Ok(saved.filter(|saved| saved.is_version_of(self)).map(|saved| (file, saved)))
+    }
+
+    pub fn add_epochs_to(&self, spec: &ChainSpec) -> Result<()> {
+        let added = self.epochs.iter().try_for_each(|Hex(boundary)| spec.extend(boundary.clone()));
+        added.context(Exit::Unproven)
+    }
+
     /// The position that the certificate proves, if there is one yet.
     pub fn position(&self, spec: &ChainSpec) -> Result<Option<Position>> {
         let Some(Hex(certificate)) = &self.certificate else { return Ok(None) };
-        let positions = certificate.verify(spec).context(Exit::Unproven)?;
+        let positions = certificate.verify(spec);
+        let header = &certificate.inclusion.finality.header;
+        let follows_change = usize::from(header.lanes) != spec.genesis().validators.len();
+        // Version 0.2.0 saved no epochs with a payment.
+        if positions == Err(ProofError::Finalization)
+            && follows_change
+            && spec.boundaries().next().is_none()
+        {
+            let advice =
+                anyhow!("{UNKNOWN_VALIDATORS}. Put the network's epochs.json beside genesis");
+            return Err(advice.context(Exit::Unknown));
+        }
+        let positions = positions.context(Exit::Unproven)?;
         let index = certificate.transfers.iter().position(|signed| *signed == self.signed());
         let index =
             index.context("the certificate is of another transfer").context(Exit::Unproven)?;
@@ -169,10 +240,10 @@ impl Record {
         timeout: Duration,
     ) -> Result<Option<Position>> {
         if let Some(Hex(certificate)) = &self.certificate {
+            // If they are damaged, the nodes have them too.
+            _ = self.add_epochs_to(client.spec());
             let learnt = client.learn_validators_of(&certificate.inclusion.finality, timeout).await;
-            learnt
-                .context("its certificate is not of the validators known here, and there may be later ones")
-                .context(Exit::Unknown)?;
+            learnt.context(UNKNOWN_VALIDATORS).context(Exit::Unknown)?;
         }
         self.position(client.spec())
     }
@@ -195,6 +266,13 @@ impl Record {
         writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
         Ok(file)
     }
+}
+
+/// Whether they differ only in the fee limit, and in naming the key. The ledger takes at most one.
+pub fn are_versions(one: &Transfer, other: &Transfer) -> bool {
+    let bare =
+        |it: &Transfer| Transfer { to: it.to.with_key(None), fee_limit: Amount::ZERO, ..*it };
+    bare(one) == bare(other)
 }
 
 /// Locks the file that has this name now. `None` if there is none.
@@ -221,7 +299,7 @@ pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Amount, Payee, Signature, Timestamp, Transfer, TransferId};
+    use tollway_protocol::{Payee, Signature, Timestamp, TransferId};
 
     use super::*;
 
@@ -239,7 +317,9 @@ mod tests {
             network: Hash([0; 32]),
             transfer,
             signer: None,
+            provisional: false,
             certificate: None,
+            epochs: Vec::new(),
             opened: None,
             opened_checksum: None,
         }

@@ -101,7 +101,7 @@ impl Claim {
     pub fn on(trust: &Trust, spec: &ChainSpec, record: &Record) -> Option<Self> {
         let copy = |path: PathBuf| {
             let (lock, claimed) = lock(&path, spec).ok()??;
-            (claimed.signed() == record.signed()).then_some((path, lock))
+            claimed.is_version_of(record).then_some((path, lock))
         };
         let copies = Vec::from_iter(paths(trust, spec, record).into_iter().filter_map(copy));
         let spare = spare_path(trust, spec, record);

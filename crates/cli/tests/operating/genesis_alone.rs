@@ -45,7 +45,13 @@ async fn a_certificate_of_later_validators_is_called_false_only_if_it_is() {
     }
     exit_with(root, &afresh(root, "cancel paid.json"), DUPLICATE, "too late");
 
+    succeed(root, &afresh(root, "verify paid.json"));
+
+    // As version 0.2.0 saved it.
     let mut record: Value = read_json(&root.join("paid.json")).unwrap();
+    let epochs = record.as_object_mut().unwrap().remove("epochs").unwrap();
+    fs::write(root.join("paid.json"), record.to_string()).unwrap();
+    exit_with(root, &afresh(root, "verify paid.json"), UNKNOWN, "later ones");
     let Hex::<Certificate>(mut forged) =
         serde_json::from_value(record["certificate"].take()).unwrap();
     let votes = &mut forged.inclusion.finality.finalization.0;
@@ -53,6 +59,9 @@ async fn a_certificate_of_later_validators_is_called_false_only_if_it_is() {
     record["certificate"] = json!(Hex(forged));
     fs::write(root.join("forged.json"), record.to_string()).unwrap();
     exit_with(root, &afresh(root, "resolve forged.json"), UNPROVEN, "not signed by a quorum");
+    record["epochs"] = epochs;
+    fs::write(root.join("forged.json"), record.to_string()).unwrap();
+    exit_with(root, &afresh(root, "verify forged.json"), UNPROVEN, "not signed by a quorum");
 
     (1..4).for_each(|node| network.kill(node));
     succeed(root, &afresh(root, "resolve paid.json"));
@@ -132,6 +141,31 @@ async fn an_export_that_has_lost_rows_or_money_begins_no_network() {
         let alone = "--accounts accounts.csv node/card.json --fee 1 --opening-fee 100";
         succeed(root, &format!("genesis --dir {name} --name {name} {alone}"));
         fail(root, &format!("join --dir node --network {name} {files}"), why);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_has_lost_its_last_epochs_proves_no_earlier_fee() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "").await);
+    for fee in [2, 3] {
+        succeed(root, &format!("change --dir network --fee {fee} --notice 500ms"));
+    }
+    let client = traffic::client(network.folder(), 0..4);
+    client.learn_epochs(TIMEOUT).await.unwrap();
+    let ledger = traffic::send(network.folder(), &client, 10).await;
+    let (opening, _) = ledger.iter().find(|(_, signed)| signed.transfer.opens_account()).unwrap();
+    network.wait_for(0, |status| status.executed_height > opening.height.plus(15)).await.unwrap();
+    network.kill(0);
+    succeed(root, "export-state --dir network/node-0 --out last");
+    succeed(root, &afresh(root, "verify last/proof.json"));
+
+    let mut proof: Value = read_json(&root.join("last/proof.json")).unwrap();
+    for fee in ["2", "1", "1"] {
+        proof["epochs"].as_array_mut().unwrap().pop();
+        proof["rules"]["fee"] = fee.into();
+        fs::write(root.join("last/proof.json"), proof.to_string()).unwrap();
+        exit_with(root, &afresh(root, "verify last/proof.json"), UNPROVEN, "other fees");
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{fs, process::Command, sync::Arc};
 
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{Encode, ReadExt};
 use commonware_consensus::simplex::types::{Notarize, Vote};
 use commonware_cryptography::sha256::Digest;
 use tempfile::tempdir;
@@ -15,27 +15,31 @@ use tollway_node::{
 };
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, VoteScheme, encode};
 
-use crate::program::{eventually, network, succeed, tollway};
+use crate::program::{eventually, network, running_network, succeed, tollway};
 
 const LIAR_DIR: &str = "TOLLWAY_TEST_LYING_NODE";
 
 /// With each vote for a block it sends one for another block, and two versions of its first batch.
 struct TwoFaced {
     honest: Arc<dyn Outbox>,
-    signer: VoteScheme,
+    /// It waits for the epoch in which the node is a validator.
+    signer: Box<dyn Fn() -> VoteScheme + Send + Sync>,
     fork: Bytes,
 }
 
 impl Outbox for TwoFaced {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
         self.honest.send(to.clone(), channel, bytes.clone());
+        // After a handover, the vote is followed by its committee's label.
+        let mut label = bytes;
         if channel == Channel::Votes
-            && let Ok(Vote::<VoteScheme, Digest>::Notarize(mut vote)) = Vote::decode(bytes)
+            && let Ok(Vote::<VoteScheme, Digest>::Notarize(mut vote)) = Vote::read(&mut label)
         {
-            self.honest.send(to.clone(), Channel::Gaps, self.fork.clone());
+            let labelled = |message: &[u8]| Bytes::from([message, &label].concat());
+            self.honest.send(to.clone(), Channel::Gaps, labelled(&self.fork));
             vote.proposal.payload = Hash::ZERO.into();
-            let second = Notarize::sign(&self.signer, vote.proposal).unwrap();
-            self.honest.send(to, channel, Vote::Notarize(second).encode());
+            let second = Notarize::sign(&(self.signer)(), vote.proposal).unwrap();
+            self.honest.send(to, channel, labelled(&Vote::Notarize(second).encode()));
         }
     }
 
@@ -51,7 +55,8 @@ fn two_faced(link: Link, host: &Host, Setup { spec, secret, .. }: &mut Setup) ->
             .sign(spec, &secret.identity)
     };
     let fork = encode(&Repair::Fork(Box::new(ForkProof([1, 2].map(sign))))).into();
-    let signer = spec.newest_epoch().vote_signer(secret).unwrap();
+    let (spec, secret) = (spec.clone(), secret.clone());
+    let signer = Box::new(move || spec.newest_epoch().vote_signer(&secret).unwrap());
     Link { outbox: Arc::new(TwoFaced { honest: link.outbox, signer, fork }), ..link }
 }
 
@@ -117,5 +122,29 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
         *digit = if *digit == b'0' { b'1' } else { b'0' };
         fs::write(auditor.join("proof"), &proof).unwrap();
         assert_eq!(tollway(auditor, verify).output().unwrap().status.code(), Some(5));
+    }
+}
+
+#[tokio::test]
+async fn a_proof_against_an_added_validator_needs_only_genesis() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "--followers 1").await);
+    fs::copy(root.join("network/genesis.json"), root.join("genesis.json")).unwrap();
+    succeed(root, "change --dir network --add-node 4 --notice 500ms --force");
+    network.wait_for(4, |status| status.voting).await.unwrap();
+    network.kill(4);
+    let mut liar = Command::new(std::env::current_exe().unwrap());
+    liar.arg("a_fork_and_conflicting_votes").env(LIAR_DIR, network.folder().node_path(4));
+    network.start_as(4, liar).unwrap();
+
+    for name in ["lane-4", "votes-4"] {
+        let file = format!("misbehaviour/{}", hex::encode(name));
+        let proof = eventually("a validator saves the proof", async || {
+            let mut saved =
+                (0..4).filter_map(|node| fs::read(network.data_path(node).join(&file)).ok());
+            saved.find(|proof| proof.ends_with(b"}\n"))
+        });
+        fs::write(root.join("proof"), proof.await).unwrap();
+        assert_eq!(succeed(root, "verify --genesis genesis.json proof")["validator"], 4);
     }
 }

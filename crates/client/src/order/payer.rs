@@ -23,9 +23,10 @@ use super::{
     Canceller, OrderOutcome,
     attempts::{Attempts, Step},
     grants::{self, Finding},
+    key_forms::{Form, KeyForms, News, blames_key},
 };
 use crate::{
-    Client, Intake, Outcomes, Policy, Tag, Update,
+    Client, Intake, Outcome, Outcomes, Policy, Tag, Update,
     limits::{BULK_READS_MAX, REQUEST_ROWS_MAX},
     off_thread,
     pipeline::{Report, Timeout},
@@ -35,6 +36,9 @@ use crate::{
 
 static CORES: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
+
+/// Set in the tag of a version that names its payer's key.
+const NAMES_KEY: Tag = 1 << (Tag::BITS - 1);
 
 pub enum Goal {
     Pay,
@@ -75,23 +79,25 @@ enum Cancelling {
     Yes,
 }
 
-struct Unsigned {
+pub struct Unsigned {
     tag: Tag,
-    transfer: Transfer,
-    key: Arc<SecretKey>,
+    pub transfer: Transfer,
+    pub key: Arc<SecretKey>,
     phase: Phase,
     canceller: Option<Canceller>,
 }
 
 impl Unsigned {
-    fn sign(&self, spec: &ChainSpec) -> SignedTransfer {
+    pub fn sign(&self, spec: &ChainSpec) -> SignedTransfer {
         let payment = || self.transfer.sign(spec, &self.key);
         let cancel = || self.transfer.cancel(spec).sign(spec, &self.key);
         match &self.canceller {
             None => payment(),
             Some(Canceller::Payer) => cancel(),
             Some(Canceller::Payee(key)) => {
-                payment().decline(spec).map_or_else(cancel, |decline| decline.sign(spec, key))
+                let Some(decline) = payment().decline(spec) else { return cancel() };
+                // A decline has terms anyway, and may name a first key too.
+                Transfer { to: decline.to.with_key(key.public()), ..decline }.sign(spec, key)
             }
         }
     }
@@ -112,6 +118,9 @@ struct Payer {
     /// Each gives its order's index.
     examinations: FuturesUnordered<BoxFuture<'static, (usize, Finding)>>,
     account_reads: Arc<Semaphore>,
+    key_forms: KeyForms,
+    began_at: Instant,
+    timeout: Duration,
     is_late: bool,
 }
 
@@ -125,6 +134,10 @@ pub async fn run(
     // Every replica signs the same attempts, and each only after the absence of the one before.
     let (intake, outcomes) = client.as_sole_signer().open(Kind::Submit, timeout);
     let (to_sign, unsigned) = mpsc::unbounded_channel();
+    let in_known_form = |(order, key): (Order, Arc<SecretKey>)| {
+        let named = client.named_keys.get(order.payer(), &key);
+        (named.map_or(order, |named| order.with_key(named)), key)
+    };
     let open = |(order, key)| Open {
         attempts: Attempts::new(order, client.absences.get(client.spec(), &order)),
         key,
@@ -136,7 +149,7 @@ pub async fn run(
     let payer = Payer {
         unreported: orders.len(),
         unfinished: orders.len(),
-        orders: orders.into_iter().map(open).collect(),
+        orders: orders.into_iter().map(in_known_form).map(open).collect(),
         updates: Some(updates),
         goal,
         to_sign,
@@ -145,23 +158,26 @@ pub async fn run(
         reading_time: Fuse::terminated(),
         examinations: FuturesUnordered::new(),
         account_reads: Semaphore::new(BULK_READS_MAX).into(),
+        key_forms: KeyForms::new(),
+        began_at: Instant::now(),
+        timeout,
         is_late: false,
         client: client.clone(),
     };
     // Sending may wait for outcomes to be read, so the two run side by side.
     tokio::select! {
-        () = payer.run(outcomes, timeout) => {}
+        () = payer.run(outcomes) => {}
         () = sign_and_send(client.spec(), unsigned, intake.with_declines()) => {}
     }
 }
 
 impl Payer {
-    async fn run(mut self, mut outcomes: Outcomes, timeout: Duration) {
+    async fn run(mut self, mut outcomes: Outcomes) {
         let spec = self.client.spec().clone();
         let epochs = || (spec.begun_epoch().number(), spec.newest_epoch().number());
         let (mut signed_for, period) = (epochs(), spec.newest_epoch().rules().block_interval());
         let mut ticks = interval_at(Instant::now() + period, period);
-        let mut deadline = std::pin::pin!(sleep(timeout));
+        let mut deadline = std::pin::pin!(sleep(self.timeout));
         for index in 0..self.orders.len() {
             self.take(index, self.orders[index].attempts.step());
         }
@@ -176,6 +192,7 @@ impl Payer {
                     (0..self.orders.len()).for_each(|index| self.sign_another_version(index));
                 },
                 Some((index, finding)) = self.examinations.next() => self.on_finding(index, finding),
+                Some(all) = self.key_forms.next() => all.into_iter().for_each(|news| self.hear(news)),
                 Some(report) = outcomes.next_report() => self.on_report(report),
             }
         }
@@ -183,16 +200,48 @@ impl Payer {
 
     fn on_report(&mut self, report: Report) {
         match report {
-            Report::Declined(tag, code) => self.on_decline(untag(tag).0, code),
-            Report::Delivered(delivered, _capacity) => {
-                for delivered in delivered {
-                    let (index, attempt) = untag(delivered.tag);
-                    if self.orders[index].phase != Phase::Done {
-                        let step = self.orders[index].attempts.hear(attempt, delivered.outcome);
-                        self.take(index, step);
-                    }
+            Report::Declined(tag, code) => self.hear((tag, Update::Declined(code))),
+            Report::Delivered(all, _capacity) => {
+                all.into_iter().for_each(|it| self.hear((it.tag, Update::Done(it.outcome))));
+            }
+        }
+    }
+
+    fn hear(&mut self, (tag, mut update): News) {
+        let (index, attempt) = untag(tag);
+        if self.orders[index].phase == Phase::Done {
+            return;
+        }
+        if tag & NAMES_KEY == 0 && blames_key(&update) {
+            let refused = self.unsigned(index, attempt);
+            let left = self.timeout.saturating_sub(self.began_at.elapsed());
+            match self.key_forms.of(&self.client, refused, (tag, update.clone()), left) {
+                None => return,
+                Some(Form::Unnamed) => {}
+                Some(Form::Named) => {
+                    self.name_key(index);
+                    // The refusal was of this version's form, and says nothing of the order.
+                    let Update::Done(Outcome::Unknown { last_refusal, .. }) = &mut update else {
+                        return;
+                    };
+                    *last_refusal = None;
                 }
             }
+        }
+        match update {
+            Update::Declined(code) => self.on_decline(index, code),
+            Update::Done(outcome) => {
+                let step = self.orders[index].attempts.hear(attempt, outcome);
+                self.take(index, step);
+            }
+        }
+    }
+
+    fn name_key(&mut self, index: usize) {
+        let Open { attempts, key, .. } = &mut self.orders[index];
+        let named = attempts.order.with_key(key.public());
+        if std::mem::replace(&mut attempts.order, named) != named && !self.is_late {
+            self.sign(index);
         }
     }
 
@@ -295,21 +344,27 @@ impl Payer {
     }
 
     fn sign(&mut self, index: usize) {
-        let Open { attempts, key, phase, cancelling, .. } = &mut self.orders[index];
+        for attempt in self.orders[index].attempts.sign() {
+            _ = self.to_sign.send(self.unsigned(index, attempt));
+        }
+    }
+
+    fn unsigned(&self, index: usize, attempt: u32) -> Unsigned {
+        let Open { attempts, key, phase, cancelling, .. } = &self.orders[index];
         let canceller = match &self.goal {
             Goal::Cancel(canceller) => Some(canceller),
             Goal::PayOrCancel(canceller) if *cancelling == Cancelling::Yes => Some(canceller),
             _ => None,
         };
-        for attempt in attempts.sign() {
-            let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
-            _ = self.to_sign.send(Unsigned {
-                tag: index as Tag * ORDER_ATTEMPTS + Tag::from(attempt),
-                transfer: transfer.expect("a round ends with the last attempt"),
-                key: key.clone(),
-                phase: *phase,
-                canceller: canceller.cloned(),
-            });
+        let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
+        let transfer = transfer.expect("a round ends with the last attempt");
+        let form = if transfer.to.terms().key.is_some() { NAMES_KEY } else { 0 };
+        Unsigned {
+            tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),
+            transfer,
+            key: key.clone(),
+            phase: *phase,
+            canceller: canceller.cloned(),
         }
     }
 
@@ -341,6 +396,7 @@ impl Payer {
 
 /// The order's index, and the attempt's number.
 fn untag(tag: Tag) -> (usize, u32) {
+    let tag = tag & !NAMES_KEY;
     ((tag / ORDER_ATTEMPTS) as usize, (tag % ORDER_ATTEMPTS) as u32)
 }
 

@@ -15,9 +15,9 @@ use tollway_protocol::Epoch;
 use super::{Kind, RequestId, crossing::Crossing, delays::Delays, window::Window};
 use crate::{
     limits::{
-        PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN,
-        PREFERRED_ONE_IN, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS,
-        SLACK_MEMORY, TICK, WINDOW_MEMORY,
+        BALANCERS_MAX, PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX,
+        PREFERRED_MIN, PREFERRED_ONE_IN, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS,
+        QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK, WINDOW_MEMORY,
     },
     timing::Timing,
 };
@@ -165,7 +165,13 @@ impl Gateways {
             window if window.is_silent() => window.room(now),
             window => window.room(now).max(room_min),
         };
-        self.turn(self.gateways.iter().map(room).collect(), wanted, may_try, now)
+        let mut rooms = Vec::from_iter(self.gateways.iter().map(room));
+        // Where more are silent at once, the link is slow, and a probe that overtakes proves nothing.
+        if self.count() <= BALANCERS_MAX && rooms.iter().all(|&rows| rows == 0) {
+            let windows = self.gateways.iter().map(|gateway| gateway.windows[kind as usize]);
+            rooms = windows.map(|window| window.probe_room(now)).collect();
+        }
+        self.turn(rooms, wanted, may_try, now)
     }
 
     pub fn next_for_scout(&mut self, now: Duration) -> Vec<usize> {

@@ -171,7 +171,7 @@ impl<T: Ticket> Submitter<T> {
         if !was_heard {
             request.heard_at = now.elapsed;
             let window = self.gateways.window(request.node, kind);
-            window.on_arrival(request.size, Arrival::Acknowledged, now.elapsed);
+            window.on_arrival((request.size, request.sent_at), Arrival::Acknowledged, now.elapsed);
             self.gateways.on_round_trip(request.node, request.sent_at, now.elapsed);
             self.has_new_room = true;
             if self.gateways.is_link_full(now.elapsed) {
@@ -298,7 +298,7 @@ impl<T: Ticket> Submitter<T> {
         let request = self.requests.remove(&id)?;
         if !request.is_heard {
             let window = self.gateways.window(request.node, request.kind);
-            window.on_arrival(request.size, arrival, now.elapsed);
+            window.on_arrival((request.size, request.sent_at), arrival, now.elapsed);
             self.has_new_room |= arrival == Arrival::Acknowledged;
         }
         Some(request)

@@ -3,17 +3,28 @@
 //! A gateway's first answer to a request acknowledges it. The window is what that gateway has lately
 //! acknowledged. So it doubles with each round trip on a fast link, and holds a few seconds' worth on
 //! a slow one. A silent gateway fills only its own window.
+//!
+//! A gateway may be a balancer, behind which one node hangs on to its requests. So where no window has room, a
+//! silent one takes a single row as a probe. If probes are acknowledged at once for longer than a node waits for a
+//! request's body, the older rows are not on the link, and count no longer.
 
 use std::time::Duration;
 
 use crate::limits::{
-    FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, STEADY_ROWS_MAX, WINDOW_MEMORY, WINDOW_PARTS_MAX,
+    FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, PROBE_PAUSE, STEADY_ROWS_MAX, STUCK_AFTER,
+    WINDOW_MEMORY, WINDOW_PARTS_MAX,
 };
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Window {
     rows_min: usize,
     unacknowledged: usize,
+    /// The unacknowledged rows that a probe has overtaken. They are not among those above.
+    stuck: usize,
+    /// When the last probe left, until something is acknowledged.
+    probed_at: Option<Duration>,
+    /// When the last request left that was no probe.
+    filled_at: Duration,
     /// When it last had nothing on its way, or last acknowledged something.
     silent_since: Duration,
     /// The rows that it had acknowledged at `acknowledged_at`. Older ones count less and less.
@@ -50,6 +61,12 @@ impl Window {
         room.min(self.unacknowledged.max(STEADY_ROWS_MAX))
     }
 
+    /// The room for a probe, where no window has any other.
+    pub fn probe_room(&self, now: Duration) -> usize {
+        let quiet_since = self.probed_at.unwrap_or(self.silent_since);
+        if now >= quiet_since + PROBE_PAUSE { 1 } else { 0 }
+    }
+
     pub fn is_silent(&self) -> bool {
         self.is_silent
     }
@@ -67,13 +84,33 @@ impl Window {
         if self.unacknowledged == 0 {
             self.silent_since = now;
         }
+        if rows == 1 && self.room(now) == 0 {
+            self.probed_at = Some(now);
+        } else {
+            self.filled_at = now;
+        }
         self.unacknowledged += rows;
     }
 
-    pub fn on_arrival(&mut self, rows: usize, arrival: Arrival, now: Duration) {
-        self.unacknowledged -= rows;
+    pub fn on_arrival(
+        &mut self,
+        (rows, sent_at): (usize, Duration),
+        arrival: Arrival,
+        now: Duration,
+    ) {
+        if arrival == Arrival::Lost && rows <= self.stuck {
+            self.stuck -= rows;
+            return;
+        }
+        self.stuck -= rows.saturating_sub(self.unacknowledged);
+        self.unacknowledged = self.unacknowledged.saturating_sub(rows);
         self.is_silent = arrival == Arrival::Lost;
         if arrival == Arrival::Acknowledged {
+            let is_quick_probe =
+                self.probed_at.take() == Some(sent_at) && now < sent_at + PROBE_PAUSE / 2;
+            if is_quick_probe && now > self.filled_at + STUCK_AFTER {
+                self.stuck += std::mem::take(&mut self.unacknowledged);
+            }
             (self.acknowledged, self.acknowledged_at) = (self.recent(now) + rows as f32, now);
             self.silent_since = now;
         }

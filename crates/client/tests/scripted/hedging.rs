@@ -277,3 +277,37 @@ fn a_look_up_comes_back_to_a_node_that_failed_if_no_other_keeps_the_block() {
         }
     }
 }
+
+/// The client's one address is a balancer. Until it notices, it deals some requests to a paused node, which
+/// never answers them.
+#[test]
+fn requests_that_a_paused_node_holds_behind_a_balancer_stop_no_others() {
+    // How many fares come at once, how often, one request in how many is held, and how long a fare may wait
+    // once none is. A whole window that is held looks like a slow link at first.
+    for (burst, period_ms, one_in, wait_ms) in
+        [(1, 60, 4, 4000), (1, 60, 1, 4000), (1024, 4000, 4, 10_000)]
+    {
+        let (mut client, mut requests) = (ByHand::knowing(1, 4, 0), 0);
+        let (mut fares, mut unpaid) = (0, std::collections::BTreeMap::new());
+        while client.ms < 20_000 {
+            if client.ms.is_multiple_of(period_ms) {
+                client.hand_over(Kind::Submit, fares..fares + burst, MINUTE_MS);
+                unpaid.extend((fares..fares + burst).map(|fare| (fare, client.ms)));
+                fares += burst;
+            }
+            for Sent { id, fares, .. } in client.step() {
+                requests += 1;
+                if client.ms < 5000 && (requests - 1) % one_in == 0 {
+                    continue;
+                }
+                for (row, fare) in (0..).zip(fares) {
+                    client.certify(id, row);
+                    unpaid.remove(&fare);
+                }
+                client.end(id, End::Finished);
+            }
+            let oldest = unpaid.values().next().copied().unwrap_or(client.ms);
+            assert!(client.ms < oldest.max(5000) + wait_ms, "{burst}, {one_in}: since {oldest} ms");
+        }
+    }
+}

@@ -54,7 +54,7 @@ pub const JOURNAL_BUFFER_BYTES: NonZeroUsize = NonZeroUsize::new(16 << 10).unwra
 /// Updates of the commit stream that wait for one subscriber.
 pub const UPDATES_QUEUED: usize = 64;
 
-/// No saved proof of a fork or of conflicting votes is longer.
+/// No saved proof of a fork or of conflicting votes is longer, apart from its epochs.
 pub const ACCUSATION_BYTES_MAX: usize = 4096;
 
 /// A validator complains of a leader that was sent a change so many blocks ago, and has recorded none.

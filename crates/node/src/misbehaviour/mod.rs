@@ -12,7 +12,9 @@ use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use tollway_protocol::{ChainSpec, Epoch, ForkProof, ProofError, api::Hex};
+use tollway_protocol::{
+    Boundary, BoundaryError, ChainSpec, Epoch, ForkProof, ProofError, api::Hex,
+};
 
 pub(crate) use self::recorder::Recorder;
 use crate::sync::fence::Activity;
@@ -80,6 +82,23 @@ impl Accusation {
     /// One line of JSON. It starts a new line, because the runtime puts a header before it on disk.
     pub fn to_file(&self) -> String {
         format!("\n{}\n", serde_json::to_string(self).expect("it has only strings"))
+    }
+
+    /// After a handover, a line with the changes since genesis comes first, so that the file needs nothing else.
+    pub fn to_file_with_epochs(&self, spec: &ChainSpec) -> String {
+        let epochs = Vec::from_iter(spec.boundaries_of_committees().cloned().map(Hex));
+        if epochs.is_empty() {
+            return self.to_file();
+        }
+        let epochs = serde_json::to_string(&epochs).expect("it has only strings");
+        format!("\n{epochs}{}", self.to_file())
+    }
+
+    /// Verifies any epochs in the file, and adds them to `spec`.
+    pub fn add_epochs_of_file(bytes: &[u8], spec: &ChainSpec) -> Result<(), BoundaryError> {
+        let line = bytes.trim_ascii_end().rsplit(|&byte| byte == b'\n').nth(1).unwrap_or_default();
+        let epochs: Vec<Hex<Boundary>> = serde_json::from_slice(line).unwrap_or_default();
+        epochs.into_iter().try_for_each(|Hex(boundary)| spec.extend(boundary))
     }
 
     /// Reads the file's last line. `None` if that is no accusation.

@@ -87,13 +87,14 @@ impl Recorder {
         validator: u16,
         accusation: &Accusation,
     ) -> Result<(), DiskError> {
-        let saved = disk::read_small(disk, name, ACCUSATION_BYTES_MAX).await?;
+        let file = accusation.to_file_with_epochs(&self.spec);
+        let saved = disk::read_small(disk, name, file.len() + ACCUSATION_BYTES_MAX).await?;
         if let Some(earlier) = Accusation::from_file(&saved)
             && self.convicts(validator, earlier).await
         {
             return Ok(());
         }
         disk.remove(name).await?;
-        disk.open(name).await?.0.write_durably(0, accusation.to_file().into()).await
+        disk.open(name).await?.0.write_durably(0, file.into()).await
     }
 }

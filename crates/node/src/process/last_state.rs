@@ -40,6 +40,8 @@ pub struct LastState {
     pub carrier: Option<Finality>,
     /// The block that the state comes after, if the node has it.
     pub block: Option<Finality>,
+    /// The indexes of that block's transfers that opened accounts, if the node has them.
+    pub openings: Option<Vec<u32>>,
     /// The highest state whose root the node can show to be committed.
     pub settled_height: Height,
     /// The later blocks that the node could execute, each with its number of transfers.
@@ -345,12 +347,18 @@ async fn replay(
         block: if through.is_some() { wanted_block_proof } else { settled_block_proof },
         committed_height: committed_height.unwrap_or_default().max(proofs.height),
         lacks_later_block: proofs.lacking_view.is_some_and(|view| view > last_view),
+        openings: store.block_at(state.height()).await.map(|block| openings_in(&block)),
         later_blocks: executed,
         settled_height,
         carrier,
         state,
         spec,
     })
+}
+
+fn openings_in(block: &Block) -> Vec<u32> {
+    let openings = (0..).zip(block.transfers()).filter(|(_, it)| it.transfer.opens_account());
+    openings.map(|(index, _)| index).collect()
 }
 
 /// The committed block at the header's height, or else the header's own if it follows `parent`.

@@ -3,6 +3,7 @@
 import asyncio
 import weakref
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
 
@@ -10,6 +11,7 @@ from ._engine import call
 from ._session import OnPart, Session
 from .access import Signer
 from .chain_spec import ChainSpec
+from .errors import TollwayError
 from .header import Header
 from .history import FeedPage, Statement
 from .keys import SecretKey
@@ -17,6 +19,8 @@ from .order import Order
 from .outcome import Declined, OrderOutcome, Outcome, read_updates
 from .proofs import Position, Receipt
 from .transfer import Payee, SignedTransfer
+
+_ENTERING_TIMEOUT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,6 +64,10 @@ class Client:
         weakref.finalize(self, _close, self._sessions, lambda _: True)
 
     async def __aenter__(self) -> Self:
+        """Learns the fees for `Transfer.new`, if the nodes answer soon."""
+        # Orders and reads learn what they need, and each call reports its own failure.
+        with suppress(TollwayError, TimeoutError):
+            await self.learn_epochs(_ENTERING_TIMEOUT)
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -141,10 +149,10 @@ class Client:
         return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 
     async def learn_epochs(self, timeout: float = 30) -> None:
-        """Learns the changes that the network has made, from the first node to answer.
+        """Learns the changes that the network has made, from f + 1 nodes that are up to date.
 
-        Any other answer brings them too. Call this before the first `Transfer.new`, which would
-        otherwise go by the fees of genesis.
+        `async with` tries that briefly, and any other answer brings them too. Call this to be sure
+        that `Transfer.new` goes by the fees in force.
         """
         await self._ask("learn_epochs", timeout)
 

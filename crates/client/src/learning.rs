@@ -1,0 +1,217 @@
+//! What a client must know before it signs or judges: the fees, the validators, and whether to name a key.
+//!
+//! No node can invent an epoch, and naming a first key does no harm. So a node can mislead only by leaving
+//! something out, and it is enough that one of those that answer is honest and has reached a fresh block.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use quick_cache::sync::Cache;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+use tollway_protocol::{
+    AccountId, Code, Finality, Header, Height, PerProcess, ProofError, PublicKey, SecretKey,
+    Version, api,
+};
+
+use crate::{
+    Client, Error, Node, Policy, Signer,
+    limits::{BULK_READS_MAX, WITNESS_PATIENCE, WITNESS_PATIENCE_AMONG_FEW},
+    timing::Timing,
+};
+
+/// The keys that recent signers had to name. To forget one only costs time.
+pub(crate) struct NamedKeys(PerProcess<Cache<AccountId, PublicKey>>);
+
+impl NamedKeys {
+    pub fn new() -> Self {
+        Self(PerProcess::new(|| Cache::new(Policy::default().capacity)))
+    }
+
+    pub fn get(&self, account: AccountId, key: &SecretKey) -> Option<PublicKey> {
+        self.0.get(&account).filter(|named| *named == key.public())
+    }
+
+    pub fn insert(&self, account: AccountId, key: PublicKey) {
+        self.0.insert(account, key);
+    }
+}
+
+/// What one or more nodes answered.
+struct Heard<T> {
+    answers: Vec<T>,
+    /// They are f + 1, or all that are listed.
+    are_enough: bool,
+}
+
+impl Client {
+    /// Learns the changes that the network had made when the call began.
+    ///
+    /// Any other answer brings them too. Call this before the first [`Self::new_transfer`], which would
+    /// otherwise go by the fees of genesis.
+    ///
+    /// It hears f + 1 nodes that have reached a fresh block, or as many as answer soon. It fails without
+    /// such a block.
+    pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
+        self.catch_up(timeout).await.map(drop)
+    }
+
+    /// As [`Self::learn_epochs`], and returns the fresh block.
+    pub async fn catch_up(&self, timeout: Duration) -> Result<Header, Error> {
+        let began_at = Instant::now();
+        let latest = self.latest_block(timeout).await?;
+        if self.spec().boundaries().next().is_none() && !self.spec().is_marked(&latest) {
+            return Ok(latest);
+        }
+        let height = latest.height;
+        let ask = |node: Node| async move {
+            if node.learn_epochs().await? < height {
+                return Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into()));
+            }
+            Ok(())
+        };
+        self.hear_several(timeout.saturating_sub(began_at.elapsed()), ask).await?;
+        Ok(latest)
+    }
+
+    /// Learns all that `account` needs to sign with `key`: the fees, as [`Self::learn_epochs`] does, and what to
+    /// give to [`Payee::with_key`](tollway_protocol::Payee::with_key). Orders do this by themselves.
+    ///
+    /// A first key may be named too, which only makes the transfer longer. So the key is named unless f + 1
+    /// nodes, or all that are listed, say that it has replaced no other.
+    pub async fn key_to_name(
+        &self,
+        account: AccountId,
+        key: &SecretKey,
+        timeout: Duration,
+    ) -> Result<Option<PublicKey>, Error> {
+        let began_at = Instant::now();
+        let height = self.catch_up(timeout).await?.height;
+        let left = timeout.saturating_sub(began_at.elapsed());
+        Ok(self.key_to_name_at(height, account, key, left).await)
+    }
+
+    /// Spares these payers' orders a first try in the wrong form, as far as the time allows.
+    pub async fn learn_keys(&self, payers: &[(AccountId, &SecretKey)], limit: Duration) {
+        let learn = async {
+            let Ok(Header { height, .. }) = self.catch_up(limit).await else { return };
+            let ask = |index: usize| async move {
+                let (account, key) = payers[index];
+                self.key_to_name_at(height, account, key, limit).await;
+            };
+            stream::iter(0..payers.len()).for_each_concurrent(BULK_READS_MAX, ask).await;
+        };
+        _ = timeout(limit, learn).await;
+    }
+
+    async fn key_to_name_at(
+        &self,
+        height: Height,
+        account: AccountId,
+        key: &SecretKey,
+        timeout: Duration,
+    ) -> Option<PublicKey> {
+        if self.spec().version_at(height) < Version::FARES {
+            return None;
+        }
+        let (public, query) =
+            (key.public(), api::AccountQuery { min_height: Some(height), proof: false });
+        let must_name = |node: Node| async move {
+            match node.with_signer(Signer::owner(key.clone())).account(account, query).await {
+                Ok(found) => {
+                    Ok(found.key == public && found.profile.is_some_and(|it| it.key_replaced))
+                }
+                // No account of that number has this key.
+                Err(error)
+                    if matches!(error.code(), Some(Code::UnknownAccount | Code::Forbidden)) =>
+                {
+                    Ok(false)
+                }
+                Err(error) => Err(error),
+            }
+        };
+        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), must_name).await;
+        if heard.is_ok_and(|heard| heard.are_enough && !heard.answers.contains(&true)) {
+            return None;
+        }
+        self.named_keys.insert(account, public);
+        Some(public)
+    }
+
+    /// Learns enough to judge a saved proof: after this, one that does not verify is false.
+    ///
+    /// One that verifies already needs no node, and a true one needs only one node's epochs. Only a
+    /// fresh block shows that there are no validators left to learn of.
+    pub async fn learn_validators_of(
+        &self,
+        finality: &Finality,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let (spec, finality) = (self.spec().clone(), finality.clone());
+        let are_known = move || finality.verify(&spec) != Err(ProofError::Finalization);
+        if are_known() {
+            return Ok(());
+        }
+        let read = |node: Node| {
+            let are_known = are_known.clone();
+            async move {
+                node.learn_epochs().await?;
+                if !are_known() {
+                    node.latest_block().await?;
+                }
+                Ok(())
+            }
+        };
+        self.reader.any(timeout, None, read).await
+    }
+
+    /// Asks until enough nodes have answered, the rest have failed, or they are long after the first.
+    async fn hear_several<T, Asking>(
+        &self,
+        mut limit: Duration,
+        ask: impl Fn(Node) -> Asking,
+    ) -> Result<Heard<T>, Error>
+    where
+        Asking: Future<Output = Result<T, Error>>,
+    {
+        let (began_at, faults) = (Instant::now(), self.spec().faults());
+        let interval = Timing::new(self.spec().newest_epoch().rules()).interval;
+        let (mut nodes, ask) = (self.nodes().to_vec(), &ask);
+        nodes.shuffle(&mut rand::rng());
+        let enough = nodes.len().min(faults + 1);
+        let patience =
+            if nodes.len() > 2 * faults { WITNESS_PATIENCE } else { WITNESS_PATIENCE_AMONG_FEW };
+        // A lone address may be a balancer, which deals the next request to another node.
+        let is_alone = nodes.len() == 1;
+        let ask_in_turn = |(number, node): (usize, Node)| async move {
+            // So many include f + 1 that answer.
+            if number > 2 * faults {
+                sleep(interval).await;
+            }
+            loop {
+                match ask(node.clone()).await {
+                    Err(error) if error.code().map_or(is_alone, Code::is_retryable) => {}
+                    answer => return answer,
+                }
+                sleep(interval / 8).await;
+            }
+        };
+        let mut asked =
+            stream::FuturesUnordered::from_iter(nodes.into_iter().enumerate().map(ask_in_turn));
+        let (mut answers, mut failure) = (Vec::new(), Error::TimedOut);
+        while answers.len() < enough {
+            match timeout(limit.saturating_sub(began_at.elapsed()), asked.next()).await {
+                Ok(Some(Ok(answer))) => {
+                    answers.push(answer);
+                    limit = limit.min(began_at.elapsed() + patience);
+                }
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) | Err(_) => break,
+            }
+        }
+        if answers.is_empty() {
+            return Err(failure);
+        }
+        Ok(Heard { are_enough: answers.len() == enough, answers })
+    }
+}
