@@ -43,11 +43,13 @@ pub(crate) enum Reuse {
     SingleUse,
 }
 
+/// The pools that have replaced a route's first, and when they did.
+type Renewal = (Arc<Pools>, Instant);
+
 /// What is known of the way to one node.
 pub(crate) struct Route {
     pools: Arc<Pools>,
-    /// The pools that have taken their place, and when they did.
-    renewed: PerProcess<Mutex<Option<(Arc<Pools>, Instant)>>>,
+    renewed: PerProcess<Mutex<Option<Renewal>>>,
     has_tls: bool,
     negotiates: AtomicBool,
     has_spoken_http2: AtomicBool,
