@@ -457,3 +457,36 @@ Every change since ef43ed04 was read by someone who wrote none of them. Nothing 
 | `no_client_is_made_unless_both_keys_are_given` | In `backup/store.rs` | In `backup/bucket.rs` | It moved with its code | Accepted. The body is the same |
 | The simulation's `Machine`, `unpack` in `released.rs`, and other code that tests share | A node's first height was 1. One function unpacked an archive | A test may set that height, and it is 1 otherwise. Two functions do. Some private items are open to other tests | New tests need them | Accepted. No old test runs differently |
 | `scripts/test` | Ended with the check of installing | Then runs `scripts/test-known-bugs` | Open bugs have scripts that must fail | Accepted as stricter |
+
+## With protocol version 4 and data format 5
+
+Every change since 6f2c083a was read by a model that wrote none of them. Nothing was run for this check.
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| The rig's clients: the simulation's, the recorded riders, the load, the rush, and the traffic of `recovery` and `fairness` | The default client | A sole signer, which stops at f + 1 absences | [The default now waits for a vacancy](bug-second-signer-told-expired.md) | **Accepted in part.** They ask what they asked before, within the same bounds. But that is no longer the default. No simulation, lie of the rig, planted bug or check in `blackbox/` has a vacancy, so nothing judges one while nodes fail |
+| `a_client_is_told_when_its_lifetime_was_too_short`, and the scripted tests that drive a `Submitter` | There was one question | They name `Question::Absence` | The same | **Accepted in part.** Their checks are the same. But those in `scripted/expiry.rs`, on whose word ends a transfer, do not run for a vacancy |
+| The scripted server, and the nodes of `test_liars.py` | Signed absences | Sign what they are asked for. The server waits until a vacancy is due | The same | Accepted. The checks are the same, and reach the new default |
+| Three tests in `test_examples.py`, with a saved transfer that has expired | It expired 1 s ago | 61 s ago | The same. `Expired` comes a lifetime later | **Accepted in part.** The checks are the same. But the old input was sound, and only slower. None of the three now has `fares.py` restart while a vacancy is not yet due |
+| `test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder` | Every unpaid copy is `Expired` | One within a lifetime of the payment must be a `Duplicate` that names it | The same | Accepted. The old test demanded the bug, and each copy still has one right answer |
+| Every test whose network comes from `init` or `genesis` | Began at version 2, or at 3 if private | Begins at 4 | [The default changed](bug-keys-root-names-new-accounts.md) | Accepted. They follow the default. Most simulations, and `journeys`, stay at version 2 |
+| A simulation with `is_salted`, which is every fifth seed | Version 3 | Version 4 | The same | **Accepted in part.** The faults and verdicts are the same. But no simulation now runs version 3, where private networks of 0.2.0 stay until they are raised. `journeys` still has it under faults |
+| `journeys` in `blackbox/`, and `a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version` | Began at version 2 by default | Ask for version 2 | The same | Accepted. They run as before |
+| The rig's model, deeds and audit, and the ledger in `blackbox/` | Knew versions 1 to 3 | From version 4, `keys_root` is salted and inherited holds do not count. In the rig, a first key that is put back need not be named | [Version 4's rules](bug-thiefs-holds-outlast-a-new-key.md) | Accepted. Earlier versions are judged as before. Neither checker bounds the inherited holds. A test of the ledger does |
+| `a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_not_made_twice` | The new genesis has the proof's root of balances | It has that root without its salt | New networks are salted | Accepted. The bare root is checked against the proved state |
+| `a_command_that_is_typed_again_pays_anew_only_if_it_had_finished` | Read the balance from one payment's block on | From the later of the two blocks on | [The test read too early](bug-test-reads-a-balance-too-early.md) | Accepted. The sum is the same, and exact |
+| `a_label_that_cannot_be_read_is_written_again` | With no copy, the claim fails | It succeeds, and writes the label | [That stopped every start](bug-unreadable-label-without-a-copy.md) | Accepted. The old test demanded the bug. A copy that names another node must still refuse it |
+| `a_file_reads_the_same_however_it_was_saved` | Read two files with small numbers after the amounts, and one that ends in an amount with no line break | The two must be refused. The third has its line break, and one without must be refused | [Decimal commas](bug-decimal-comma-in-a-batch.md), and [cut amounts](bug-batch-cut-in-its-last-amount.md) | Accepted. Each can be read in two ways, and the cost is recorded |
+| `a_batch_pays_each_row_once_however_often_it_is_run`, and `numbered` in the tests of `setup/accounts.rs` | A file had no last line break. Balances had no quotes | They have them | The same | Accepted. The checks are the same |
+| `a_file_that_is_cut_or_mangled_gives_its_true_rows_or_is_refused` | Excused a cut in a last value | Excuses no cut | The same | Accepted as stricter |
+| `a_follower_takes_over_a_copy_of_anothers_folder_once_its_label_is_removed` | The new follower had no `data/` | Its `data/` is removed first | [`init` now marks its key there](bug-late-joiner-counts-as-wiped.md) | Accepted. It starts on the same files |
+| `a_log_of_another_version_or_network_is_refused_and_left_alone` | Refused format 5 | Refuses format 6 | [Format 5 is the present one](bug-old-program-deletes-votes.md) | Accepted. It is still the next format |
+| The tests of `Keeper`, `missing_voters`, the file of headers and spent files of blocks, and shared code such as `unpack` and `Machine` | The old fields and signatures | The new ones, with the same values. `unpack` reads the ports from the archive | The code changed | Accepted. The checks are the same |
+| The tests of periods, statements, `Forwarded`, restored shares, misread files and `DiskFilling`, and the samples for fuzzing peers' messages | Their cases | Those and more | Each guards a fix | Accepted as stricter |
+| 41 scripts in `known-bugs/`, and the parts of the harness that only they used | Each had to show its bug, on the real programs | Deleted. Each bug's entry names a test that must pass, and each of those exists | Fixed | **Accepted in part.** Every script has a test in its place. But those for second chains, choices, a return at a handover and the full disk are simulations, and none has nginx, HAProxy or Chromium. No test has the late joiner after `tollway restore`, a divergence with its repair before the damaged transfer is read, or the peak of memory for a long string |
+| `known-bugs/follower_prunes_the_only_copy.py` | Showed a follower that prunes what no validator has | The same steps, described as the part that is open | [Fixed in part](bug-follower-prunes-the-only-copy.md) | Accepted. It must still show the loss |
+| `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss`, itself new since 6f2c083a | Had to pass with `progress/` kept, and with it lost | The second case is `known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice` | [Letting them go on certified a second spend](bug-empty-disks-sign-an-old-choice.md) | Accepted as an open bug. The steps and bounds are the same, and the bug that the fix caused was worse |
+| `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`, also new | Had to pass | Deleted with its fix | The smaller margin changes seeded simulations, which had not been run with it | Accepted as an open bug. `known-bugs/order_misses_every_attempt.py` must still show it |
+| `a_certificate_of_later_validators_is_called_false_only_if_it_is` | The saved payment had no epochs | They are removed for the old checks of the forgery and of one node. `verify` is tried with and without them | [Saved payments now carry them](bug-proofs-need-epochs.md) | Accepted as stricter |
+| The liar in `operating/misbehaviour.rs`, and the sample in the tests of `payments/record.rs` | Lied only in the first committee. The old fields | Lies after a handover too. Two more fields, both empty | The same | Accepted. The checks are the same |
+| 12 more scripts in `known-bugs/`, of the clients' bugs, with the harness's liar and proxies | Each had to show its bug | Deleted, each for a test that must pass | Fixed | **Accepted in part.** The paused node behind a balancer is now scripted, with no process. The batch has 500 payers, not 200,000, and counts reads with no bound on time. A dozen or so commands run beside a liar, where the scripts paid 64 and 128 times. Python's test of the fee in force raises `_ENTERING_TIMEOUT` to 120 s |
