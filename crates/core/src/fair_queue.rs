@@ -79,6 +79,9 @@ struct Node<T> {
     /// What is left of its turn. A large item overdraws it, and an empty node is forgotten with its
     /// overdraft. So a new node starts by owing for its first item.
     deficit: i64,
+    /// It is new and owes nothing, so it is served in the round that gives it its first turn. A light
+    /// client's nodes are always new, and would otherwise wait two rounds.
+    is_due: bool,
     /// None is empty. `turns` has their keys, starting with the one being served.
     children: HashMap<u64, Node<T>>,
     turns: VecDeque<u64>,
@@ -185,7 +188,7 @@ impl<T> FairQueue<T> {
             node = node.children.entry(key).or_insert_with(|| {
                 node.turns.push_back(key);
                 node.weights += weight(level, key);
-                Node { deficit, ..Node::new() }
+                Node { deficit, is_due: deficit == 0, ..Node::new() }
             });
         }
         node.size += size;
@@ -242,7 +245,7 @@ impl<T> FairQueue<T> {
 impl<T> Node<T> {
     fn new() -> Self {
         let (children, turns, steps) = Default::default();
-        Self { size: 0, deficit: 0, children, turns, weights: 0, steps }
+        Self { size: 0, deficit: 0, is_due: false, children, turns, weights: 0, steps }
     }
 
     fn pop(&mut self, level: usize, service: &Service<impl Fn(Source) -> i64>) -> Option<(u64, T)> {
@@ -270,6 +273,9 @@ impl<T> Node<T> {
                 let part = ONE as u64 * weight(level, key) * count as u64 / self.weights;
                 child.deficit += turn * part as i64;
                 passed_over = 0;
+                if std::mem::take(&mut child.is_due) {
+                    continue;
+                }
             } else if let Some((size, item)) = child.pop(level + 1, service) {
                 child.deficit -= size as i64 * ONE;
                 self.size -= size;

@@ -11,9 +11,9 @@ use super::{
     BlockTimes,
     lane::Outgoing,
     limits::{
-        CARRIED_BLOCKS, CARRIED_GROWTH, GUESSED_PART_DIVISOR, HOT_TRANSFERS_MIN,
-        OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR, QUEUED_TRANSFERS_MAX, REPEATS_MAX,
-        SHORT_LIFE_INTERVALS,
+        CARRIED_BLOCKS, CARRIED_GROWTH, FOLLOWER_PART_DIVISOR_MAX, GUESSED_PART_DIVISOR,
+        HOT_TRANSFERS_MIN, OVERFULL_DEPTHS_MAX, QUEUE_BLOCKS, QUEUED_LIFE_DIVISOR,
+        QUEUED_TRANSFERS_MAX, REPEATS_MAX, SHORT_LIFE_INTERVALS,
     },
     overtaken::Overtaken,
     pending::{Entry, Handle, Key, Pending, Stage, key_of},
@@ -75,6 +75,8 @@ pub(super) struct Backlog<R> {
     pub waste: Waste,
     /// What was forwarded here so long ago has been taken back by its forwarder.
     pub overdue: Overdue,
+    /// Whether this gateway has a lane of its own.
+    pub has_lane: bool,
     /// By class, with the caller whose flow each is in.
     queues: [FairQueue<(Handle, Caller)>; 2],
     /// A queue only so that room in it is shared fairly.
@@ -100,6 +102,7 @@ impl<R> Backlog<R> {
             pending: Pending::new(),
             waste: Waste::default(),
             overdue: Overdue::default(),
+            has_lane: false,
             queues: [(); 2].map(|()| FairQueue::new(QUEUED_TRANSFERS_MAX)),
             repeats: FairQueue::new(2 * REPEATS_MAX),
             parked: Vec::new(),
@@ -121,8 +124,8 @@ impl<R> Backlog<R> {
     }
 
     /// How many transfers may wait, which is two blocks' worth. For clients a block's worth is what
-    /// other gateways leave of one, or an equal part if that is more. The others are taken at their rate
-    /// in the last block, head start included.
+    /// other gateways leave of one, or the part that this one is sure of if that is more. The others are taken at
+    /// their rate in the last block, head start included.
     ///
     /// A budget that is a guess may be far too high, and whoever came first would keep the deep queue.
     pub fn depth(&self, class: Class, load: &Load) -> u64 {
@@ -135,7 +138,20 @@ impl<R> Backlog<R> {
             Class::Client => spare,
             Class::Guest => 0,
         };
-        QUEUE_BLOCKS * left.max(load.equal_part())
+        QUEUE_BLOCKS * left.max(self.sure_part(load.budget.saturating_sub(others as u64), load))
+    }
+
+    /// A lane is sure of an equal part of a block. Followers share one address's turns in full lanes, which can
+    /// be far less, so one counts on what the last blocks ordered for it. Liars can fill lanes for nothing, so
+    /// it does that only if other gateways' paid transfers left little of the last block `unused`.
+    fn sure_part(&self, unused: u64, load: &Load) -> u64 {
+        let equal_part = load.equal_part();
+        if self.has_lane {
+            return equal_part;
+        }
+        let ordered = self.ordered_here.iter().take(QUEUE_BLOCKS as usize).map(|&(_, count)| count);
+        let least = equal_part.div_ceil(FOLLOWER_PART_DIVISOR_MAX);
+        ordered.fold(unused, u64::max).clamp(least, equal_part)
     }
 
     /// The most that one block has lately ordered for this gateway. An outage leaves nothing of it.

@@ -25,6 +25,9 @@ pub const CARRIED_GROWTH: u64 = 4;
 /// With an equal part of a large network, no block of its own would be large enough to end the guess.
 pub const GUESSED_PART_DIVISOR: u64 = 32;
 
+/// While blocks are full, a follower counts on no less than an equal part over this, so that a quiet one can take a burst.
+pub const FOLLOWER_PART_DIVISOR_MAX: u64 = 8;
+
 /// The transfers in one queue, however many flows there are.
 pub const QUEUED_TRANSFERS_MAX: u64 = 1 << 19;
 

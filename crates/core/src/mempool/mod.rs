@@ -121,6 +121,7 @@ impl<R: Clone> Mempool<R> {
     pub fn hand_over(&mut self, roster: Roster, seed: u64) {
         self.roster = roster;
         self.outlet.reset(seed);
+        self.backlog.has_lane = false;
         for stage in [Stage::InLane, Stage::Forwarded] {
             for key in self.backlog.pending.at_stage(stage) {
                 self.backlog.requeue(key, stage);
@@ -133,6 +134,7 @@ impl<R: Clone> Mempool<R> {
             lane.follow(&tip.block);
         }
         assert!(self.outlet.lane.replace(lane).is_none(), "a lane is opened once");
+        self.backlog.has_lane = true;
     }
 
     /// Refuses the rows that could not be accepted even if they are signed. Otherwise a client could

@@ -27,6 +27,18 @@ fn fill(queue: &mut FairQueue<Path>, path: Path, expiry: u64) -> usize {
 }
 
 #[test]
+fn a_new_flow_waits_for_one_turn_of_each_other() {
+    let mut queue = FairQueue::new(limits::QUEUED_TRANSFERS_MAX);
+    (1..=5).for_each(|address| _ = fill(&mut queue, (address, 1, 0), 0));
+    let (light, round) = ((6, 1, 0), 5 * limits::QUANTUM_TRANSFERS);
+    for served_before in 1..=round {
+        (0..served_before).for_each(|_| _ = queue.pop(|_| limits::QUANTUM_TRANSFERS));
+        queue.push(flow(light), Timestamp(0), 1, light);
+        assert!((0..=round).any(|_| queue.pop(|_| limits::QUANTUM_TRANSFERS) == Some(light)));
+    }
+}
+
+#[test]
 fn a_flow_that_fills_the_queue_leaves_every_other_its_share_of_room_and_of_turns() {
     // Each in turn takes all that it can, and then gets so many of the next 256 turns.
     let cases: [&[(Path, usize, usize)]; 4] = [

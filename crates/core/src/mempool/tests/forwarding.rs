@@ -498,6 +498,24 @@ fn what_a_gateway_carried_before_an_outage_earns_it_no_deep_queue_afterwards() {
     }
 }
 
+/// An equal part is 80. In the last case the others leave that much, so the block is not full.
+#[test]
+fn after_a_full_block_a_follower_queues_two_blocks_of_what_it_is_served() {
+    for (own, others, taken) in [(30, 290, 60), (0, 320, 20), (120, 200, 160), (30, 192, 160)] {
+        let mut network = Network::new(4);
+        network.budget = 320;
+        let (follower, block) = (network.follower(), network.fares(10..10 + own + others));
+        assert_eq!(network.offer(follower, TILL, &block[..own as usize]), []);
+        network.silent = vec![0, 1, 2, 3];
+        network.run_elsewhere(&block);
+        // The places of what was ordered stay taken until their turns come.
+        network.silent.clear();
+        network.step();
+        let burst = network.fares(1000..1500);
+        assert_eq!(burst.len() - network.offer(follower, TILL, &burst).len(), taken, "{own}");
+    }
+}
+
 /// When the cores are full, batches take so long to be checked that each misses a block or two.
 #[test]
 fn while_every_lane_is_slow_a_forwarder_sends_no_copies_and_still_takes_back_what_was_dropped() {
