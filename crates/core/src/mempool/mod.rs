@@ -490,7 +490,7 @@ impl<R: Clone> Mempool<R> {
         let Entry { signed, caller, submitter, row, stage, .. } = entry;
         if stage == Stage::InLane {
             if holder.is_some_and(|holder| holder.signer() != signed.transfer.signer()) {
-                self.backlog.waste.charge(caller.source(), None);
+                self.backlog.waste.charge_lightly(caller.source());
             } else {
                 self.backlog.waste.charge_signers(caller.source(), &signed.transfer);
             }

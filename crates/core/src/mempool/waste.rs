@@ -8,7 +8,9 @@
 //! else can make it do so. So a sender that wastes more than it gets ordered is throttled.
 //!
 //! A tap or a decline bears two signatures, and either signer can make it fail. So its waste throttles only
-//! what those two sign together, unless the one who pays its fee has spent that.
+//! what those two sign together, unless the one who pays its fee has spent that. Its source owes only one
+//! ordered transfer for it, or one card's holder could keep a collector in debt. If it owed nothing, a collector
+//! with cards of its own could waste at its full share.
 //!
 //! A validator can hand the same transfers to every lane, so that one fee takes all spare room. It then
 //! goes into debt too. A lying lane can make copies of anyone's transfers, so a *copier* is not shut out.
@@ -30,8 +32,8 @@ pub struct Waste {
     pub settled: Height,
     ordered: Vec<(Source, Signers)>,
     wasted: HashMap<Signers, u64>,
-    /// By signer: how many of those have a cosigner, and the sum of their fee limits.
-    unearned_fees: HashMap<AccountId, (u64, Amount)>,
+    /// By signer: the source of each of those that has a cosigner, and the sum of their fee limits.
+    unearned_fees: HashMap<AccountId, (Vec<Source>, Amount)>,
 }
 
 /// Who a throttle applies to. A signer's own covers all that it signs, with a cosigner or without.
@@ -92,28 +94,41 @@ impl Waste {
 
     /// Notes one wasted transfer, and its sender if that is to blame.
     pub fn charge(&mut self, source: Source, sender: Option<Signers>) {
-        if self.debts.len() < DEBTORS_MAX || source.is_named() || self.is_in_debt(source) {
-            *self.debts.entry(source).or_default() += DEBT_BLOCKS;
-        }
+        self.add_debt(source, DEBT_BLOCKS);
         sender.inspect(|&sender| *self.wasted.entry(sender).or_default() += 1);
+    }
+
+    /// Notes one that somebody else may have made fail. One ordered transfer, or one block, pays for it.
+    pub fn charge_lightly(&mut self, source: Source) {
+        self.add_debt(source, 1);
+    }
+
+    fn add_debt(&mut self, source: Source, debt: u64) {
+        if self.debts.len() < DEBTORS_MAX || source.is_named() || self.is_in_debt(source) {
+            *self.debts.entry(source).or_default() += debt;
+        }
     }
 
     /// Notes a transfer that was spread, and that its signers left unpaid.
     pub fn charge_signers(&mut self, source: Source, transfer: &Transfer) {
         let signers = Signers::of(transfer);
-        self.charge(source, Some(signers));
-        if signers.cosigner.is_some() {
-            let (count, fees) = self.unearned_fees.entry(signers.signer).or_default();
-            (*count, *fees) = (*count + 1, fees.saturating_add(transfer.needs().signer.amount));
+        if signers.cosigner.is_none() {
+            return self.charge(source, Some(signers));
         }
+        *self.wasted.entry(signers).or_default() += 1;
+        self.charge_lightly(source);
+        let (sources, fees) = self.unearned_fees.entry(signers.signer).or_default();
+        sources.push(source);
+        *fees = fees.saturating_add(transfer.needs().signer.amount);
     }
 
     /// Blames a signer alone for cosigned waste whose fees it no longer has `available`. Otherwise it could
     /// overspend for ever, with a new cosigner each time. Call it before [`Self::settle`].
     pub fn charge_spent_fees(&mut self, available: impl Fn(AccountId) -> Option<Amount>) {
-        for (signer, (count, fees)) in self.unearned_fees.drain() {
+        for (signer, (sources, fees)) in std::mem::take(&mut self.unearned_fees) {
             if available(signer) < Some(fees) {
-                *self.wasted.entry(Signers::alone(signer)).or_default() += count;
+                *self.wasted.entry(Signers::alone(signer)).or_default() += sources.len() as u64;
+                sources.into_iter().for_each(|source| self.add_debt(source, DEBT_BLOCKS - 1));
             }
         }
     }

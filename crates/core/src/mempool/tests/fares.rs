@@ -27,6 +27,10 @@ impl Network {
         self.with_terms(from, id, tap.sign(&self.node.spec, &self.node.key).present(), amount)
     }
 
+    fn is_till_in_debt(&self) -> bool {
+        self.gateways[0].backlog.waste.is_in_debt(TILL.source())
+    }
+
     fn may_pay_twice(&mut self, sender: u32) -> bool {
         self.offer(0, TILL, &[900, 901].map(|id| self.payment(sender, id, 2))).is_empty()
     }
@@ -89,6 +93,39 @@ fn a_cards_holder_who_spends_ahead_of_a_tap_throttles_only_that_cards_taps_at_th
     assert!(network.may_pay_twice(DEPOT));
     assert_eq!(network.offer(0, TILL, &[other_card, other_collector].concat()), []);
     assert_eq!(network.offer(0, TILL, &same), [(1, Code::SenderThrottled)]);
+}
+
+#[test]
+fn neither_a_cards_holder_nor_a_payee_puts_anothers_address_in_debt() {
+    let mut network = Network::with_fares();
+    assert_eq!(network.offer(0, TILL, &[network.tap((DEPOT, 1), CARD, 1, 60)]), []);
+    assert_eq!(network.name_all(&[network.payment(CARD, 1, 50)]).header().transfers, 1);
+    assert!(!network.is_till_in_debt(), "for a tap");
+
+    let payment = network.payment(DEPOT, 2, 10);
+    assert_eq!(network.offer(0, TILL, &[payment]), []);
+    network.run_elsewhere(&[network.node.sign(payment.decline(&network.node.spec).unwrap())]);
+    assert!(!network.is_till_in_debt(), "for a declined payment");
+}
+
+#[test]
+fn failed_taps_leave_their_address_in_debt_only_if_they_outnumber_its_ordered_transfers() {
+    for (fares, is_in_debt) in [(10, true), (20, false)] {
+        let mut network = Network::with_fares();
+        let taps = (1..=20).map(|number| network.tap((DEPOT, number), CARD, number.into(), 1));
+        let rows = Vec::from_iter(taps.chain(network.fares(10..10 + fares)));
+        assert_eq!(network.offer(0, TILL, &rows), []);
+        let block = network.name_all(&[network.payment(CARD, 1, 100)]);
+        assert_eq!((block.header().transfers, network.is_till_in_debt()), (1 + fares, is_in_debt));
+    }
+}
+
+#[test]
+fn one_tap_whose_fee_its_collector_has_spent_puts_its_address_in_debt() {
+    let mut network = Network::with_fares();
+    assert_eq!(network.offer(0, TILL, &[network.tap((PAYER, 2), 10, 1, 1)]), []);
+    assert_eq!(network.name_all(&[network.payment(PAYER, 1, 100)]).header().transfers, 1);
+    assert!(network.is_till_in_debt());
 }
 
 #[test]
