@@ -21,12 +21,18 @@ Among 100, one gateway takes 0.3 blocks at first where it took two. Not measured
 **Open,** for a gateway that has just been using the other lanes' room, if they all fill at that moment. Capping its queue all the same [starved a client on an idle network](bug-one-gateway-starves-on-an-idle-network.md), which was worse.
 `known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire` shows it.
 
-**Why it was left.** We looked at each way out, and built none.
+**Why it was left.** We looked at each way out, and built the two that forward.
 
 - *Accept less.* To fill idle blocks a gateway must hold a block's worth, which is n equal parts. It cannot know whether the other lanes are about to fill. If they do, what has under n blocks to live expires, and if they
   do not, refusing it starves the client. So no rule for accepting keeps both promises.
 - *Hand transfers back.* That breaks R5.
-- *Forward them into the places that full lanes keep for validators.* Those come to one more equal part, which would carry about 720 of the test's 800, and restarted validators need them.
+- *Forward them into the places that full lanes keep for validators.* Those come to one more equal part, and restarted validators need them. Built for a gateway
+  with over four equal parts queued, it had 534 of the test's 800 ordered, where 326 were before.
+- *Forward them into the followers' turns.* Such a gateway takes the offers that a follower would, and the receiver queues a validator's transfers with the
+  followers' if they have under 10 intervals to live, unless it is a copier. All 800 were ordered, and the mempool's other tests passed. But a liar chooses its expiries.
+  With short-lived copies in `copies_that_a_validator_forwards_to_every_lane_keep_no_client_out_of_the_next_block`, fares missed each of the first five blocks,
+  up to 142 where 270 came in a block. Before, none did. And after an outage every gateway is overfull, so all would forward to each other and check
+  signatures twice on full cores. That was not measured, so it was not kept. It is the most promising way: it should forward only what would expire, and only to a shorter queue.
 - *Let a validator claim more of the cut, or of other lanes, for its old fares.* A liar would always claim it, and it chooses its expiries.
 
 A client can avoid it. The Rust client takes a transfer elsewhere after half of its life at the latest, and the Python client once a request is late. At another gateway it is the oldest, and goes first:

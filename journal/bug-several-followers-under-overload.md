@@ -1,6 +1,6 @@
 # With several followers, overload holds up light clients
 
-**Open.** It breaks P6 and C6. Every fare is still certified.
+Found by the simulation. **Fixed for light clients (P6), and open for the order of a backlog (C6).** Every fare is still certified.
 
 **How it showed.** Two overloaded seeds failed once the simulation had handovers, so overload was taken out of those seeds, and the handovers were blamed.
 
@@ -13,9 +13,32 @@ With no change of any kind:
 | 7, 4 | The same | 3.7 to 5.7 | 10 of 10 |
 | 4, 4 | A bulk client's worst wait is at most 4 blocks over that of first in, first out | 3.9 to 7.5 | 7 of 8 |
 
-Where the transfers wait has not been traced.
+**The trace.** A temporary build logged each transfer's refusal, acceptance, forwarding, recall, entry into a lane and block, with seed 0 of both plans.
+All followers together have one address's turns at each validator. Among 7 validators, each of four followers was served about 55 transfers in a block, and each validator 145.
+
+- *A light client waits in two slow queues:* up to 390 ms at its follower, and up to 510 ms at the validator. In each, a new flow was given its turn in one round and served only in the next.
+  A review then often found it overdue, and it began again. Five of the eight slowest were taken back, as were 2,288 of all 16,768 that were forwarded.
+- *A backlog waits at the follower.* Among 4 validators, a follower's queue had a depth of 512, two equal parts, and held up to 694. It was served 62 to 118 in a block.
+  The slowest fare was accepted 1 s into the overload, and forwarded 8.1 s later. Its block came 0.9 s after that.
+- *Offers of turns build no long queue.* After the first blocks, the validator that was looked at held under 40 of the followers' transfers at each review.
+
+**Fix.** A new flow that owes nothing is served in the round that gives it its first turn (`fair_queue.rs`). After a full block, a gateway without a lane queues two
+blocks of what it was lately served (`Backlog::sure_part`).
+
+| With four followers | A light client's worst wait, 7 validators, 4 seeds | A backlog's, over first in, first out, 4 validators |
+|---|---|---|
+| The shorter queue alone, in a first form that did not ask whether the block was full | 3.9 to 4.1 | 2.0 to 3.3, 4 seeds |
+| That, and one transfer of a new flow in its first round. Not kept: shares were no longer exact | 2.2 to 2.5 | Not run |
+| Those, and turns of one transfer among followers. Not kept: a validator's own client fell behind in `any_number_of_forwarders_leave_a_gateways_own_client_half_of_its_lane` | 1.8 to 2.2 | Not run |
+| **The fix** | 2.2 to 2.6 | 1.9 to 5.4, and 4 of 8 seeds fail |
+
+**What is left.** The seeds that still fail have not been traced. In each it is the client with an address of its own. The first row did better, so one of the two differences from it matters. Also suspect what a follower
+accepts as the overload begins, when it is still served well. Light clients' waits grow with the number of followers, and more than four were not tried.
+
+**Cost.** While blocks are full, a follower says `overloaded` sooner. A quiet one takes an eighth of the burst that it did. Not measured on real processes.
 
 **A wrong guess.** A plan with handovers all through the overload made light clients wait 11 blocks. But its operators also raise fees at short notice, and with those changes alone the wait was 7 blocks.
 So what a handover itself costs under overload is not known.
 
-**Tests.** `known_bug_light_clients_are_served_promptly_under_overload_with_four_followers` and `known_bug_a_backlog_drains_oldest_first_with_four_followers`.
+**Tests.** `light_clients_are_served_promptly_under_overload_with_four_followers`, `a_new_flow_waits_for_one_turn_of_each_other` and
+`after_a_full_block_a_follower_queues_two_blocks_of_what_it_is_served`. What is open: `known_bug_a_backlog_drains_oldest_first_with_four_followers`.
