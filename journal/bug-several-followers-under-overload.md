@@ -1,6 +1,6 @@
 # With several followers, overload holds up light clients
 
-Found by the simulation. **Fixed for light clients (P6), and open for the order of a backlog (C6).** Every fare is still certified.
+Found by the simulation. It broke P6 and C6, though every fare was still certified. Fixed for four followers. A rise in fees under overload is still open.
 
 **How it showed.** Two overloaded seeds failed once the simulation had handovers, so overload was taken out of those seeds, and the handovers were blamed.
 
@@ -22,23 +22,25 @@ All followers together have one address's turns at each validator. Among 7 valid
   The slowest fare was accepted 1 s into the overload, and forwarded 8.1 s later. Its block came 0.9 s after that.
 - *Offers of turns build no long queue.* After the first blocks, the validator that was looked at held under 40 of the followers' transfers at each review.
 
-**Fix.** A new flow that owes nothing is served in the round that gives it its first turn (`fair_queue.rs`). After a full block, a gateway without a lane queues two
-blocks of what it was lately served (`Backlog::sure_part`).
+**Fix.** A new flow that owes nothing is served in the round that gives it its first turn (`fair_queue.rs`). After a full block, a gateway without a lane queues one
+block of what it was lately served (`Backlog::sure_part`).
 
 | With four followers | A light client's worst wait, 7 validators, 4 seeds | A backlog's, over first in, first out, 4 validators |
 |---|---|---|
-| The shorter queue alone, in a first form that did not ask whether the block was full | 3.9 to 4.1 | 2.0 to 3.3, 4 seeds |
+| A queue of two blocks of what a follower is served, in a first form that did not ask whether the block was full | 3.9 to 4.1 | 2.0 to 3.3, 4 seeds |
 | That, and one transfer of a new flow in its first round. Not kept: shares were no longer exact | 2.2 to 2.5 | Not run |
 | Those, and turns of one transfer among followers. Not kept: a validator's own client fell behind in `any_number_of_forwarders_leave_a_gateways_own_client_half_of_its_lane` | 1.8 to 2.2 | Not run |
-| **The fix** | 2.2 to 2.6 | 1.9 to 5.4, and 4 of 8 seeds fail |
+| Two blocks, and a whole turn in a new flow's first round | 2.2 to 2.6 | 1.9 to 5.4, and 4 of 8 seeds fail |
+| That, by the last block alone and with no more room in an overfull queue | Not run | Up to 4.3 |
+| **The fix:** one block, and a whole turn | At most 3 | 1.1 to 3.0 for the client that had failed, and all 8 seeds pass |
 
-**What is left.** The seeds that still fail have not been traced. In each it is the client with an address of its own. The first row did better, so one of the two differences from it matters. Also suspect what a follower
-accepts as the overload begins, when it is still served well. Light clients' waits grow with the number of followers, and more than four were not tried.
+**What is left.** Overload with a rise in fees was not run again, and seeds with handovers still draw no overload.
+Light clients' waits grow with the number of followers, and more than four were not tried.
 
-**Cost.** While blocks are full, a follower says `overloaded` sooner. A quiet one takes an eighth of the burst that it did. Not measured on real processes.
+**Cost.** While blocks are full, a follower says `overloaded` sooner. A quiet one takes as little as an eighth of the burst that it did. Not measured on real processes.
 
 **A wrong guess.** A plan with handovers all through the overload made light clients wait 11 blocks. But its operators also raise fees at short notice, and with those changes alone the wait was 7 blocks.
 So what a handover itself costs under overload is not known.
 
-**Tests.** `light_clients_are_served_promptly_under_overload_with_four_followers`, `a_new_flow_waits_for_one_turn_of_each_other` and
-`after_a_full_block_a_follower_queues_two_blocks_of_what_it_is_served`. What is open: `known_bug_a_backlog_drains_oldest_first_with_four_followers`.
+**Tests.** `light_clients_are_served_promptly_under_overload_with_four_followers`, `a_new_flow_waits_for_one_turn_of_each_other`,
+`after_a_full_block_a_follower_queues_one_block_of_what_it_is_served` and `a_backlog_drains_oldest_first_with_four_followers`.

@@ -160,16 +160,14 @@ fn every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
     run_known_bug("never-in-time-to-vote", 0..12);
 }
 
-/// Most seeds once failed: `journal/bug-several-followers-under-overload.md`.
+/// Most seeds once failed, in this and the next: `journal/bug-several-followers-under-overload.md`.
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_four_followers() {
     run_known_bug("light-clients-among-followers", 0..4);
 }
 
-/// Half of the seeds fail: `journal/bug-several-followers-under-overload.md`.
 #[test]
-#[should_panic(expected = "a backlog drains oldest first")]
-fn known_bug_a_backlog_drains_oldest_first_with_four_followers() {
+fn a_backlog_drains_oldest_first_with_four_followers() {
     run_known_bug("backlog-among-followers", 0..8);
 }
 

@@ -142,14 +142,16 @@ impl<R> Backlog<R> {
     }
 
     /// A lane is sure of an equal part of a block. Followers share one address's turns in full lanes, which can
-    /// be far less, so one counts on what the last blocks ordered for it. Liars can fill lanes for nothing, so
+    /// be far less, so one goes by what the last blocks ordered for it. Liars can fill lanes for nothing, so
     /// it does that only if other gateways' paid transfers left little of the last block `unused`.
     fn sure_part(&self, unused: u64, load: &Load) -> u64 {
         let equal_part = load.equal_part();
         if self.has_lane {
             return equal_part;
         }
-        let ordered = self.ordered_here.iter().take(QUEUE_BLOCKS as usize).map(|&(_, count)| count);
+        // Its queue is to be one block deep, since what leaves it waits again in a validator's.
+        let blocks = self.ordered_here.iter().take(QUEUE_BLOCKS as usize);
+        let ordered = blocks.map(|&(_, count)| count / QUEUE_BLOCKS);
         let least = equal_part.div_ceil(FOLLOWER_PART_DIVISOR_MAX);
         ordered.fold(unused, u64::max).clamp(least, equal_part)
     }

@@ -498,10 +498,10 @@ fn what_a_gateway_carried_before_an_outage_earns_it_no_deep_queue_afterwards() {
     }
 }
 
-/// An equal part is 80. In the last case the others leave that much, so the block is not full.
+/// An equal part is 80. In the last two cases the others leave 70 and 80, of which it queues two blocks.
 #[test]
-fn after_a_full_block_a_follower_queues_two_blocks_of_what_it_is_served() {
-    for (own, others, taken) in [(30, 290, 60), (0, 320, 20), (120, 200, 160), (30, 192, 160)] {
+fn after_a_full_block_a_follower_queues_one_block_of_what_it_is_served() {
+    for (own, others, taken) in [(30, 290, 30), (0, 320, 20), (120, 200, 140), (30, 192, 160)] {
         let mut network = Network::new(4);
         network.budget = 320;
         let (follower, block) = (network.follower(), network.fares(10..10 + own + others));
