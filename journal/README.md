@@ -393,3 +393,78 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-waiting-feed-requests-outgrow-their-charge.md](bug-waiting-feed-requests-outgrow-their-charge.md) | Requests that waited for the feed held far more than they were charged |
 | [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |
+| [bug-backup-index-without-checksum.md](bug-backup-index-without-checksum.md) | A flipped bit in a backup's index went unnoticed |
+| [bug-backup-passes-rot.md](bug-backup-passes-rot.md) | `backup` exited with 0 for a backup that did not restore |
+| [bug-bad-sector-in-headers-stops-restore.md](bug-bad-sector-in-headers-stops-restore.md) | One bad sector among the headers stopped `backup` and `restore` |
+| [bug-batch-cut-in-its-last-amount.md](bug-batch-cut-in-its-last-amount.md) | A batch that was cut paid 25 for 25000 |
+| [bug-batch-id-loses-its-zeros.md](bug-batch-id-loses-its-zeros.md) | An order was paid again once its id had lost its zeros |
+| [bug-batch-with-many-payers.md](bug-batch-with-many-payers.md) | `pay --batch --key` hung on 200,000 payers |
+| [bug-broken-link-goes-unseen.md](bug-broken-link-goes-unseen.md) | With one link down, a rolling restart or a change stopped the chain |
+| [bug-choice-keeps-an-undone-handover.md](bug-choice-keeps-an-undone-handover.md) | After a choice that undid a handover, every node later exited |
+| [bug-choice-needs-journals.md](bug-choice-needs-journals.md) | A choice never ended after `restore`, or with data from before a handover |
+| [bug-cut-node-behind-a-tcp-balancer.md](bug-cut-node-behind-a-tcp-balancer.md) | Behind a TCP balancer, a client kept to a validator that was cut off |
+| [bug-damaged-transfer-in-memory.md](bug-damaged-transfer-in-memory.md) | A repaired node served a transfer that was damaged in memory |
+| [bug-decimal-comma-in-a-batch.md](bug-decimal-comma-in-a-batch.md) | `12,5` was paid as 12 |
+| [bug-devnet-waits-for-a-leaver.md](bug-devnet-waits-for-a-leaver.md) | `devnet` waited for a validator that had left |
+| [bug-empty-disks-sign-an-old-choice.md](bug-empty-disks-sign-an-old-choice.md) | Empty disks signed an old choice, and certified a second spend |
+| [bug-empty-node-after-moves-or-a-choice.md](bug-empty-node-after-moves-or-a-choice.md) | An empty node never caught up after the validators had moved, or after a choice and a handover |
+| [bug-export-gives-up-at-a-rate-limit.md](bug-export-gives-up-at-a-rate-limit.md) | `export` gave up at a proxy's 429 |
+| [bug-export-ignores-epochs-and-shares.md](bug-export-ignores-epochs-and-shares.md) | `export-state` denied blocks that the node's own folders proved |
+| [bug-export-names-a-block-nobody-has.md](bug-export-names-a-block-nobody-has.md) | After a power cut, `export-state` named a block that no node could export |
+| [bug-export-takes-abandoned-shares.md](bug-export-takes-abandoned-shares.md) | `export-state` could export an abandoned chain from shares |
+| [bug-export-with-a-false-fee.md](bug-export-with-a-false-fee.md) | `verify` accepted an export with a false fee |
+| [bug-fares-charges-more-totals.md](bug-fares-charges-more-totals.md) | `fares.py` charged the subtotal of one fare, and a total after a faulty row |
+| [bug-fee-on-one-word.md](bug-fee-on-one-word.md) | Clients took the fee from one stale or lying node |
+| [bug-first-key-put-back.md](bug-first-key-put-back.md) | An account that got its first key back could not pay with it |
+| [bug-follower-prunes-the-only-copy.md](bug-follower-prunes-the-only-copy.md) | A follower with a `retention` deleted the only copy of old blocks |
+| [bug-foreign-handover-is-saved.md](bug-foreign-handover-is-saved.md) | Nodes saved the other chain's handover, and their own chain could not be chosen |
+| [bug-format-3-never-goes-on.md](bug-format-3-never-goes-on.md) | A short chain of format 3 made no block after `migrate` |
+| [bug-forwarded-split-inside-quotes.md](bug-forwarded-split-inside-quotes.md) | A client chose its address through `Host` |
+| [bug-halted-node-with-the-other-checkpoint.md](bug-halted-node-with-the-other-checkpoint.md) | A halted node with the other chain's checkpoint serves no block |
+| [bug-ids-lost-after-early-upgrade.md](bug-ids-lost-after-early-upgrade.md) | A follower that had tried 0.2.0 and gone back never found the payments in between |
+| [bug-join-hides-the-version.md](bug-join-hides-the-version.md) | `join` neither checked nor showed the protocol version |
+| [bug-joiner-with-a-broken-link.md](bug-joiner-with-a-broken-link.md) | `change` does not see a joiner's broken link |
+| [bug-keys-root-names-new-accounts.md](bug-keys-root-names-new-accounts.md) | Public headers confirmed which known key each new account has |
+| [bug-late-joiner-counts-as-wiped.md](bug-late-joiner-counts-as-wiped.md) | A joiner that was down at its handover counted as wiped |
+| [bug-late-write-empties-backup.md](bug-late-write-empties-backup.md) | On a server that ignores conditions, a late write emptied a backup |
+| [bug-liar-holds-the-feed.md](bug-liar-holds-the-feed.md) | A gateway that gave short pages kept a reader of the feed |
+| [bug-long-string-takes-memory.md](bug-long-string-takes-memory.md) | One long string in JSON took 25 times its size |
+| [bug-lower-retention-does-not-cure-a-full-disk.md](bug-lower-retention-does-not-cure-a-full-disk.md) | Lowering `retention` did not revive a validator on a full disk |
+| [bug-migrate-drops-the-last-block.md](bug-migrate-drops-the-last-block.md) | `migrate` from format 1 dropped the last certified block |
+| [bug-new-peers-stop-the-node.md](bug-new-peers-stop-the-node.md) | Every node exited at its 129th new peer |
+| [bug-no-alert-for-shares.md](bug-no-alert-for-shares.md) | `DiskFilling` ignored the volume of `shares/` |
+| [bug-no-join-after-format-1.md](bug-no-join-after-format-1.md) | After `migrate` from format 1, `join` accepted no list of accounts |
+| [bug-no-return-at-a-handover.md](bug-no-return-at-a-handover.md) | A validator that was long away could not return to a chain that waited at a handover |
+| [bug-not-ready-hides-the-refusal.md](bug-not-ready-hides-the-refusal.md) | `not_ready` hid why a transfer was refused |
+| [bug-old-program-deletes-votes.md](bug-old-program-deletes-votes.md) | One start of 0.1.0 on an upgraded folder deleted its votes |
+| [bug-own-new-key-called-refused.md](bug-own-new-key-called-refused.md) | A new key that was in force was reported as refused |
+| [bug-paid-bytes-called-too-near.md](bug-paid-bytes-called-too-near.md) | A private gateway called paid bytes `expiry_too_near` |
+| [bug-paid-bytes-called-wrong-key.md](bug-paid-bytes-called-wrong-key.md) | Paid bytes were refused as `wrong_key` after two more changes of key |
+| [bug-paused-node-behind-a-balancer.md](bug-paused-node-behind-a-balancer.md) | Behind an HTTP balancer, one paused validator stopped a client for 30 s |
+| [bug-proofs-need-epochs.md](bug-proofs-need-epochs.md) | After a handover, true proofs were called false with genesis alone |
+| [bug-read-at-a-limit-on-threads.md](bug-read-at-a-limit-on-threads.md) | At a limit on threads, one read of the feed ended a validator |
+| [bug-reader-accepts-unpayable-tap.md](bug-reader-accepts-unpayable-tap.md) | A reader accepted a tap that could never be paid |
+| [bug-ready-passes-any-options.md](bug-ready-passes-any-options.md) | HAProxy's default check of `/v1/ready` always passed |
+| [bug-replaced-key-not-named.md](bug-replaced-key-not-named.md) | Clients did not name a replaced key |
+| [bug-restart-while-names-fail.md](bug-restart-while-names-fail.md) | Validators that restarted while their name look-ups failed stopped the chain |
+| [bug-restore-drops-newer-blocks.md](bug-restore-drops-newer-blocks.md) | One bad sector made `restore` take away a file's newer blocks |
+| [bug-restore-into-read-only-folder.md](bug-restore-into-read-only-folder.md) | `restore` failed for a node whose folder is read-only |
+| [bug-restore-mends-one-epoch.md](bug-restore-mends-one-epoch.md) | `restore` mended only the first of several damaged epochs |
+| [bug-restore-parts-two-shares.md](bug-restore-parts-two-shares.md) | `restore` parted a validator's two shares |
+| [bug-restored-damage-hides-sound-blocks.md](bug-restored-damage-hides-sound-blocks.md) | A damaged file from a backup hid the node's sound blocks |
+| [bug-second-chain-across-a-handover.md](bug-second-chain-across-a-handover.md) | A second chain that had had a handover never halted |
+| [bug-second-chain-after-new-keys.md](bug-second-chain-after-new-keys.md) | A second chain that has replaced most keys does not halt |
+| [bug-second-signer-told-expired.md](bug-second-signer-told-expired.md) | The second signer of an id was told to sign again |
+| [bug-signal-hangs-python-calls.md](bug-signal-hangs-python-calls.md) | An exception from a signal's handler hung other Python calls |
+| [bug-stale-checkpoint-hides-addresses.md](bug-stale-checkpoint-hides-addresses.md) | A stale checkpoint's addresses hid those in node.toml |
+| [bug-stale-note-keeps-a-disk-full.md](bug-stale-note-keeps-a-disk-full.md) | A follower on a full disk went by an old note, and never started |
+| [bug-start-discards-restore.md](bug-start-discards-restore.md) | A node that started as `restore` ended deleted the restored blocks |
+| [bug-statement-dated-outside-the-chain.md](bug-statement-dated-outside-the-chain.md) | `statement` dated balances at times of which the chain knows nothing |
+| [bug-statement-from-another-network.md](bug-statement-from-another-network.md) | A statement took its lines from a follower of another network |
+| [bug-suspended-follower-ends-a-statement.md](bug-suspended-follower-ends-a-statement.md) | A follower that woke from a suspension ended a stale statement |
+| [bug-thiefs-holds-outlast-a-new-key.md](bug-thiefs-holds-outlast-a-new-key.md) | A thief's 16 holds kept a card from tapping in for 49 days |
+| [bug-unfinished-hold-swallows-the-next.md](bug-unfinished-hold-swallows-the-next.md) | `hold` exited with 0 and held nothing |
+| [bug-unlisted-page-submits.md](bug-unlisted-page-submits.md) | A page of an unlisted origin could submit transfers |
+| [bug-unreadable-label-without-a-copy.md](bug-unreadable-label-without-a-copy.md) | An unreadable label with no copy stopped every start |
+| [bug-unsigned-decline-called-expired.md](bug-unsigned-decline-called-expired.md) | A validator signed the absence of a decline that nobody had signed |
+| [bug-witness-exits-before-the-halt.md](bug-witness-exits-before-the-halt.md) | The first chain's node exited, and the second chain never halted |
