@@ -406,6 +406,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-damaged-transfer-in-memory.md](bug-damaged-transfer-in-memory.md) | A repaired node served a transfer that was damaged in memory |
 | [bug-decimal-comma-in-a-batch.md](bug-decimal-comma-in-a-batch.md) | `12,5` was paid as 12 |
 | [bug-devnet-waits-for-a-leaver.md](bug-devnet-waits-for-a-leaver.md) | `devnet` waited for a validator that had left |
+| [bug-empty-home-pays-twice.md](bug-empty-home-pays-twice.md) | An interrupted `pay` pays twice from a new, empty home folder |
+| [bug-backup-drops-the-only-copy.md](bug-backup-drops-the-only-copy.md) | `backup` drops a follower's only copy of old blocks |
 | [bug-empty-disks-sign-an-old-choice.md](bug-empty-disks-sign-an-old-choice.md) | Empty disks signed an old choice, and certified a second spend |
 | [bug-empty-node-after-moves-or-a-choice.md](bug-empty-node-after-moves-or-a-choice.md) | An empty node never caught up after the validators had moved, or after a choice and a handover |
 | [bug-export-gives-up-at-a-rate-limit.md](bug-export-gives-up-at-a-rate-limit.md) | `export` gave up at a proxy's 429 |
