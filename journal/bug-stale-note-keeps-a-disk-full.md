@@ -6,6 +6,6 @@ Found by the independent test of [followers' pruning](bug-follower-prunes-the-on
 
 **Cause.** A start on a full disk asked the validators only if there was no note.
 
-**Fix.** It always asks, for up to 8 s, and goes by the note only if too few answer.
+**Fix.** If the note lets it prune nothing, it asks them, for up to 8 s.
 
 **Test.** None in the project. The tester's script needs a small mounted volume.

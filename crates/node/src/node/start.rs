@@ -93,7 +93,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         notes: disk::partition(context.child("custody"), Custody::PARTITION).into(),
     };
     if (setup.room_wanted_bytes)() > 0 && retention.first_unexpired() > Some(Height(1)) {
-        retention.prune(&snapshots, custody.first_needed_at_start(&host).await).await;
+        let lowest = log.store.lowest(Height(1));
+        if let Some(noted) = custody.noted().await {
+            retention.prune(&snapshots, Some(noted)).await;
+        }
+        if log.store.lowest(Height(1)) == lowest {
+            retention.prune(&snapshots, custody.first_needed_at_start(&host).await).await;
+        }
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {

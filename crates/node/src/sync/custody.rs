@@ -44,8 +44,16 @@ impl Custody {
         Some(needed)
     }
 
-    /// The same before the node has started. The note may be long out of date, so it counts only if too few
-    /// validators answer.
+    /// What [`Self::first_needed`] last found. It may be long out of date.
+    pub async fn noted(&self) -> Option<Height> {
+        if !self.applies() {
+            return None;
+        }
+        let names = self.notes.names().await.unwrap_or_default();
+        names.iter().filter_map(|name| decode::<Height>(name).ok()).min()
+    }
+
+    /// Asks the validators, before the node has started.
     pub async fn first_needed_at_start(&self, host: &Host) -> Option<Height> {
         if !self.applies() {
             return None;
@@ -58,11 +66,7 @@ impl Custody {
             }
         };
         host.timeout(4 * limits::POLL_INTERVAL, ask).await;
-        let (census, names) = (poll.census.get(), self.notes.names().await.unwrap_or_default());
-        match names.iter().filter_map(|name| decode::<Height>(name).ok()).min() {
-            Some(noted) if !self.is_informed(&census) => Some(noted),
-            _ => self.first_needed(&census).await,
-        }
+        self.first_needed(&poll.census.get()).await
     }
 
     /// A validator goes by its shares. A node that can have none, as only in tests, goes by age alone.
