@@ -32,6 +32,7 @@ class Journeys:
         stories = [self.split, self.journey, self.cancel, self.collect, self.sign_late]
         return [
             *[self.clients.every(0.7, story) for story in stories],
+            self.clients.every(3, self.forestall),
             self.clients.every(0.1, self.read),
             *[self.lose(card) for card in LOST],
             *[self.overspend(card) for card in POOR],
@@ -100,15 +101,23 @@ class Journeys:
         await asyncio.gather(self.send(*false), racing)
         await self.send(self.sign(gate, capture, 1, BRIEF_S))
 
-    async def cancel(self) -> None:
-        """A payment races its sender's cancel and its payee's decline."""
+    def fare_and_cancels(self) -> list[Any]:
+        """A payment, its sender's cancel and its payee's decline."""
         card, gate = self.random.choice(CARDS), self.random.choice(GATES)
         fare = self.sign(card, Terms("pay", to=gate), 250)
         same = {"id": fare.id, "expires_at": fare.expires_at}
         quoted = {"quoted_amount": fare.amount, "quoted_fee_limit": fare.fee_limit}
         decline = Terms("decline", by=gate, lasts_ms=0, sender_signature=fare.raw[-64:], **quoted)
-        rivals = [fare, self.sign(card, Terms("cancel"), **same), self.sign(card, decline, **same)]
-        await self.race("F4", *self.random.sample(rivals, 3))
+        return [fare, self.sign(card, Terms("cancel"), **same), self.sign(card, decline, **same)]
+
+    async def cancel(self) -> None:
+        await self.race("F4", *self.random.sample(self.fare_and_cancels(), 3))
+
+    async def forestall(self) -> None:
+        """A cancel or a decline goes ahead of its payment, since one may lose every race."""
+        rivals = self.fare_and_cancels()
+        await self.send(self.random.choice(rivals[1:]))
+        await self.race("F4", *rivals)
 
     async def collect(self) -> None:
         """A card uses one counter at three gates. Other taps are stale, or far ahead."""
