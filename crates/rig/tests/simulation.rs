@@ -8,6 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tollway_protocol::{Rules, Version};
 use tollway_rig::{
     lies::Lie,
     simulate::{ATTACKS, Attack, Outcome, Plan, Tally, simulate},
@@ -54,6 +55,22 @@ fn every_promise_is_kept_under_faults_and_lies_while_validators_come_and_go() {
     });
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
     assert!(handovers.into_inner() > 100);
+}
+
+/// Half are at version 3, where private networks of 0.2.0 stay until they are raised.
+#[test]
+fn no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies() {
+    let plans = (200..219).map(Plan::draw).map(|plan| {
+        let lifetime_max_ms = plan.rules.lifetime_max_ms.min(8000);
+        let rules = Rules { version: Version::SALTED, lifetime_max_ms, ..plan.rules };
+        Plan { rules, is_salted: plan.seed % 2 == 0, has_second_signers: true, ..plan }
+    });
+    let vacancies = Mutex::new(0);
+    let tally = simulate(plans, None, |Outcome { events, .. }| {
+        *vacancies.lock() += events.get("client_got_expiry").unwrap_or(&0);
+    });
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    assert!(vacancies.into_inner() > 50);
 }
 
 /// Each plan sets up a situation that once went wrong. That it still does is shown by a rare path,

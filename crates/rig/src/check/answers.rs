@@ -52,6 +52,9 @@ impl<'a> Answers<'a> {
             Heard::Absent(ref tickets) => {
                 tickets.iter().for_each(|&ticket| self.absence(exchange, diary.signed(ticket)));
             }
+            Heard::Vacant(ref tickets) => {
+                tickets.iter().for_each(|&ticket| self.vacancy(exchange, diary.signed(ticket)));
+            }
             Heard::Balance { account, balance, height, is_settled, .. } => {
                 let actual = model.balance(account, height);
                 let is_true = actual == Some(balance)
@@ -143,6 +146,16 @@ impl<'a> Answers<'a> {
         let actual = self.find(signed);
         self.require(exchange, Certainty, actual.is_none(), || {
             format!("expired unordered, but it is at {actual:?}: {signed:?}")
+        });
+    }
+
+    fn vacancy(&mut self, exchange: &Exchange, signed: &SignedTransfer) {
+        let (ours, lifetime) = (&signed.transfer, self.model.rules.lifetime_max());
+        let rival = self.model.positions.keys().map(|it| &it.transfer).find(|it| {
+            (it.from, it.id) == (ours.from, ours.id) && ours.rivals(it.expires_at, lifetime)
+        });
+        self.require(exchange, Certainty, rival.is_none(), || {
+            format!("called vacant, but {rival:?} is ordered: {signed:?}")
         });
     }
 

@@ -16,7 +16,7 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
     for exchange in diary.exchanges.iter().filter(|it| model.history.binds(it.node)) {
         let tickets = match &exchange.heard {
             Heard::Refused { ticket, code: Code::Expired, .. } => std::slice::from_ref(ticket),
-            Heard::Absent(tickets) => tickets,
+            Heard::Absent(tickets) | Heard::Vacant(tickets) => tickets,
             _ => continue,
         };
         let height = ceilings.at(exchange.ended).unwrap_or(model.top());

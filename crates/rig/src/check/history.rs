@@ -8,7 +8,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{
-    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Header, Height, Position, Receipt,
+    AccountId, Amount, ChainSpec, Code, Genesis, Hash, Header, Height, Position, Question, Receipt,
     SignedTransfer, StateSummary, api, encode, test_seed::TestSeed,
 };
 
@@ -167,9 +167,19 @@ pub enum Heard {
     },
     /// The node had caught up, and still would not answer this kind of read.
     Withholds(String),
+    /// They expired unordered, and so did every copy of their ids that would have been a duplicate.
+    Vacant(Vec<Ticket>),
 }
 
 impl Heard {
+    /// The answer to `question` about transfers that are in no block.
+    pub fn unordered(question: Question, tickets: Vec<Ticket>) -> Self {
+        match question {
+            Question::Absence => Self::Absent(tickets),
+            Question::Vacancy => Self::Vacant(tickets),
+        }
+    }
+
     /// Another transfer was proved to hold its id.
     pub fn duplicate(ticket: Ticket) -> Self {
         Self::Refused { ticket, code: Code::Duplicate, is_certain: false, retry_after_ms: None }

@@ -117,6 +117,10 @@ impl Driver {
         Now { elapsed: self.world.elapsed(), clock: self.world.now() }
     }
 
+    fn question(&self) -> Question {
+        if self.world.plan.has_second_signers { Question::Vacancy } else { Question::Absence }
+    }
+
     fn submit(&mut self, waiters: Vec<Waiter>) {
         let Now { elapsed, clock } = self.now();
         for &Waiter { ticket, signed, .. } in &waiters {
@@ -124,19 +128,23 @@ impl Driver {
         }
         self.world.undecided.update(|undecided| *undecided += waiters.len());
         let life = waiters.iter().map(|it| it.signed.transfer.expires_at.since(clock)).max();
-        let deadline = elapsed + life.unwrap_or_default() + OUTCOME_WAIT;
+        let question = self.question();
+        let vacancy_wait = match question {
+            Question::Absence => Duration::ZERO,
+            Question::Vacancy => self.world.plan.rules.lifetime_max(),
+        };
+        let deadline = elapsed + life.unwrap_or_default() + vacancy_wait + OUTCOME_WAIT;
         let transfers = waiters.into_iter().map(|waiter| (waiter.signed, waiter));
-        let order =
-            Order { kind: Kind::Submit, question: Question::Absence, deadline, avoided: None };
+        let order = Order { kind: Kind::Submit, question, deadline, avoided: None };
         self.submitter.submit(order, transfers.map(|(signed, waiter)| (waiter, signed)));
     }
 
     fn act(&mut self, action: Action<Waiter>) {
         match action {
-            Action::Send { id, node, kind, transfers, wait, .. } => {
+            Action::Send { id, node, kind, question, transfers, wait, .. } => {
                 let machine = self.machines[node];
                 let rows = transfers.into_iter().map(|it| (self.offers[&it].0, it)).collect();
-                self.send(id, machine, Request { caller: self.caller, kind, rows, wait });
+                self.send(id, machine, Request { caller: self.caller, kind, question, rows, wait });
             }
             Action::Cancel(id) => self.requests.remove(&id).iter().for_each(AbortHandle::abort),
             Action::Done { ticket: Waiter { ticket, signed, payment }, outcome, .. } => {
@@ -179,7 +187,9 @@ impl Driver {
                 ("client_got_refusal", heard)
             }
             Outcome::Duplicate(_) => ("client_got_refusal", Heard::duplicate(ticket)),
-            Outcome::Expired { .. } => ("client_got_expiry", Heard::Absent(vec![ticket])),
+            Outcome::Expired { .. } => {
+                ("client_got_expiry", Heard::unordered(self.question(), vec![ticket]))
+            }
             // That is all that a client can learn of a forgery.
             Outcome::Unknown { last_refusal: Some(code @ Code::BadSignature), .. }
                 if self.is_forged(signed) =>

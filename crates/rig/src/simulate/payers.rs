@@ -18,7 +18,9 @@ use tollway_client::{
     submitter::{Kind, Progress},
 };
 use tollway_node::rpc::{Caller, Gateway, Source};
-use tollway_protocol::{AccountId, Amount, Payee, SecretKey, SignedTransfer, Transfer, TransferId};
+use tollway_protocol::{
+    AccountId, Amount, Payee, Question, SecretKey, SignedTransfer, Transfer, TransferId,
+};
 
 use super::{
     client::Client,
@@ -109,6 +111,9 @@ impl World {
         }
         for _ in 0..workload.fares {
             self.start_soon(Self::try_any_kind);
+        }
+        if self.plan.has_second_signers {
+            self.start_soon(Self::sign_twice);
         }
         if workload.hot_debits > 0 {
             self.start_soon(Self::press_the_limit);
@@ -251,6 +256,20 @@ impl World {
         self.any_light_client().deliver(self.note_sent(vec![signed])).await;
     }
 
+    /// A client gets a copy that is about to expire. Another copy of its id may be offered after that.
+    async fn sign_twice(self: Arc<Self>) {
+        let lifetime = self.plan.rules.lifetime_max();
+        let fare = self.new_transfer(self.any_rider(), Payee::Account(PATRON), 5, 1);
+        let first = self.sign(Transfer { expires_at: self.now().plus(self.interval()), ..fare });
+        let (client, rows) = (self.any_light_client(), self.note_sent(vec![first]));
+        let second = async {
+            self.sleep(self.roll(Duration::ZERO..lifetime * 3 / 2)).await;
+            let expires_at = self.now().plus(self.roll(Duration::ZERO..lifetime / 2));
+            self.offer_once(vec![self.sign(Transfer { expires_at, ..fare })]).await;
+        };
+        futures::join!(client.deliver(rows), second);
+    }
+
     async fn open_and_spend(self: &Arc<Self>, sponsor: AccountId) -> Option<()> {
         let key = SecretKey::from_seed(self.rng().random());
         let fee = self.plan.rules.opening_fee.0;
@@ -357,7 +376,9 @@ impl World {
         let listen = move |it| {
             _ = flag.fetch_or(matches!(it, Progress::Answer(Answer::Certified { .. })), Relaxed)
         };
-        Request { caller, kind, rows, wait: self.wait() }.send(self, machine, listen).await;
+        let request =
+            Request { caller, kind, question: Question::Absence, rows, wait: self.wait() };
+        request.send(self, machine, listen).await;
         is_certified.load(Relaxed)
     }
 }

@@ -65,6 +65,9 @@ pub struct Plan {
     /// Whether it begins at the newest version, whose roots are salted.
     #[serde(default)]
     pub is_salted: bool,
+    /// Whether some ids are signed twice, so that the clients wait for a vacancy, as they do by default.
+    #[serde(default)]
+    pub has_second_signers: bool,
     /// How long faults go on for, if the last does not outlast it.
     #[serde(with = "humantime_serde")]
     pub storm: Duration,
@@ -276,6 +279,7 @@ impl Plan {
                 .then(|| 1 + (seed / CHANGING_ONE_IN % 6) as u32),
             joiners: 0,
             is_salted: seed % 5 == 4,
+            has_second_signers: false,
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),
             wait_max: None,

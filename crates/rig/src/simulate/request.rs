@@ -8,9 +8,9 @@ use tollway_client::{
     Answer, AnswerChecker,
     submitter::{End, Kind, Progress},
 };
-use tollway_node::rpc::{Caller, Gateway, Rejection};
+use tollway_node::rpc::{Caller, Gateway, Privacy, Rejection};
 use tollway_protocol::{
-    Code, SignedTransfer,
+    Code, Question, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -26,6 +26,7 @@ pub const WAIT_GRACE: Duration = Duration::from_secs(1);
 pub struct Request {
     pub caller: Caller,
     pub kind: Kind,
+    pub question: Question,
     pub rows: Vec<(Ticket, SignedTransfer)>,
     pub wait: Duration,
 }
@@ -68,16 +69,17 @@ impl Request {
 
 impl Call {
     async fn run(self, gateway: Gateway, mut listen: impl FnMut(Progress)) -> End {
-        let Request { caller, kind, ref rows, wait } = self.request;
+        let Request { caller, kind, question, ref rows, wait } = self.request;
         let transfers: Vec<_> = rows.iter().map(|row| row.1).collect();
-        let mut checker = AnswerChecker::new(self.world.spec.clone(), transfers.clone());
+        let mut checker =
+            AnswerChecker::new(self.world.spec.clone(), transfers.clone()).asking(question);
         if let Some(end) = self.mishandle(&mut listen).await {
             return end;
         }
         self.hear_status(&gateway);
         let events = match kind {
             Kind::Submit => gateway.submit(caller, transfers, wait).await,
-            Kind::LookUp => gateway.look_up(transfers, wait).await,
+            Kind::LookUp => gateway.ask(question, Privacy::Public, transfers, wait).await,
         };
         let mut events = match events {
             Ok(events) => events,
@@ -151,7 +153,7 @@ impl Call {
                 vec![row]
             }
             Answer::Expired { rows, .. } => {
-                self.hear(Heard::Absent(self.tickets(rows)));
+                self.hear(Heard::unordered(self.request.question, self.tickets(rows)));
                 rows.clone()
             }
         }

@@ -121,6 +121,7 @@ impl Attack {
             notice_max: None,
             joiners: 0,
             is_salted: false,
+            has_second_signers: false,
             // Time for any row of liars to be evicted, and for the next leader to be attacked.
             storm: LIES_FROM + Duration::from_secs(validators as u64),
             episodes: Vec::new(),

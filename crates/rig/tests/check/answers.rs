@@ -71,6 +71,8 @@ fn each_false_answer_breaks_its_promise_unless_a_liar_gave_it() {
         (report(UNPAID, 5, receipt(1)), &[Truth]),
         (Heard::Absent(vec![UNPAID]), &[]),
         (Heard::Absent(vec![PAID]), &[Certainty]),
+        (Heard::Vacant(vec![UNPAID]), &[]),
+        (Heard::Vacant(vec![PAID]), &[Certainty]),
         (refused(FORGED, Code::BadSignature, true, None), &[]),
         (refused(UNPAID, Code::BadSignature, true, None), &[Certainty]),
         (refused(PAID, Code::BadSignature, true, None), &[Certainty]),

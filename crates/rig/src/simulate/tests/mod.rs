@@ -59,6 +59,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         notice_max: None,
         joiners: 0,
         is_salted: false,
+        has_second_signers: false,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),
         wait_max: None,
