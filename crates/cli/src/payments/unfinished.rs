@@ -4,12 +4,11 @@
 //! payment's terms. It keeps that locked, and removes it once it has reported a certain outcome.
 //! So a claim that is found is of a run that did not finish, and one that is locked is of a live run.
 //!
-//! A claim in the user's folder has a *spare* beside genesis. Only a run that cannot write the user's folder takes
-//! that up. To any other it may be another user's, or of a payment that was finished from elsewhere.
+//! Without the network's folder a claim has two copies, since the next run may reach only one. A run that finishes
+//! another's payment may therefore miss a copy, or find it locked. So it leaves a *mark*, which voids them all.
 
 use std::{
     collections::HashSet,
-    env,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -17,122 +16,142 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tollway_node::process::durable;
+use tollway_node::process::durable::{self, Readers};
 use tollway_protocol::{ChainSpec, Hash, Transfer};
 
 use super::{
     Trust,
     record::{self, Record},
+    state_folders,
 };
 use crate::{exit::Exit, output::note};
 
-const FOLDER: &str = "payments/unfinished";
+const CLAIMS: &str = "unfinished";
+const MARKS: &str = "finished";
 
+#[derive(Default)]
 pub struct Claim {
-    /// At least one, each with its lock.
+    /// Each with its lock.
     copies: Vec<(PathBuf, File)>,
-    spare: Option<PathBuf>,
+    /// Where to say that the payment is finished. Empty if this run began it, and so has every copy.
+    marks: Vec<PathBuf>,
 }
 
 impl Claim {
     /// Returns the record to send, which is `new` unless an earlier run left one with the same terms.
     pub fn take(trust: &Trust, spec: &ChainSpec, new: Record) -> Result<(Self, Record)> {
-        let (mut failure, meant) = (anyhow!("there is no folder for it"), meant_folders(trust));
-        for folder in &meant {
-            if let Err(error) = durable::create_folder(folder) {
-                failure = anyhow!(error).context(format!("cannot write {}", folder.display()));
+        let (new_id, mut claim, mut record) = (new.signed().transfer.id, Self::default(), new);
+        let mut occupied = HashSet::new();
+        for path in existing(trust, spec, &record) {
+            let (lock, claimed) = lock_for_run(&path, spec)?;
+            let is_void = marks(trust, &claimed).iter().any(|mark| mark.exists());
+            if is_void && remove(&path).is_ok() {
+                continue;
+            }
+            occupied.insert(fs::canonicalize(durable::folder_of(&path))?);
+            if !is_void {
+                claim.adopt((path, lock), claimed, &mut record);
             }
         }
-        let (left, mut vacant): (Vec<_>, Vec<_>) =
-            paths(trust, spec, &new).into_iter().partition(|path| path.exists());
-        vacant.retain(|path| meant.iter().any(|folder| path.starts_with(folder)));
-        let spare = spare_path(trust, spec, &new);
-        let (mut record, mut copies) = (new, Vec::new());
-        for path in left.iter().cloned().chain(vacant) {
-            if !left.contains(&path) {
-                if !copies.is_empty() {
-                    break;
-                }
-                if let Some(spare) =
-                    spare.as_ref().filter(|it| it.parent() == path.parent() && it.exists())
-                {
-                    fs::rename(spare, &path)
-                        .with_context(|| {
-                            format!("cannot take up the payment in {}", spare.display())
-                        })
-                        .context(Exit::Unknown)?;
-                }
+        let added = claim.add_copies(trust, spec, &mut record, occupied);
+        let is_new = record.signed().transfer.id == new_id;
+        if let Err(error) = added {
+            if is_new {
+                // It was never sent, and would hide the claim of a run that came first.
+                _ = claim.release();
             }
-            match record.clone().create_or_read(&path, spec).and_then(|_| lock(&path, spec)) {
-                Ok(Some((lock, claimed))) => {
-                    if copies.is_empty() || claimed.signed() == record.signed() {
-                        record = claimed;
-                        copies.push((path, lock));
-                    }
-                }
-                Ok(None) => {
-                    let why = "this run sent nothing: another has just finished the same payment";
-                    return Err(anyhow!(why).context(Exit::Unknown));
-                }
-                Err(error) if path.exists() => {
-                    let path = path.display();
-                    let advice = format!(
-                        "this run sent nothing, since the same payment is unfinished in {path}. To make \
-                         another as well, give --save with a new file"
-                    );
-                    return Err(error.context(advice).context(Exit::Unknown));
-                }
-                Err(error) if error.is::<Exit>() => return Err(error),
-                Err(error) => failure = error,
-            }
+            return Err(error);
         }
-        if copies.is_empty() {
-            return Err(failure.context("a payment needs a place to be noted in, or --save"));
+        if !is_new {
+            claim.marks = marks(trust, &record);
         }
-        if let Some(spare) = spare.as_ref().filter(|it| it.parent() != copies[0].0.parent()) {
-            // The folder of genesis need not be writable.
-            let _ = fs::remove_file(spare);
-            let _ = record.clone().create_or_read(spare, spec);
-        }
-        Ok((Self { copies, spare }, record))
+        Ok((claim, record))
     }
 
-    /// The claim on a payment that was named by its file, unless there is none or its run is live.
+    /// The first copy says which payment the claim is on. One of another payment is left for the next run.
+    fn adopt(&mut self, copy: (PathBuf, File), claimed: Record, record: &mut Record) {
+        if self.copies.is_empty() {
+            *record = claimed;
+        } else if !claimed.is_version_of(record) {
+            return;
+        }
+        self.copies.push(copy);
+    }
+
+    /// Saves `record` in the folders that are not `occupied`. The current one can stand in for one of two.
+    fn add_copies(
+        &mut self,
+        trust: &Trust,
+        spec: &ChainSpec,
+        record: &mut Record,
+        mut occupied: HashSet<PathBuf>,
+    ) -> Result<()> {
+        let (meant, stand_in) = (state_folders::meant(trust, CLAIMS), current(CLAIMS));
+        let mut failure = anyhow!("there is no folder for it");
+        for (place, folder) in meant.iter().chain([&stand_in]).enumerate() {
+            if place == meant.len() && !(1..meant.len()).contains(&self.copies.len()) {
+                break;
+            }
+            let path = folder.join(name(spec, record));
+            let saved = durable::create_folder(folder)
+                .and_then(|()| fs::canonicalize(folder))
+                .with_context(|| format!("cannot write {}", folder.display()));
+            let saved = match saved.map(|real| occupied.insert(real)) {
+                Ok(true) => record.clone().create_or_read(&path, spec),
+                Ok(false) => continue,
+                Err(error) => Err(error),
+            };
+            match saved {
+                Err(error) if error.is::<Exit>() => return Err(error),
+                Err(error) if !path.exists() => failure = error,
+                _ => {
+                    let (lock, claimed) = lock_for_run(&path, spec)?;
+                    self.adopt((path, lock), claimed, record);
+                }
+            }
+        }
+        if self.copies.is_empty() {
+            return Err(failure.context("a payment needs a place to be noted in, or --save"));
+        }
+        Ok(())
+    }
+
+    /// The claim on a payment that was named by its file, if there is one.
     pub fn on(trust: &Trust, spec: &ChainSpec, record: &Record) -> Option<Self> {
+        let mut paths = existing(trust, spec, record);
+        paths.retain(|path| Record::read(path, spec).is_ok_and(|it| it.is_version_of(record)));
+        if paths.is_empty() {
+            return None;
+        }
         let copy = |path: PathBuf| {
             let (lock, claimed) = lock(&path, spec).ok()??;
             claimed.is_version_of(record).then_some((path, lock))
         };
-        let copies = Vec::from_iter(paths(trust, spec, record).into_iter().filter_map(copy));
-        let spare = spare_path(trust, spec, record);
-        if copies.is_empty() { None } else { Some(Self { copies, spare }) }
+        let copies = paths.into_iter().filter_map(copy).collect();
+        Some(Self { copies, marks: marks(trust, record) })
     }
 
+    /// For a claim from [`Self::take`].
     pub fn path(&self) -> &Path {
         &self.copies[0].0
     }
 
     /// From now on the same command makes a new payment.
     pub fn release(self) -> Result<()> {
-        if let Some(spare) = &self.spare {
-            // There may be none.
-            let _ = fs::remove_file(spare).and_then(|()| durable::sync_name(spare));
+        // Not every folder need be writable.
+        let marked = self.marks.iter().map(|mark| leave_mark(mark)).reduce(Result::or);
+        if self.copies.is_empty() {
+            return marked.unwrap_or(Ok(()));
         }
-        self.copies.iter().rev().try_for_each(|(path, _)| {
-            let remove = || -> io::Result<()> {
-                // A run that stalled while it saved its claim would find the name free, and pay again.
-                durable::remove_drafts(path)?;
-                fs::remove_file(path)?;
-                durable::sync_name(path)
-            };
-            remove().with_context(|| format!("cannot remove {}", path.display()))
-        })
+        self.copies.iter().rev().try_for_each(|(path, _)| remove(path))
     }
 
     /// For when the outcome has been reported, which no failure may now contradict.
     pub fn release_or_warn(self) {
         if let Err(error) = self.release() {
-            note(format_args!("warning: {error:#}. Remove it, or the same command pays nothing"));
+            note(format_args!(
+                "warning: {error:#}. Remove the payment from `{CLAIMS}`, or the same command pays nothing"
+            ));
         }
     }
 }
@@ -143,34 +162,58 @@ fn lock(path: &Path, spec: &ChainSpec) -> Result<Option<(File, Record)>> {
     Ok(Some((lock, Record::read_to_send(path, spec)?)))
 }
 
-/// A run puts its claim in the first of these that it can write. None depends on the folder in which the command is typed.
-fn meant_folders(trust: &Trust) -> Vec<PathBuf> {
-    if let Some(dir) = &trust.dir {
-        return vec![dir.join(FOLDER)];
-    }
-    let beside_genesis = trust.genesis.as_ref().map(|genesis| genesis.with_file_name(FOLDER));
-    users_folder().into_iter().chain(beside_genesis).collect()
+fn lock_for_run(path: &Path, spec: &ChainSpec) -> Result<(File, Record)> {
+    let advice = || {
+        format!(
+            "this run sent nothing, since the same payment is unfinished in {}. To make another as \
+             well, give --save with a new file",
+            path.display()
+        )
+    };
+    let locked = lock(path, spec).with_context(advice).context(Exit::Unknown)?;
+    let why = "this run sent nothing: another has just finished the same payment";
+    locked.context(why).context(Exit::Unknown)
 }
 
-fn spare_path(trust: &Trust, spec: &ChainSpec, record: &Record) -> Option<PathBuf> {
-    let genesis = trust.genesis.as_ref().filter(|_| trust.dir.is_none())?;
-    Some(genesis.with_file_name(FOLDER).join(format!("spare-{}", name(spec, record))))
+fn remove(path: &Path) -> Result<()> {
+    let remove = || -> io::Result<()> {
+        // A run that stalled while it saved its claim would find the name free, and pay again.
+        durable::remove_drafts(path)?;
+        fs::remove_file(path)?;
+        durable::sync_name(path)
+    };
+    remove().with_context(|| format!("cannot remove {}", path.display()))
 }
 
-fn users_folder() -> Option<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    state.map(|state| state.join("tollway/unfinished"))
+fn leave_mark(path: &Path) -> Result<()> {
+    durable::create_folder(durable::folder_of(path))
+        .and_then(|()| durable::create(path, Readers::Anyone, ""))
+        .or_else(|error| if path.exists() { Ok(()) } else { Err(error) })
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Where any run may have put its claim, with each folder once. Version 0.2.0 used the current one too.
-fn paths(trust: &Trust, spec: &ChainSpec, record: &Record) -> Vec<PathBuf> {
+fn current(name: &str) -> PathBuf {
+    Path::new("payments").join(name)
+}
+
+/// The folders for claims that exist, each once, in which any run may have put one.
+fn folders(trust: &Trust) -> Vec<PathBuf> {
     let mut seen = HashSet::new();
-    let folders = meant_folders(trust).into_iter().chain(users_folder()).chain([FOLDER.into()]);
-    folders
-        .filter(|folder| fs::canonicalize(folder).is_ok_and(|real| seen.insert(real)))
-        .map(|folder| folder.join(name(spec, record)))
-        .collect()
+    let meant = state_folders::meant(trust, CLAIMS).into_iter();
+    let all = meant.chain(state_folders::users(CLAIMS)).chain([current(CLAIMS)]);
+    all.filter(|folder| fs::canonicalize(folder).is_ok_and(|real| seen.insert(real))).collect()
+}
+
+/// The claims with the terms of `record`.
+fn existing(trust: &Trust, spec: &ChainSpec, record: &Record) -> Vec<PathBuf> {
+    let paths = folders(trust).into_iter().map(|folder| folder.join(name(spec, record)));
+    paths.filter(|path| path.exists()).collect()
+}
+
+/// Any one of these says that this very payment is finished.
+fn marks(trust: &Trust, record: &Record) -> Vec<PathBuf> {
+    let id = record.signed().transfer.id.to_string();
+    folders(trust).iter().map(|claims| claims.with_file_name(MARKS).join(&id)).collect()
 }
 
 /// The key counts, so that an attempt with the wrong one does not hold up the corrected command.
@@ -182,7 +225,7 @@ fn name(spec: &ChainSpec, record: &Record) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tollway_node::process::durable::{NewFile, Readers};
+    use tollway_node::process::durable::NewFile;
 
     use super::*;
 
@@ -191,7 +234,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("claim.json");
         let stalled = NewFile::begin(&path, Readers::Owner).unwrap();
-        Claim { copies: vec![(path.clone(), File::create(path).unwrap())], spare: None }
+        Claim { copies: vec![(path.clone(), File::create(path).unwrap())], marks: Vec::new() }
             .release()
             .unwrap();
 

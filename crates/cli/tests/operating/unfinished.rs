@@ -28,7 +28,7 @@ fn leave_unfinished(root: &Path, command: &str, next: &str) {
     fs::rename(aside, claims).unwrap();
 }
 
-fn leave_ordered(root: &Path, command: &str) {
+pub fn leave_ordered(root: &Path, command: &str) {
     leave_unfinished(root, command, &format!("{command} --save"));
 }
 
@@ -120,11 +120,62 @@ async fn an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes() 
         assert_eq!(pay(first, "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
         assert_eq!(pay(second, network.folder().api(0)), (0, true), "{first}, then {second}");
     }
-    // Another user's equal payment is its own, though they share the folder of genesis.
-    assert_eq!(pay("first", "http://127.0.0.1:1 --timeout 1ms"), (UNKNOWN, false));
-    for (home, is_resumed) in [("other", false), ("first", true), ("first", false)] {
-        assert_eq!(pay(home, network.folder().api(0)), (0, is_resumed), "{home}");
+    // The last was finished while one copy of its claim was out of reach.
+    let (unsent, node) = ("http://127.0.0.1:1 --timeout 1ms", network.folder().api(0));
+    assert_eq!(pay("home", node), (0, false));
+    // A new home is empty, wherever it is. Once the payment is finished, it is so for both.
+    assert_eq!(pay("first", unsent), (UNKNOWN, false));
+    for (home, is_resumed) in [("new", true), ("new", false), ("first", false), ("first", false)] {
+        assert_eq!(pay(home, node), (0, is_resumed), "{home}");
     }
+    assert_eq!(pay("home", unsent), (UNKNOWN, false));
+    fs::remove_dir_all(root.join("home")).unwrap();
+    assert_eq!([pay("home", node), pay("home", node)], [(0, true), (0, false)]);
+}
+
+#[tokio::test]
+async fn an_unfinished_payment_is_found_once_with_any_copy_of_genesis() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
+    for folder in ["one", "other", "closed"] {
+        fs::create_dir(root.join(folder)).unwrap();
+        fs::copy(root.join("network/genesis.json"), root.join(folder).join("genesis.json"))
+            .unwrap();
+    }
+    // Not even root can make a folder there.
+    fs::write(root.join("closed/payments"), "").unwrap();
+    let pay = |folder: &str, node: &str| {
+        let terms = "--key 1.key --from 1 --to 2 --amount 5";
+        format!("pay --genesis {folder}/genesis.json {terms} --node {node}")
+    };
+    let (unsent, node) = ("http://127.0.0.1:1 --timeout 1ms", network.folder().api(0));
+    let is_resumed = |folder| {
+        let output = tollway(root, &pay(folder, node)).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8_lossy(&output.stderr).contains("left unfinished")
+    };
+    exit_with(root, &pay("one", unsent), UNKNOWN, "resolve");
+    assert_eq!(["other", "one"].map(is_resumed), [true, false]);
+
+    exit_with(root, &pay("closed", unsent), UNKNOWN, "resolve");
+    fs::remove_dir_all(root.join("state")).unwrap();
+    assert_eq!(["closed", "closed"].map(is_resumed), [true, false]);
+}
+
+#[tokio::test]
+async fn a_payment_that_is_resolved_while_its_run_hangs_is_finished() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let pay = "pay --from 1 --to 2 --amount 100";
+    leave_ordered(root, pay);
+    let mut claims = fs::read_dir(root.join("network/payments/unfinished")).unwrap();
+    let hung = fs::File::open(claims.next().unwrap().unwrap().path()).unwrap();
+    hung.lock().unwrap();
+    let resolved = run(root, "resolve copy.json");
+    hung.unlock().unwrap();
+    assert_ne!(run(root, pay)["id"], resolved["id"]);
 }
 
 #[tokio::test]
