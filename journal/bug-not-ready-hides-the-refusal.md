@@ -10,4 +10,4 @@ Found by a test that failed on crowded cores.
 
 **Cost.** If the network goes down after a refusal, the outcome names that refusal.
 
-**Tests.** `a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next_network`, which showed it only now and then.
+**Tests.** `a_node_that_is_not_ready_hides_no_earlier_refusal`, and `a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next_network`, which showed it only now and then.

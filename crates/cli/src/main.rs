@@ -13,6 +13,7 @@ mod exit;
 mod export;
 mod export_state;
 mod migrate;
+mod not_ready;
 mod output;
 mod payments;
 mod setup;

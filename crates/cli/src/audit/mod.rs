@@ -16,15 +16,14 @@ use tollway_client::{Client, Error, Node};
 use tollway_protocol::{AccountId, Code};
 
 pub use self::{
-    period::Dated,
-    proof::{find, verify},
+    period::{Dated, last_before},
+    proof::{Unreachable, find, verify},
 };
 use crate::{
+    not_ready::RETRY_PAUSE,
     output::Output,
     payments::{Connection, look::explain},
 };
-
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Subcommand)]
 pub enum Command {

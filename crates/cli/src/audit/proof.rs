@@ -1,12 +1,12 @@
 //! `tollway prove`, and what `verify` says of a payment.
 
-use std::{fmt, path::PathBuf, time::Duration};
+use std::{cell::Cell, fmt, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
-use tollway_client::{Client, Node};
+use tollway_client::{Client, Error, Node};
 use tollway_node::process::{
     durable::{self, Readers},
     read_json,
@@ -19,6 +19,7 @@ use tollway_protocol::{
 use super::{Audited, from_follower};
 use crate::{
     exit::Exit,
+    not_ready::{self, RETRY_PAUSE},
     payments::{
         Connection,
         look::explain,
@@ -80,7 +81,7 @@ pub async fn prove(options: Options) -> Result<Verified> {
         }
         (None, id) => {
             let id = id.context("give a line's height and index, or --id")?;
-            match find(&client, account, id, timeout).await {
+            match find(&client, (account, id), Unreachable::IsAwaited, timeout).await {
                 Some(report) => report,
                 None => client.transfer(account, id, None, timeout).await.map_err(explain)?,
             }
@@ -102,18 +103,49 @@ pub async fn prove(options: Options) -> Result<Verified> {
     verify(file, client.spec())
 }
 
-/// A settled payment by its sender and id. Every node is asked, since only a follower finds an old one.
+/// What becomes of a node that gives no answer at all, as a follower that is starting.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Unreachable {
+    IsAwaited,
+    IsSkipped,
+}
+
+/// A payment by its sender and id, settled unless time runs out. Every node is asked, since only a follower finds
+/// an old one.
 pub async fn find(
     client: &Client,
-    from: AccountId,
-    id: TransferId,
+    (from, id): (AccountId, TransferId),
+    unreachable: Unreachable,
     timeout: Duration,
 ) -> Option<TransferReport> {
+    let unsettled = Cell::new(None);
+    let is_awaited = |error: &Error| {
+        unreachable == Unreachable::IsAwaited && error.code().is_none() && !error.is_lie()
+    };
     let ask = async |node: &Node| {
-        node.transfer(from, id, None).await.ok().filter(|it| it.status == Stage::Settled).ok_or(())
+        loop {
+            match not_ready::wait_out(async || node.transfer(from, id, None).await).await {
+                Ok(report) => match report.status {
+                    Stage::Settled => return Ok(report),
+                    Stage::Ordered | Stage::Executed => {
+                        let proved =
+                            TransferReport { receipt: None, receipt_proof: None, ..report };
+                        unsettled.set(Some(proved));
+                    }
+                    Stage::Pending => {}
+                    Stage::Unknown => return Err(()),
+                },
+                Err(error) if is_awaited(&error) => {}
+                Err(_) => return Err(()),
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     };
     let first = select_ok(client.nodes().iter().map(|node| Box::pin(ask(node))));
-    Some(tokio::time::timeout(timeout, first).await.ok()?.ok()?.0)
+    match tokio::time::timeout(timeout, first).await {
+        Ok(Ok((settled, _))) => Some(settled),
+        _ => unsettled.take(),
+    }
 }
 
 /// Checks a file that `prove`, `pay` or `open` wrote.

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use tollway_client::{Client, Error, Node};
 use tollway_protocol::{ChangeError, Code, Edit, Epoch, SignedChange};
 
-use crate::exit::Exit;
+use crate::{exit::Exit, not_ready};
 
 /// How long a node has to answer.
 const RISK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,7 +60,10 @@ async fn ask(client: &Client, question: &SignedChange, ended: &Epoch) -> Answers
     // A node of 0.2.0 judges only a change that it could submit.
     let unjudged =
         ChangeError::TooFew { approvals: question.approvals.len(), needed: ended.quorum() };
-    let ask = |node| timeout(RISK_TIMEOUT, Node::risk_of_change(node, question));
+    let ask = async |node: &Node| {
+        timeout(RISK_TIMEOUT, not_ready::wait_out(async || node.risk_of_change(question).await))
+            .await
+    };
     let (mut asked, mut answers) =
         (FuturesUnordered::from_iter(client.nodes().iter().map(ask)), Answers::default());
     while answers.safe + answers.risks.len() <= 2 * ended.faults()

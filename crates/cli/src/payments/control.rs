@@ -12,6 +12,8 @@ use tollway_protocol::{
     api::{Account, AccountQuery},
 };
 
+use crate::not_ready;
+
 /// How long the nodes have to show the account.
 const READ_TIME: Duration = Duration::from_secs(5);
 
@@ -40,17 +42,18 @@ pub async fn may_be_undone(
         needed = needed.min(client.nodes().len());
         reader = client.with_signer(Signer::owner(key));
     }
+    let read = async |node: &Node| {
+        let query = AccountQuery { min_height, proof: false };
+        not_ready::wait_out(async || node.account(account, query).await).await
+    };
     // Whoever has handed control on cannot do so again, and a repeat would be reported as refused.
     if matches!(action, Action::SetController { .. }) {
-        let denies = async |node: &Node| {
-            let found = node.account(account, AccountQuery { min_height, proof: false }).await;
-            found.is_ok_and(|found| !is_in_force(found))
-        };
+        let denies = async |node: &Node| read(node).await.is_ok_and(|found| !is_in_force(found));
         let is_denied = FuturesUnordered::from_iter(reader.nodes().iter().map(denies)).any(ready);
         return Ok(tokio::time::timeout(READ_TIME, is_denied).await == Ok(true));
     }
     let confirms = async |node: &Node| {
-        match node.account(account, AccountQuery { min_height, proof: false }).await {
+        match read(node).await {
             Ok(found) => Some(is_in_force(found)),
             // A private node shows nothing to a key that has been replaced.
             Err(error) if is_own && !is_hold && error.code() == Some(Code::Forbidden) => {

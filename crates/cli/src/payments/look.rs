@@ -103,7 +103,9 @@ pub async fn transfer(options: TransferOptions) -> Result<Report> {
     let report = client.transfer(from, id, expires_at, *connection.timeout).await;
     let report = report.map_err(explain)?;
     if (report.status, expires_at) == (Stage::Unknown, None)
-        && let Some(old) = audit::find(&client, from, id, *connection.timeout).await
+        && let Some(old) =
+            audit::find(&client, (from, id), audit::Unreachable::IsSkipped, *connection.timeout)
+                .await
     {
         return Ok(Report(old));
     }

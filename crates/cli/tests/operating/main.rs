@@ -35,6 +35,7 @@ mod misbehaviour;
 mod moves;
 mod names;
 mod node;
+mod not_ready;
 mod orders;
 mod paying_twice;
 mod payments;

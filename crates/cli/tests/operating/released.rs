@@ -162,7 +162,7 @@ async fn a_start_relabels_the_folder_so_that_earlier_releases_refuse_it() {
 #[tokio::test]
 async fn a_payment_that_0_1_0_entered_in_a_later_releases_statements_is_found_by_its_id() {
     let root = tempdir().unwrap();
-    let mut network = unpack(root.path(), "0.1.0-after-a-trial-of-0.2.0");
+    let (root, mut network) = (root.path(), unpack(root.path(), "0.1.0-after-a-trial-of-0.2.0"));
     network.start_all().unwrap();
     let probe = network.probe(FOLLOWER);
     eventually("the follower is ready", async || probe.get("/v1/ready").await.ok()).await;
@@ -180,6 +180,10 @@ async fn a_payment_that_0_1_0_entered_in_a_later_releases_statements_is_found_by
             .then_some(())
     })
     .await;
+    succeed(
+        root,
+        &format!("prove 1 --dir network --id {}", line["movement"]["id"].as_str().unwrap()),
+    );
     let path = format!("/v1/transfers/1/{}", line["movement"]["id"].as_str().unwrap());
     let report: Value = eventually("it answers", async || probe.json(&path).await.ok()).await;
     assert_eq!(report.get("position"), Some(&line["position"]), "{report}");

@@ -142,6 +142,21 @@ async fn a_transfer_that_is_never_funded_expires_with_the_reason() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_not_ready_hides_no_earlier_refusal() {
+    let stage = Stage::new(&[Refuse(Code::NotController, 0)]).await;
+    let (client, signed) = (stage.client(), stage.payment(1, PLENTY));
+    let delivery = tokio::spawn(async move { client.deliver(&[signed], PLENTY).await });
+    // A second submission shows that the answer to the first was heard.
+    for next in [Refuse(Code::NotReady, 0), ClaimExpired(0)] {
+        let before = stage.world().submitted.len();
+        stage.until(|world| world.submitted.len() >= before + 2).await;
+        stage.world().scripts[0] = next;
+    }
+    let last_refusal = Some(Code::NotController);
+    assert_eq!(delivery.await.unwrap(), [Outcome::Expired { last_refusal }]);
+}
+
+#[tokio::test]
 async fn the_word_of_f_validators_is_not_an_expiry_however_many_nodes_repeat_it() {
     let liars = [ClaimExpired(0), ClaimExpired(1), ClaimExpired(0), ClaimExpired(1)];
     let stage = Stage::new(&[&liars[..], &[Honest; 3]].concat()).await;
