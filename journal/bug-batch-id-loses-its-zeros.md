@@ -8,6 +8,8 @@ Found by an independent test of the commands. It broke C9, C10 and O12.
 
 **Fix.** Before it pays, a batch notes what a spreadsheet would make of each id that reads as a number. A later batch with that spelling, time and terms is refused. No id is hashed differently. Refusing all ids with leading zeros would have made their users rename orders, and looking up every spelling would take some 15 look-ups for each numbered order.
 
-**Cost.** Such a batch needs a folder that it can write, and its note stays until it is removed. A machine without the note still takes `123` for a new order, as does a batch after `pay --order 000123`.
+Notes stay on one machine, and `pay --order` and 0.2.0 write none. So a batch also reads the feed of its orders' time, keeps the payments that have a row's terms, and hashes for those rows the ids that they may have had.
 
-**Tests.** `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`.
+**Cost.** Such a batch needs a folder that it can write, and its note stays until it is removed. A batch whose ids are numbers reads the ledger before it pays, for up to 15 s on a busy chain. Where it cannot finish, as on a private network without the scope `ledger`, it warns and has only its notes: to refuse would bar every numbered batch there. The feed is one node's word.
+
+**Tests.** `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid` and `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`.

@@ -93,7 +93,7 @@ pub async fn pay(
 ) -> Result<()> {
     let client = connection.client()?;
     let (names, orders) = csv_file::read(file, |file| read(file))?;
-    super::respelt::guard(&connection.trust, client.spec(), &names, &orders)?;
+    super::respelt::guard(&connection.trust, &client, &names, &orders, *connection.timeout).await?;
     let keys = keys(&orders, key, connection, client.spec())?;
     if key.is_some() {
         let payers = busiest_payers(&orders).map(|payer| (payer, &*keys[&payer]));

@@ -128,3 +128,29 @@ async fn a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid() 
     write(&["124", "2027010906450018"]);
     assert_eq!(succeed(root, command)["counts"], json!({ "paid": 2 }));
 }
+
+#[tokio::test]
+async fn a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let (now, command) =
+        (Timestamp::from(SystemTime::now()), "pay --dir network --batch orders.csv");
+    let write = |rows: &[(&str, u32)]| {
+        let rows = rows.iter().map(|(id, from)| format!("{id},{now},{from},2,5\n"));
+        let file = format!("order,placed_at,from,to,amount\n{}", String::from_iter(rows));
+        fs::write(root.join("orders.csv"), file).unwrap();
+    };
+    write(&[("2027010906450017", 1), ("1.50", 1), ("007", 3)]);
+    succeed(root, command);
+    fs::remove_dir_all(root.join("network/payments/respelt")).unwrap();
+    let order = format!("--order 000123 --placed-at {now}");
+    succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"));
+
+    let long = [("2027010906450010", 1), ("2027010906450020", 1)];
+    for (changed, from) in [("123", 1), ("1.5", 1), ("7", 3)].into_iter().chain(long) {
+        write(&[("124", 1), (changed, from)]);
+        fail(root, command, &format!("row 2 of the orders: `order` is {changed:?}"));
+    }
+    write(&[("124", 1), ("7", 1), ("000123", 1), ("123", 1)]);
+    assert_eq!(succeed(root, command)["counts"], json!({ "paid": 4 }));
+}

@@ -2,15 +2,20 @@
 //!
 //! To the ledger `000123` and `123` are two orders, and either is a sound id. So before a batch pays the
 //! first, it saves a *note* of what a spreadsheet would make of it. A later batch that has that is refused.
+//! For orders that were paid with no note, as on another machine, it asks [the ledger](ledger).
+
+mod ledger;
 
 use std::{
     collections::{BTreeMap, HashSet},
     fs,
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
+use tollway_client::Client;
 use tollway_node::process::{
     durable::{self, Readers},
     read_json,
@@ -28,34 +33,35 @@ const SHEET_DIGITS: usize = 15;
 type Note = BTreeMap<Hash, String>;
 
 /// Refuses orders that an earlier batch had under another spelling, and notes those that could get one.
-pub fn guard(
+pub async fn guard(
     trust: &Trust,
-    spec: &ChainSpec,
+    client: &Client,
     names: &[(String, TransferId)],
     orders: &[Order],
+    timeout: Duration,
 ) -> Result<()> {
+    let spec = client.spec();
     let rows = names.iter().map(|(id, _)| id).zip(orders);
     let numbered = Vec::from_iter((1..).zip(rows).filter(|(_, (id, _))| id.parse::<f64>().is_ok()));
     let expiries = numbered.iter().map(|(_, (_, order))| order.expires_at(spec).0);
     let (Some(first), Some(last)) = (expiries.clone().min(), expiries.max()) else { return Ok(()) };
     let folders = state_folders::meant(trust, FOLDER);
 
+    let present: HashSet<_> = orders.iter().map(Order::transfer_id).collect();
     let earlier =
         read_notes(folders.iter().cloned().chain(state_folders::users(FOLDER)), first..=last)?;
     if !earlier.is_empty() {
-        let present: HashSet<_> = orders.iter().map(Order::transfer_id).collect();
-        for (row, (id, order)) in &numbered {
+        for &(row, (id, order)) in &numbered {
             if let Some(written) = earlier.get(&fingerprint(spec, order))
                 && !present.contains(&order.with_id(written)?.transfer_id())
             {
-                bail!(
-                    "row {row} of the orders: `order` is {id:?}, which is what a spreadsheet makes of \
-                     {written:?}. An earlier batch had that, with the same time and terms. Take the ids \
-                     from their source again, and keep that column as text. If it is another order, give \
-                     it to `pay --order`"
-                );
+                return Err(refusal(row, id, written));
             }
         }
+    }
+    let rows = Vec::from_iter(numbered.iter().map(|&(_, (id, order))| (id.as_str(), order)));
+    if let Some((index, written)) = ledger::find(client, &rows, &present, timeout).await {
+        return Err(refusal(numbered[index].0, rows[index].0, &written));
     }
 
     let mut note = Note::new();
@@ -69,6 +75,14 @@ pub fn guard(
     }
     save(&folders, first..=last, &note)
         .context("ids that a spreadsheet would change need a place to be noted in")
+}
+
+fn refusal(row: usize, id: &str, written: &str) -> anyhow::Error {
+    anyhow!(
+        "row {row} of the orders: `order` is {id:?}, which is what a spreadsheet makes of {written:?}. \
+         An earlier order had that id, with the same time and terms. Take the ids from their source \
+         again, and keep that column as text. If it is another order, give it to `pay --order`"
+    )
 }
 
 /// What a spreadsheet may save in place of `id`, if it takes that for a number.

@@ -1,0 +1,135 @@
+//! Looks in the ledger for an order that was paid under an id which a spreadsheet has changed since.
+//!
+//! The ledger has only a hash of each id. So this reads the payments of the orders' time that have their terms,
+//! and tries on those the ids that each row may once have had.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow};
+use rayon::prelude::*;
+use tollway_client::Client;
+use tollway_protocol::{
+    AccountId, Amount, ChainSpec, Order, Payee, Position, SignedTransfer, Transfer, TransferId,
+};
+
+use super::{SHEET_DIGITS, respellings};
+use crate::{audit::last_before, output::note};
+
+/// The orders age meanwhile.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(15);
+
+/// Of an id that is padded with zeros.
+const PADDED_LENGTH_MAX: usize = 40;
+
+const TRAILING_ZEROS_MAX: usize = 6;
+
+/// Each digit more makes ten times as many ids to try.
+const LOST_DIGITS_MAX: usize = 4;
+
+type Terms = (AccountId, Payee, Amount);
+
+/// The ids of payments that are not the file's own.
+type Others = HashMap<Terms, HashSet<TransferId>>;
+
+/// The index of the first row that was paid under another id, and that id. `present` are the file's transfers.
+///
+/// Numbers are sound ids, and must stay payable by whoever cannot read the ledger. So a failure only warns.
+pub async fn find(
+    client: &Client,
+    rows: &[(&str, &Order)],
+    present: &HashSet<TransferId>,
+    timeout: Duration,
+) -> Option<(usize, String)> {
+    let spec = client.spec();
+    let rows = Vec::from_iter(rows.iter().enumerate().filter(|(_, (id, _))| may_be_respelt(id)));
+    let orders = Vec::from_iter(rows.iter().map(|(_, (_, order))| *order));
+    let mut others = Others::from_iter(
+        orders.iter().map(|order| (terms(&first_attempt(spec, order)), HashSet::new())),
+    );
+    let keep = |transfer: Transfer| {
+        if let Some(ids) = others.get_mut(&terms(&transfer))
+            && !present.contains(&transfer.id)
+        {
+            ids.insert(transfer.id);
+        }
+    };
+    let limit = SEARCH_TIME_MAX.min(timeout / 2);
+    let read = tokio::time::timeout(limit, for_each_payment(client, &orders, limit, keep)).await;
+    if let Err(error) = read.unwrap_or_else(|_| Err(anyhow!("time ran out"))) {
+        note(format_args!(
+            "warning: the ledger does not show whether a spreadsheet has changed any id: {error:#}"
+        ));
+    }
+    rows.par_iter().find_map_first(|&(index, &(id, order))| {
+        let paid = &others[&terms(&first_attempt(spec, order))];
+        if paid.is_empty() {
+            return None;
+        }
+        let is_paid = |written: &String| {
+            order.with_id(written).is_ok_and(|other| paid.contains(&other.transfer_id()))
+                && respellings(written).iter().any(|spelling| spelling == id)
+        };
+        originals(id).into_iter().find(is_paid).map(|written| (index, written))
+    })
+}
+
+/// Those of the blocks that could hold any of the orders.
+async fn for_each_payment(
+    client: &Client,
+    orders: &[&Order],
+    timeout: Duration,
+    mut keep: impl FnMut(Transfer),
+) -> Result<()> {
+    let spec = client.spec();
+    let first = orders.iter().map(|order| first_attempt(spec, order).expires_at).min();
+    let last = orders.iter().map(|order| order.expires_at(spec)).max();
+    let (Some(first), Some(last)) = (first, last) else { return Ok(()) };
+    let payer =
+        Some(orders[0].payer()).filter(|&it| orders.iter().all(|order| order.payer() == it));
+
+    let top = client.latest_block(timeout).await?.height;
+    let before = last_before(client, first.minus(spec.longest_lifetime()), top, timeout).await?;
+    let mut cursor = Position { height: before.next(), index: 0 };
+    while cursor.height <= top {
+        let page = client.entries(cursor, payer, None, timeout).await?;
+        page.entries.iter().for_each(|entry| keep(SignedTransfer::from(entry.transfer).transfer));
+        if page.blocks.last().is_some_and(|block| block.time_ms > last) {
+            break;
+        }
+        cursor = page.next;
+    }
+    Ok(())
+}
+
+fn first_attempt(spec: &ChainSpec, order: &Order) -> Transfer {
+    order.attempts(spec).next().expect("an order has attempts")
+}
+
+fn terms(transfer: &Transfer) -> Terms {
+    (transfer.from, transfer.to.with_key(None), transfer.amount)
+}
+
+/// Whether a spreadsheet writes a number so.
+fn may_be_respelt(id: &str) -> bool {
+    id.parse::<f64>().is_ok_and(f64::is_finite) && respellings(id).is_empty()
+}
+
+/// What may have been written in place of `id`, and some that may not.
+fn originals(id: &str) -> Vec<String> {
+    let padded = (id.len() + 1..=PADDED_LENGTH_MAX).map(|length| format!("{id:0>length$}"));
+    let point = if id.contains('.') { "" } else { "." };
+    let decimals =
+        (1..=TRAILING_ZEROS_MAX).map(|zeros| format!("{id}{point}{}", "0".repeat(zeros)));
+    let mut all = Vec::from_iter(padded.chain(decimals).chain([format!("+{id}")]));
+    let lost = id.len().saturating_sub(SHEET_DIGITS);
+    if let (Ok(whole), 1..=LOST_DIGITS_MAX) = (id.parse::<u128>(), lost) {
+        let unit = 10_u128.pow(lost as u32);
+        if whole.is_multiple_of(unit) {
+            all.extend((whole - unit / 2..whole + unit).map(|number| number.to_string()));
+        }
+    }
+    all
+}
