@@ -74,6 +74,8 @@ HEAD_LINES = 100
 #: What a spreadsheet calls a row of sums, alone or beside the name of what it sums.
 TOTAL = re.compile(r"(.*\s)?((sub-?)?totals?|sum):?(\s.*)?", re.IGNORECASE)
 
+ADDS_UP = "it adds up the rows above it. If it is a fare, move it"
+
 #: A word of a label, in any script. A tap's id seldom has one.
 WORD = re.compile(r"\b(?:[^\W\d_]{3,}|[^\W\x00-\x7f]+)\b")
 
@@ -214,6 +216,9 @@ class Tally:
         self.whole.add(rider, amount)
         self.group.add(rider, amount)
 
+    def has_amount(self, amount: int) -> bool:
+        return amount in (self.whole.amounts, self.group.amounts)
+
 
 class Totals:
     """Tells rows of totals from fares, by each set of rows that a sheet may have added up."""
@@ -225,18 +230,25 @@ class Totals:
         #: With the rows that are not charged, such as a free ride.
         self.rows = Tally()
         self.last_tap = ""
+        #: The lines that read both as a repeated fare and as its subtotal, since the last total.
+        self.doubtful: list[int] = []
+        #: Those of them that a later total has left out.
+        self.left_out: set[int] = set()
+        self.has_totals = False
 
-    def take(self, tap: str, rider: int, amount: int) -> bool:
-        """Whether it is a total. That of one fare reads as a fare, so only its label can tell."""
+    def take(self, index: int, tap: str, rider: int, amount: int) -> bool:
+        """Whether it is a total. That of one fare may be known only from `late_subtotals`."""
         tallies = self.fares, self.sure_fares, self.rows
-        is_label = len(WORD.findall(tap)) > len(WORD.findall(self.last_tap))
+        is_label = reads_as_label(tap, self.last_tap)
         known = [sums for tally in tallies for sums in (tally.whole, tally.group)]
         if any(sums.are(rider, amount) and (sums.count > 1 or is_label) for sums in known):
+            self.judge_doubtful(amount)
             for tally in tallies:
                 tally.group = Sums()
             return True
         if self.sure_fares.group.are(rider, amount):
             self.sure_fares.group = Sums()
+            self.doubtful.append(index)
         else:
             self.sure_fares.add(rider, amount)
         self.fares.add(rider, amount)
@@ -244,14 +256,29 @@ class Totals:
         self.last_tap = tap
         return False
 
+    def judge_doubtful(self, amount: int) -> None:
+        """By a row that may be a total. One that counts them shows them to be fares."""
+        is_with = self.fares.has_amount(amount) or self.rows.has_amount(amount)
+        if is_with or self.sure_fares.has_amount(amount):
+            if not is_with:
+                self.left_out.update(self.doubtful)
+            self.doubtful, self.has_totals = [], True
+
+    def late_subtotals(self) -> set[int]:
+        """Once all rows are taken. In a sheet with totals, the last rows have theirs too."""
+        ends_with_one = self.has_totals and not self.sure_fares.group.count
+        return self.left_out | set(self.doubtful if ends_with_one else [])
+
     def take_faulty(self, line: bytes, header: Header) -> None:
-        self.fares.group, self.sure_fares.group = Sums(), Sums()
         cells: dict[str, str] = {}
         with suppress(csv.Error):
             row = next(csv.reader([line.decode(errors="replace")], delimiter=header.separator))
             cells = dict(zip(header.columns, map(str.strip, row), strict=False))
         rider = summand(cells["rider"]) if cells.get("rider") else None
         amount, group = summand(cells.get("amount", "")), self.rows.group
+        if amount:
+            self.judge_doubtful(amount)
+        self.fares.group, self.sure_fares.group = Sums(), Sums()
         if any(
             amount == sums.amounts and rider in (None, sums.riders, sums.count)
             for sums in (group, self.rows.whole)
@@ -259,6 +286,13 @@ class Totals:
             self.rows.group = Sums()
         else:
             self.rows.add(rider, amount)
+
+
+def reads_as_label(tap: str, tap_above: str) -> bool:
+    """It has more words, or has words and lacks the number that the tap above has."""
+    words, words_above = WORD.findall(tap), WORD.findall(tap_above)
+    lacks_number = any(map(str.isdigit, tap_above)) and not any(map(str.isdigit, tap))
+    return len(words) > len(words_above) or (bool(words) and lacks_number)
 
 
 def summand(cell: str) -> int:
@@ -294,30 +328,39 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
         return
     quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
     totals, respelt = Totals(), respelt_taps(database)
+    fares: dict[int, tuple[str, int, int]] = {}
+    faults: dict[int, str] = {}
+    for index, line in enumerate(lines):
+        if index == header.index or not line.strip(padding):
+            continue
+        try:
+            if index in quoted:
+                raise ValueError("it may be part of a quoted field")
+            fare = parse(line, header)
+        except (ValueError, csv.Error) as error:
+            if index > header.index:
+                faults[index] = str(error)
+                totals.take_faulty(line, header)
+            continue
+        if index < header.index:
+            faults[index] = "it is above the header"
+        elif totals.take(index, *fare):
+            faults[index] = ADDS_UP
+        else:
+            fares[index] = fare
+    subtotals = totals.late_subtotals()
     with database:
-        for index, line in enumerate(lines):
-            if index == header.index or not line.strip(padding):
-                continue
-            try:
-                if index in quoted:
-                    raise ValueError("it may be part of a quoted field")
-                tap, rider, amount = parse(line, header)
-            except (ValueError, csv.Error) as error:
-                if index > header.index:
-                    yield f"line {index + 1} is not charged: {error}"
-                    totals.take_faulty(line, header)
-                continue
-            if index < header.index:
-                yield f"line {index + 1} is not charged: it is above the header"
-                continue
-            if totals.take(tap, rider, amount):
-                fault = "it adds up the rows above it. If it is a fare, move it"
+        for index, (tap, rider, amount) in fares.items():
+            if index in subtotals:
+                fault = ADDS_UP
             elif stored := respelt.get((tap.strip(), rider, amount)):
                 fault = f"it is tap {stored}, as a spreadsheet writes that. Keep `tap` as text"
             else:
                 fault = store(database, tap, rider, amount)
             if fault:
-                yield f"line {index + 1} is not charged: {fault}"
+                faults[index] = fault
+    for index, fault in sorted(faults.items()):
+        yield f"line {index + 1} is not charged: {fault}"
     if not totals.fares.whole.count:
         print(f"{taps} has no taps", file=sys.stderr)
 

@@ -82,3 +82,23 @@ def test_a_total_is_known_though_it_counts_a_row_that_is_not_charged(
     rows = f"a,10,250\nb,11,250\n{faulty}\nd,13,250\nGesamt,{total}\n"
     fares, faults = stored(tmp_path, HEADER + rows.encode())
     assert [tap for tap, *_ in fares] == list("abd") and "line 6" in faults
+
+
+@pytest.mark.parametrize(
+    ("rows", "charged"),
+    [
+        ("tap-1,20,250 Ergebnis,20,250", "tap-1"),
+        ("a,20,250 D1,20,250 b,21,250 c,22,400 D2,43,650", "a b c"),
+        ("a,20,250 D1,1,250 b,21,300 D2,1,300 All,2,550", "a b"),
+        ("a,20,250 D1,20,250 b,21,300 D2,21,300 Total,,550", "a b"),
+        ("a,20,250 b,21,400 D1,41,650 c,22,300 D2,22,300", "a b c"),
+        ("a,20,250 b,20,250 c,21,300 D1,61,800 d,22,5 e,22,5 D2,44,10", "a b c d e"),
+        ("a,20,250 b,20,250 c,21,300 Total,,800", "a b c"),
+    ],
+)
+def test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat(
+    tmp_path: Path, rows: str, charged: str
+) -> None:
+    fares, faults = stored(tmp_path, HEADER + "".join(f"{row}\n" for row in rows.split()).encode())
+    assert [tap for tap, *_ in fares] == charged.split()
+    assert len(faults.splitlines()) == len(rows.split()) - len(fares)
