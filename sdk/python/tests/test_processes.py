@@ -1,6 +1,7 @@
 """One client among threads, forked processes, interruptions and exits."""
 
 import asyncio
+import gc
 import multiprocessing
 import os
 import pickle
@@ -8,6 +9,7 @@ import signal
 import subprocess
 import sys
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from types import FrameType
 from typing import Any
@@ -138,3 +140,27 @@ async def test_an_exception_at_any_step_of_a_delivery_hangs_no_call(folder: Fold
             finally:
                 sys.settrace(tracer)
             assert steps_left == 0 and not hung, f"at step {step}"
+
+
+@pytest.mark.anyio
+async def test_a_task_that_leaves_a_shared_client_ends_no_call_of_another() -> None:
+    async with client_of(refused(Code.OVERLOADED)) as client:
+        call = asyncio.create_task(client.deliver(TRANSFERS, timeout=3600))
+        async with client:
+            await asyncio.sleep(0)
+        # A close would have ended the call by the time that another has ended.
+        await client.deliver(TRANSFERS, timeout=0)
+        assert not call.done()
+    with pytest.raises(NodeError, match="closed"):
+        await call
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+def test_a_shared_client_keeps_no_loop_that_was_dropped(folder: Folder) -> None:
+    client, loop = folder.client(), asyncio.new_event_loop()
+    loop.run_until_complete(client.latest_block())
+    dropped = weakref.ref(loop)
+    del loop
+    gc.collect()
+    assert dropped() is None
+    pay(folder, client)

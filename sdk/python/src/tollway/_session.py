@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
+from weakref import WeakValueDictionary, finalize
 
 from . import _native
 from ._engine import checked, dumps, error_of
@@ -24,6 +25,8 @@ class Session:
     def __init__(self, network: _native.Network, options: object) -> None:
         self._loop, self._process = asyncio.get_running_loop(), os.getpid()
         self._native = checked(_native.Session, network, dumps(options))
+        #: The `async with` blocks that its loop is in.
+        self.users = 0
         self._ids = itertools.count()
         self._calls: dict[int, tuple[asyncio.Future[Any], OnPart | None]] = {}
         self._unparsed: list[str] = []
@@ -96,3 +99,36 @@ class Session:
                 raise
             return
         self._events.popleft()
+
+
+class Sessions:
+    """A client's session in each loop. Only the loop keeps it, so a dropped loop frees both."""
+
+    def __init__(self, network: _native.Network, options: object) -> None:
+        self._network, self._options = network, options
+        self._by_loop_id: WeakValueDictionary[int, Session] = WeakValueDictionary()
+        finalize(self, _close_all, self._by_loop_id)
+
+    def current(self) -> Session:
+        loop_id = id(asyncio.get_running_loop())
+        session = self._by_loop_id.get(loop_id)
+        if session is None:
+            session = self._by_loop_id[loop_id] = Session(self._network, self._options)
+        return session
+
+    def enter(self) -> None:
+        self.current().users += 1
+
+    def leave(self) -> None:
+        """The last of a loop's users closes its session."""
+        loop_id = id(asyncio.get_running_loop())
+        if session := self._by_loop_id.get(loop_id):
+            session.users -= 1
+            if session.users <= 0:
+                del self._by_loop_id[loop_id]
+                session.close()
+
+
+def _close_all(sessions: WeakValueDictionary[int, Session]) -> None:
+    for session in list(sessions.values()):
+        session.close()

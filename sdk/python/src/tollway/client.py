@@ -1,14 +1,13 @@
 """The client: a network's genesis, and some nodes to reach it through."""
 
 import asyncio
-import weakref
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
 
 from ._engine import call
-from ._session import OnPart, Session
+from ._session import OnPart, Sessions
 from .access import Signer
 from .chain_spec import ChainSpec
 from .errors import TollwayError
@@ -52,7 +51,7 @@ class Client:
 
     Every outcome, balance and receipt is checked against genesis, whoever runs the nodes and
     however often one is listed. Threads and forked processes may share a client. Each event loop
-    then has connections of its own.
+    then has connections of its own, which close when its last `async with` ends.
     """
 
     def __init__(self, spec: ChainSpec, urls: Iterable[str], signer: Signer | None = None) -> None:
@@ -60,18 +59,22 @@ class Client:
         self.spec = spec
         self._options = {"urls": list(urls), "signer": signer and signer._with_secret()}
         call("check_client", spec.native, **self._options)
-        self._sessions: dict[asyncio.AbstractEventLoop, Session] = {}
-        weakref.finalize(self, _close, self._sessions, lambda _: True)
+        self._sessions = Sessions(spec.native, self._options)
 
     async def __aenter__(self) -> Self:
         """Learns the fees for `Transfer.new`, if the nodes answer soon."""
-        # Orders and reads learn what they need, and each call reports its own failure.
-        with suppress(TollwayError, TimeoutError):
-            await self.learn_epochs(_ENTERING_TIMEOUT)
+        self._sessions.enter()
+        try:
+            # Orders and reads learn what they need, and each call reports its own failure.
+            with suppress(TollwayError, TimeoutError):
+                await self.learn_epochs(_ENTERING_TIMEOUT)
+        except BaseException:
+            self._sessions.leave()
+            raise
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        _close(self._sessions, lambda loop: loop is asyncio.get_running_loop())
+        self._sessions.leave()
 
     async def pay(
         self,
@@ -318,20 +321,7 @@ class Client:
         return self._start({operation: arguments}, timeout, None)
 
     def _start(self, request: object, timeout: float, hear: OnPart | None) -> asyncio.Future[Any]:
-        loop = asyncio.get_running_loop()
-        if loop not in self._sessions:
-            _close(self._sessions, lambda other: other.is_closed())
-            self._sessions[loop] = Session(self.spec.native, self._options)
-        return self._sessions[loop].start(request, timeout, hear)
-
-
-def _close(
-    sessions: dict[asyncio.AbstractEventLoop, Session],
-    is_meant: Callable[[asyncio.AbstractEventLoop], bool],
-) -> None:
-    for loop in filter(is_meant, list(sessions)):
-        if session := sessions.pop(loop, None):
-            session.close()
+        return self._sessions.current().start(request, timeout, hear)
 
 
 def _rows(transfers: Iterable[SignedTransfer]) -> list[object]:
