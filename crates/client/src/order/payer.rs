@@ -1,6 +1,7 @@
 //! The task that takes one call's orders through their attempts.
 
 use std::{
+    collections::VecDeque,
     num::NonZero,
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime},
@@ -40,6 +41,10 @@ static CORES: LazyLock<usize> =
 /// Set in the tag of a version that names its payer's key.
 const NAMES_KEY: Tag = 1 << (Tag::BITS - 1);
 
+/// Orders of one call that are catching up at once. An attempt must be sent soon after the absence of the one
+/// before, so with all of a large batch at once, each would expire while the others' absences were fetched.
+const CATCHING_UP_MAX: usize = 1 << 15;
+
 pub enum Goal {
     Pay,
     PayOrCancel(Canceller),
@@ -55,12 +60,16 @@ struct Open {
     cancelling: Cancelling,
     /// The caller has its outcome.
     is_reported: bool,
+    /// It counts towards [`CATCHING_UP_MAX`] until it ends or is declined.
+    is_catching_up: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// Its attempt may yet be ordered, so it is offered only until the caller's deadline.
     Live,
+    /// It has missed an attempt, and waits for its turn to catch up.
+    Waiting,
     /// By this machine's clock several attempts have expired. It waits for a block to prove that.
     Dating,
     /// Its attempts can no longer be ordered. They are looked for even past the caller's deadline, so
@@ -114,6 +123,8 @@ struct Payer {
     /// That of the latest block which this call has verified.
     block_time: Timestamp,
     dating: Vec<usize>,
+    waiting: VecDeque<usize>,
+    catching_up: usize,
     reading_time: Fuse<BoxFuture<'static, Timestamp>>,
     /// Each gives its order's index.
     examinations: FuturesUnordered<BoxFuture<'static, (usize, Finding)>>,
@@ -145,6 +156,7 @@ pub async fn run(
         is_declined: false,
         cancelling: Cancelling::No,
         is_reported: false,
+        is_catching_up: false,
     };
     let payer = Payer {
         unreported: orders.len(),
@@ -155,6 +167,8 @@ pub async fn run(
         to_sign,
         block_time: Timestamp(0),
         dating: Vec::new(),
+        waiting: VecDeque::new(),
+        catching_up: 0,
         reading_time: Fuse::terminated(),
         examinations: FuturesUnordered::new(),
         account_reads: Semaphore::new(BULK_READS_MAX).into(),
@@ -194,6 +208,11 @@ impl Payer {
                 Some((index, finding)) = self.examinations.next() => self.on_finding(index, finding),
                 Some(all) = self.key_forms.next() => all.into_iter().for_each(|news| self.hear(news)),
                 Some(report) = outcomes.next_report() => self.on_report(report),
+            }
+            while self.catching_up < CATCHING_UP_MAX
+                && let Some(index) = self.waiting.pop_front()
+            {
+                self.take(index, Step::SignMore);
             }
         }
     }
@@ -246,6 +265,7 @@ impl Payer {
     }
 
     fn on_decline(&mut self, index: usize, code: Code) {
+        self.end_turn(index);
         let open = &mut self.orders[index];
         let Some(updates) = self.updates.as_ref().filter(|_| !open.is_reported) else { return };
         if !std::mem::replace(&mut open.is_declined, true) {
@@ -306,8 +326,12 @@ impl Payer {
     }
 
     fn take(&mut self, index: usize, step: Step) {
+        let attempts = &self.orders[index].attempts;
+        self.client.absences.note(self.client.spec(), &attempts.order, attempts.absent());
+        if matches!(step, Step::SignMore) && !self.take_turn(index) {
+            return self.report_if_late(index);
+        }
         let (spec, open) = (self.client.spec(), &mut self.orders[index]);
-        self.client.absences.note(spec, &open.attempts.order, open.attempts.absent());
         match step {
             Step::Wait => {}
             Step::Done(outcome) => self.finish(index, outcome),
@@ -368,7 +392,31 @@ impl Payer {
         }
     }
 
+    /// Whether the order may sign more now. If not, it has joined those that wait.
+    fn take_turn(&mut self, index: usize) -> bool {
+        let open = &mut self.orders[index];
+        let has_missed = open.attempts.absent() > 0
+            || open.attempts.expired_by(self.client.spec(), SystemTime::now().into()) > 0;
+        if has_missed && !open.is_catching_up {
+            if self.catching_up == CATCHING_UP_MAX {
+                open.phase = Phase::Waiting;
+                self.waiting.push_back(index);
+                return false;
+            }
+            open.is_catching_up = true;
+            self.catching_up += 1;
+        }
+        true
+    }
+
+    fn end_turn(&mut self, index: usize) {
+        if std::mem::take(&mut self.orders[index].is_catching_up) {
+            self.catching_up -= 1;
+        }
+    }
+
     fn finish(&mut self, index: usize, outcome: OrderOutcome) {
+        self.end_turn(index);
         self.orders[index].phase = Phase::Done;
         self.unfinished -= 1;
         self.report(index, outcome);

@@ -1,13 +1,17 @@
 //! Which attempts of an order the client signs, and on what proof.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tollway_client::{Client, OrderOutcome, Update};
 use tollway_protocol::{AccountId, Amount, Code, Order, Payee, Timestamp};
 
 use crate::{
     chain::SEED,
-    server::{PLENTY, Script, Stage},
+    server::{PLENTY, Script, Stage, World},
 };
 
 const PAYER: AccountId = AccountId(1);
@@ -138,4 +142,26 @@ async fn an_unfunded_order_is_declined_for_now_and_holds_up_no_other() {
 
     stage.world().unfunded.clear();
     assert!(matches!(updates.outcomes().await[..], [OrderOutcome::Paid(_)]));
+}
+
+/// If all sought their absences at once, each next attempt would have expired by its turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_late_orders_of_a_large_batch_catch_up_in_turns_and_hold_up_no_fresh_one() {
+    const LATE: usize = 50_000;
+    // It answers at once, and gives no absence.
+    let stage = Stage::new(&[Script::OrderAndRefuse(Code::Expired)]).await;
+    let (late, fresh) = (order_of_age(&stage, 31), order_of_age(&stage, 0));
+    let orders = (0..LATE).map(|number| late.with_id(&number.to_string()).unwrap()).chain([fresh]);
+    let key = Arc::new(SEED.account_key(PAYER));
+    let updates = stage.client().pay_each(orders.map(|it| (it, key.clone())).collect(), PLENTY);
+
+    let submitted = |world: &World| -> HashSet<_> {
+        world.submitted.iter().map(|(_, signed)| signed.transfer.id).collect()
+    };
+    stage.until(|world| submitted(world).contains(&fresh.transfer_id())).await;
+    let at_once = submitted(&stage.world()).len();
+    assert!(at_once < LATE * 3 / 4, "{at_once} went at once");
+
+    stage.world().scripts[0] = Script::Honest;
+    assert!(updates.outcomes().await.iter().all(|it| matches!(it, OrderOutcome::Paid(_))));
 }

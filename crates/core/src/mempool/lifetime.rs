@@ -4,6 +4,8 @@
 //! transfer must outlive the next block and a full queue after it. It can then expire on its way
 //! only if blocks are late, or full of transfers that do pay.
 
+use std::time::Duration;
+
 use tollway_protocol::{Code, Rules, Timestamp};
 
 use super::limits::{EXPIRY_MARGIN_DIVISOR_MIN, QUEUE_BLOCKS};
@@ -34,8 +36,7 @@ impl BlockTimes {
     fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {
         let next_min = committed.plus(rules.block_interval());
         let next = now.max(next_min);
-        let margin = (rules.block_interval() * QUEUE_BLOCKS as u32)
-            .min(rules.lifetime_max() / EXPIRY_MARGIN_DIVISOR_MIN);
+        let margin = margin(rules);
         let (expiry_min, spreading_min) = (next.plus(margin), next_min.plus(margin / 2));
         Self { now, committed, next, next_min, expiry_min, spreading_min }
     }
@@ -56,6 +57,15 @@ impl BlockTimes {
     pub fn check_margin(&self, expires_at: Timestamp) -> Result<(), Code> {
         if expires_at < self.expiry_min { Err(Code::ExpiryTooNear) } else { Ok(()) }
     }
+}
+
+/// By how much a transfer must outlive the next block.
+fn margin(rules: &Rules) -> Duration {
+    let (interval, lifetime) = (rules.block_interval(), rules.lifetime_max());
+    let usual = (interval * QUEUE_BLOCKS as u32).min(lifetime / EXPIRY_MARGIN_DIVISOR_MIN);
+    // An order's attempts are half a lifetime apart. One interval of that can pass before a block proves the last
+    // absent, and another before the next block. A margin over the rest would refuse every attempt.
+    (lifetime / 2).checked_sub(interval * 2).map_or(usual, |rest| usual.min(rest))
 }
 
 #[cfg(test)]
@@ -82,6 +92,17 @@ mod tests {
         for (now, expected) in cases {
             let times = BlockTimes::new(&rules, COMMITTED, Timestamp(now));
             assert_eq!(times.is_clock_far_ahead(&rules), expected, "at {now}");
+        }
+    }
+
+    #[test]
+    fn an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent() {
+        for lifetime_max_ms in [2000, 2500, 3000, 3500, 4000, 60_000] {
+            let rules = Rules { lifetime_max_ms, ..Rules::default() };
+            let next_attempt =
+                COMMITTED.minus(rules.block_interval()).plus(rules.lifetime_max() / 2);
+            let times = BlockTimes::new(&rules, COMMITTED, COMMITTED);
+            assert_eq!(times.check_margin(next_attempt), Ok(()), "{lifetime_max_ms}");
         }
     }
 

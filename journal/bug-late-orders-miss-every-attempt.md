@@ -1,0 +1,13 @@
+# Orders that missed their first attempt missed every later one
+
+Found by the independent tests of the clients and of large loads. It broke C12 and P6.
+
+**How it showed.** On an idle network, 600,000 funded orders that were half a lifetime old all expired. So did single orders, with a longest lifetime of six block intervals.
+
+**Cause.** An attempt is signed only after the absence of the one before, and has half a lifetime. The client fetched the absences of a whole batch together, which took longer than that. With a short lifetime, the gateway's margin of expiry was longer than what is left of an attempt by then.
+
+**Fix.** At most 32,768 orders of a call catch up at once. The next begins when one ends or is declined, and orders that have missed nothing do not wait. Under eight intervals the gateway's margin shrinks to what an attempt has left.
+
+**Cost.** A batch that is run again is looked up in such turns too. With a longest lifetime under four intervals no margin would do.
+
+**Tests.** `the_late_orders_of_a_large_batch_catch_up_in_turns_and_hold_up_no_fresh_one` and `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`.
