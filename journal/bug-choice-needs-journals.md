@@ -6,7 +6,11 @@ Found by the independent tests of history and of changes of validators. It broke
 
 **Cause.** Neither has a journal of the sitting committee's votes. The fence could not rule out lost votes *after* the choice, so it waited for a finalization that needed those validators.
 
-**Fix, in part.** A validator signs a choice only while the chosen block is its last. If it has no journal then, it first notes that it has not voted after the choice, provided that `progress/` names a last vote in the sitting committee from before the choice, and that its disk had the chosen block. Any peer's evidence of a later vote overrules that.
+**Fix, in part.** A validator signs a choice only while the chosen block is its last. If it has no journal then, it first notes that it has not voted after the choice, provided that `progress/` names a last vote from before the choice, and that its disk had the chosen block. Any peer's evidence of a later vote overrules that.
+
+The independent test of the core then found that a vote in an earlier committee did not count, so a validator that had been down over a handover kept the choice from ending. It now counts, since views rise from one committee to the next (`a_validator_that_last_voted_before_a_handover_and_has_no_journal_goes_on_after_a_choice`).
+
+The independent test of the operator's tools found two faults in the recipe, which is now rewritten. It had operators wait for followers, which learn of no block while no validator votes. And an `epochs.json` with a handover that no restored node reaches keeps the validators from copying one another's blocks, so it has to go first.
 
 **Still open.** Validators that have also lost `progress/` wait, and over f of them need a new genesis. The first fix let them go on, and [that was undone](bug-empty-disks-sign-an-old-choice.md): nothing tells them from validators that went on from the choice and then lost their disks.
 

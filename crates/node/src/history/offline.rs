@@ -8,7 +8,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use tollway_core::history::SEGMENT_HEIGHTS;
+use commonware_consensus::Viewable;
+use tollway_core::{history::SEGMENT_HEIGHTS, sync::Choice};
 use tollway_protocol::{Block, ChainSpec, Finality, Finalization, Hash, Header, Height, decode};
 
 use super::{
@@ -26,7 +27,7 @@ use crate::{
 pub struct OfflineShares {
     host: Host,
     spec: Arc<ChainSpec>,
-    disk: Box<dyn Disk>,
+    disk: Arc<dyn Disk>,
     /// Of every seat, since an operator may have copied in other validators'.
     names: BTreeMap<SegmentId, Vec<ShareName>>,
     /// Those whose sealing a crash has cut short.
@@ -55,7 +56,7 @@ impl OfflineShares {
     pub async fn list(
         host: Host,
         spec: Arc<ChainSpec>,
-        disk: Box<dyn Disk>,
+        disk: Arc<dyn Disk>,
     ) -> Result<Self, DiskError> {
         let (mut names, mut unfinished) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         let listed = disk.names().await?;
@@ -112,6 +113,30 @@ impl OfflineShares {
             let child;
             (opened, child) = self.header_after(last).await?;
             descendants.push(child);
+        }
+        None
+    }
+
+    /// A file of the highest segment that may follow `chosen`, the log's last block, and that the choice gives up.
+    /// One seat's share cannot be decoded, so only a finalization can show that it is of another chain.
+    pub async fn undone_by(
+        &mut self,
+        choice: Choice,
+        chosen: &Header,
+        store: &Store,
+    ) -> Option<ShareName> {
+        self.compare_with(store).await;
+        let later = self.names.keys().rev().take_while(|it| it.last > chosen.height);
+        for segment in Vec::from_iter(later.copied()) {
+            let opened = self.open(segment).await;
+            // A backup from before a handover does not know the validators that signed.
+            let may_follow = |(height, finalization): &(Height, Finalization)| {
+                let view = self.spec.epoch_at(*height).decode_finalization(finalization).ok();
+                view.is_none_or(|it| choice.leaves_out(chosen, it.view().get()))
+            };
+            if opened.finalizations().filter(|it| it.0 > chosen.height).any(may_follow) {
+                return self.names[&segment].first().copied();
+            }
         }
         None
     }

@@ -110,6 +110,10 @@ impl Shelves {
         self.current.get().seating.clone()
     }
 
+    pub fn disk(&self) -> Option<Arc<dyn Disk>> {
+        self.disk.clone()
+    }
+
     pub fn has_disk(&self) -> bool {
         self.disk.is_some()
     }

@@ -260,6 +260,7 @@ impl Seats {
             stage: node.join.clone(),
             is_behind: node.is_behind.clone(),
             earlier_view: seat.earlier_view.clone(),
+            last_vote: self.setup.last_vote.get(),
         };
         Box::pin(joiner.run(context, journal, start_engine))
     }

@@ -28,7 +28,7 @@ use crate::{
     store::Store,
     sync::{
         Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Journal, Proofs,
-        Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned,
+        Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned, stop_if_sealed_further,
     },
 };
 
@@ -108,6 +108,10 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, handover, folder).await;
         if store.history().is_none_or(|kept| *kept.end() < choice.height) {
             Journal::note_behind(choice, &context, &host).await;
+        } else if let Some(shares) = shelves.disk()
+            && !Journal::was_behind(choice.view(), &context, &host).await
+        {
+            stop_if_sealed_further(choice, &host, &spec, &store, shares).await;
         }
         let aside = epoch_files.set_aside(&setup.epochs.undone, context.child("undone"));
         if let Err(error) = aside.await {

@@ -96,7 +96,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
                 proofs.add_saved(&store, proof).await;
             }
-            let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir));
+            let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
             let mut shares = shares.await.context("cannot list the node's shares")?;
             let sealed = shares.compare_with(&store).await;
             let sources = Sources { store: &store, proofs: &proofs, shares };

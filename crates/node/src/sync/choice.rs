@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
+    sync::Arc,
     time::Duration,
 };
 
@@ -30,8 +31,9 @@ use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Vote
 use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
 use crate::{
     Host, Priority, Watch,
-    disk::Disk,
+    disk::{self, Disk},
     epochs::FOREIGN,
+    history::OfflineShares,
     limits,
     p2p::{Request, Response},
     store::Store,
@@ -87,6 +89,34 @@ pub async fn stop_if_abandoned(
         && spec.epochs().any(|epoch| epoch.mark() == block.mark())
     {
         host.fail(FOREIGN);
+        pending().await
+    }
+}
+
+/// Never returns if the shares have blocks after the chosen one. They outlast a `data` that was put back,
+/// and a new genesis can keep their payments.
+///
+/// It is for a node whose own chain was chosen. Any other keeps the abandoned chain's shares.
+pub async fn stop_if_sealed_further(
+    choice: Choice,
+    host: &Host,
+    spec: &Arc<ChainSpec>,
+    store: &Store,
+    shares: Arc<dyn Disk>,
+) {
+    let is_last = store.history().is_some_and(|kept| *kept.end() == choice.height);
+    let Some((chosen, _)) = store.header(choice.height).await.filter(|_| is_last) else { return };
+    let mut shares = match OfflineShares::list(host.clone(), spec.clone(), shares).await {
+        Ok(shares) => shares,
+        Err(error) => disk::stop(host, "list the shares", error).await,
+    };
+    if let Some(name) = shares.undone_by(choice, &chosen, store).await {
+        host.fail(format_args!(
+            "`choice` gives up blocks as far as {}, which shares/{name} still has. To keep their payments, \
+             take the last resort in docs/operating.md. If they are of the other chain, or are to be \
+             undone, move the files that reach above block {} out of shares/",
+            name.segment.last, choice.height
+        ));
         pending().await
     }
 }

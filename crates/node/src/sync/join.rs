@@ -9,7 +9,7 @@ use commonware_macros::select;
 use commonware_runtime::Handle;
 use futures::{FutureExt, StreamExt, future::join_all};
 use tollway_core::{
-    sync::{Floor, Join, VoteGuard},
+    sync::{Floor, Join, Signed, VoteGuard},
     term::TermLength,
 };
 use tollway_protocol::{EngineFinalization, Finalization, Height, VoteScheme};
@@ -38,6 +38,8 @@ pub struct Joiner {
     pub is_behind: Watch<bool>,
     /// Set for a validator before it can be current. It says when its lane may be written.
     pub earlier_view: Watch<Option<u64>>,
+    /// What `progress` has noted, perhaps in an earlier committee.
+    pub last_vote: Option<Signed>,
 }
 
 impl Joiner {
@@ -63,7 +65,7 @@ impl Joiner {
                     if let (None, Some(me)) = (choice.handover_view, peers.own_index()) {
                         let identity = peers.epoch().validators()[me.index()].identity;
                         let mark = UnusedKey::above(choice.view(), spec, identity);
-                        journal.mark_if_lost(mark, &context, host).await;
+                        journal.mark_if_lost(mark, self.last_vote, &context, host).await;
                     }
                 };
                 self.resumer.pass(choice, mark_key).await;

@@ -24,7 +24,7 @@ mod upkeep;
 
 pub use backfill::Backfill;
 pub use catch_up::Syncer;
-pub use choice::{Resumer, stop_if_abandoned};
+pub use choice::{Resumer, stop_if_abandoned, stop_if_sealed_further};
 pub use commit::Committer;
 pub use conflict::{Conflicts, NO_HEADERS, Untied};
 pub use custody::Custody;

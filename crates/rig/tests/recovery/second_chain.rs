@@ -560,6 +560,53 @@ async fn too_low_a_choice_is_refused_though_the_later_blocks_are_missing() -> Re
     nodes.refuses_to_start(1).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn too_low_a_choice_is_refused_while_shares_have_the_later_blocks() -> Result<()> {
+    let mut nodes = Nodes::begin("").await?;
+    for node in VALIDATORS {
+        nodes.network.kill(node);
+        let arguments = ["node", "--segment-heights", "32"];
+        nodes.network.set_command(node, env!("CARGO_BIN_EXE_tollway-rig"), &arguments);
+    }
+    let copies = VALIDATORS.map(|node| nodes.copy_data(node)).collect::<Result<Vec<_>>>()?;
+    nodes.network.start_all()?;
+    nodes.pay(PAYEE, 1).await?;
+    let paid = nodes.height(0).await?;
+    let shares = |nodes: &Nodes, node| nodes.network.data_path(node).with_file_name("shares");
+    let is_later = |file: &PathBuf| {
+        let first =
+            file.file_name().and_then(|name| name.to_str()?.split('-').next()?.parse().ok());
+        first > Some(paid.0 + 32)
+    };
+    for node in VALIDATORS {
+        let is_sealed =
+            async || files_under(&shares(&nodes, node)).is_ok_and(|it| it.iter().any(is_later));
+        nodes.network.until("the payment is sealed", is_sealed).await?;
+    }
+    VALIDATORS.for_each(|node| nodes.network.kill(node));
+    for (node, copy) in VALIDATORS.zip(copies) {
+        fs::remove_dir_all(nodes.network.data_path(node))?;
+        fs::rename(copy, nodes.network.data_path(node))?;
+    }
+    nodes.start_and_reach(VALIDATORS, Height(1)).await?;
+    let choice = nodes.choice_of_last_block(1, VALIDATORS).await?;
+    for node in VALIDATORS {
+        nodes.network.wait_for(node, |status| status.executed_height == choice.height).await?;
+    }
+    for node in VALIDATORS {
+        nodes.network.terminate(node).await?;
+        nodes.configure(node, choice)?;
+    }
+    let said = nodes.refusal(0).await?;
+    ensure!(said.contains("which shares/") && said.contains("last resort"), "{said}");
+
+    VALIDATORS.into_iter().try_for_each(|node| fs::remove_dir_all(shares(&nodes, node)))?;
+    nodes.network.start_all()?;
+    nodes.pay(PAYEE, 1).await?;
+    nodes.has_paid(VALIDATORS, 2).await?;
+    nodes.end()
+}
+
 /// With k = 0, in which the block after the choice carries its own root.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_choice_drops_no_block_and_brings_a_validator_that_is_behind_up_to_it() -> Result<()> {
@@ -663,15 +710,16 @@ impl Nodes {
 
     fn back_up_validators(&self) -> Result<Vec<PathBuf>> {
         VALIDATORS.into_iter().try_for_each(|node| self.network.pause(node))?;
-        let copy = |node| {
-            let data = self.network.data_path(node);
-            let copy = data.with_file_name("data-copy");
-            ensure!(Command::new("cp").arg("-a").arg(&data).arg(&copy).status()?.success());
-            Ok(copy)
-        };
-        let copies = VALIDATORS.map(copy).collect();
+        let copies = VALIDATORS.map(|node| self.copy_data(node)).collect();
         VALIDATORS.into_iter().try_for_each(|node| self.network.resume(node))?;
         copies
+    }
+
+    fn copy_data(&self, node: usize) -> Result<PathBuf> {
+        let data = self.network.data_path(node);
+        let copy = data.with_file_name("data-copy");
+        ensure!(Command::new("cp").arg("-a").arg(&data).arg(&copy).status()?.success());
+        Ok(copy)
     }
 
     fn restore_validators(&mut self, copies: Vec<PathBuf>) -> Result<()> {
@@ -821,13 +869,17 @@ impl Nodes {
     }
 
     async fn refuses_to_start(&self, node: usize) -> Result<()> {
+        let said = self.refusal(node).await?;
+        ensure!(said.contains("`choice` gives up block") && said.contains("may be the only copy"));
+        Ok(())
+    }
+
+    async fn refusal(&self, node: usize) -> Result<String> {
         let log = self.root.path().join("refusal.log");
         let process = Process::spawn(self.network.command(node), &log)?;
         let has_ended = async || process.exit().is_ok_and(|exit| exit.is_some());
         self.network.until("the node refuses to start", has_ended).await?;
-        let said = fs::read_to_string(log)?;
-        ensure!(said.contains("`choice` gives up block") && said.contains("may be the only copy"));
-        Ok(())
+        Ok(fs::read_to_string(log)?)
     }
 
     /// Waits until each node gives [`PAYEE`] the balance of so many payments. A halted one gives none.

@@ -173,17 +173,30 @@ impl Journal {
         }
     }
 
-    /// For a validator that signs the operators' choice. An empty journal counts as an old one does, until a
-    /// later vote is shown, but only if its disk had the chosen block and its last noted vote is from before.
-    pub async fn mark_if_lost(&mut self, mark: UnusedKey, context: &impl Runtime, host: &Host) {
-        let is_lost = self.votes.0.is_empty() && self.mark.is_none() && !self.is_unreadable;
-        if !is_lost || self.lost_vote.is_none_or(|vote| vote.view > mark.above_view) {
-            return;
-        }
+    /// Whether it has [noted](Self::note_behind) that of the choice with this view.
+    pub async fn was_behind(view: u64, context: &impl Runtime, host: &Host) -> bool {
         match names(context, BEHIND_CHOICE).await {
-            Ok(views) if views.iter().any(|view| *view == mark.above_view.to_be_bytes()) => return,
-            Ok(_) => {}
+            Ok(views) => views.iter().any(|noted| *noted == view.to_be_bytes()),
             Err(error) => stop(host, "read data/behind-choice", error).await,
+        }
+    }
+
+    /// For a validator that signs the operators' choice. An empty journal counts as an old one does, until a
+    /// later vote is shown, but only if its disk had the chosen block and its last noted vote, in any
+    /// committee, is from before.
+    pub async fn mark_if_lost(
+        &mut self,
+        mark: UnusedKey,
+        last_vote: Option<Signed>,
+        context: &impl Runtime,
+        host: &Host,
+    ) {
+        let is_lost = self.votes.0.is_empty() && self.mark.is_none() && !self.is_unreadable;
+        if !is_lost
+            || last_vote.is_none_or(|vote| vote.view > mark.above_view)
+            || Self::was_behind(mark.above_view, context, host).await
+        {
+            return;
         }
         if let Err(error) = mark.write(context).await {
             stop(host, "write data/not-voted", error).await

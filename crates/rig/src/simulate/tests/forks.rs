@@ -267,6 +267,28 @@ fn validators_on_disks_from_before_a_handover_go_on_after_a_choice() {
     });
 }
 
+#[test]
+fn a_validator_that_last_voted_before_a_handover_and_has_no_journal_goes_on_after_a_choice() {
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        world.machines.iter().for_each(|it| *it.last_vote.lock() = Some(Watch::default()));
+        scene.copy_disks().await;
+        scene.grow(4).await;
+        let absent = scene.stop_nodes(3..4).remove(0);
+        scene.hand_over(Handover::Limits).await;
+        scene.grow(4).await;
+        let mut disks = scene.stop_nodes(0..3);
+        disks.push(absent);
+        let disks =
+            Vec::from_iter(disks.into_iter().map(|it| it.without("votes").without("votes-1")));
+        scene.start_nodes(0..4, &disks);
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        assert_eq!(scene.height(3), scene.height(0));
+
+        scene.start_nodes(1..4, &scene.stop_and_choose().await);
+        assert!(scene.pays_within(LIMIT, 1).await);
+    });
+}
+
 /// A backup has no journal.
 fn validators_without_journals_make_a_choice(notes: Notes) {
     let keeps_notes = notes == Notes::Kept;
