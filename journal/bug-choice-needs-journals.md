@@ -6,9 +6,9 @@ Found by the independent tests of history and of changes of validators. It broke
 
 **Cause.** Neither has a journal of the sitting committee's votes. The fence could not rule out lost votes *after* the choice, so it waited for a finalization that needed those validators.
 
-**Fix, in part.** A validator signs a choice only while the chosen block is its last. If it has no journal then, it first notes that it has not voted after the choice, provided that `progress/` names a last vote from before the choice, and that its disk had the chosen block. Any peer's evidence of a later vote overrules that.
+**Fix, in part.** A validator that starts with the chosen block as its last, and with no journal, notes that it has not voted after the choice, provided that `progress/` names a last vote from before the choice, and that its disk had the chosen block. Any peer's evidence of a later vote overrules that.
 
-The independent test of the core then found that a vote in an earlier committee did not count, so a validator that had been down over a handover kept the choice from ending. It now counts, since views rise from one committee to the next (`a_validator_that_last_voted_before_a_handover_and_has_no_journal_goes_on_after_a_choice`).
+The independent test of the core then found that a vote in an earlier committee did not count, so a validator that had been down over a handover kept the choice from ending. It now counts, since views rise from one committee to the next (`a_validator_that_last_voted_before_a_handover_and_has_no_journal_goes_on_after_a_choice`). Its second case showed that the note was made only on signing, so a validator that a quorum had passed by never made it (`a_validator_without_a_journal_goes_on_though_a_choice_was_passed_without_it`).
 
 The independent test of the operator's tools found two faults in the recipe, which is now rewritten. It had operators wait for followers, which learn of no block while no validator votes. And an `epochs.json` with a handover that no restored node reaches keeps the validators from copying one another's blocks, so it has to go first.
 

@@ -133,12 +133,11 @@ pub struct Resumer {
 }
 
 impl Resumer {
-    /// Returns once this node knows of a finalization in the choice's view or later. If it comes to sign,
-    /// it awaits `before_signing` first.
-    pub async fn pass(&self, choice: Choice, before_signing: impl Future<Output = ()>) {
+    /// Returns once this node knows of a finalization in the choice's view or later.
+    pub async fn pass(&self, choice: Choice) {
         select! {
             _ = self.finalized.after(choice.view() - 1) => {},
-            () = self.sign(choice, before_signing) => {},
+            () = self.sign(choice) => {},
             () = self.collect() => {},
         }
     }
@@ -153,7 +152,7 @@ impl Resumer {
 
     /// Signs only on top of a block that this node has committed and executed, so a mistaken or false
     /// hash in the configuration gets no vote. Never returns.
-    async fn sign(&self, choice: Choice, before_signing: impl Future<Output = ()>) {
+    async fn sign(&self, choice: Choice) {
         let BlockSource { host, spec, store, chain, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
         let with_base = |chain: &Chain| {
@@ -185,7 +184,6 @@ impl Resumer {
         let round = epoch.round(choice.view());
         let proposal = Proposal::new(round, epoch.round(chosen.view).view(), block.hash().into());
         store.put(block.into()).await;
-        before_signing.await;
         self.vote.set(Finalize::sign(signer, proposal));
         if choice.handover_view.is_none() {
             tracing::info!(after = %choice.height, "signed the operators' choice of a chain");

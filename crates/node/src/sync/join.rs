@@ -53,7 +53,7 @@ impl Joiner {
             impl FnOnce(Option<EngineFinalization>, Watch<VoteGuard>, Inbox) -> Handle<()>,
         >,
     ) {
-        let BlockSource { host, spec, peers, conflicts, .. } = &self.source;
+        let BlockSource { host, spec, peers, store, conflicts, .. } = &self.source;
         let mut certificates = peers.take_inbox(Channel::Certificates);
         let until_over = || self.is_over.until(|&is_over| is_over);
         let ready = async {
@@ -61,14 +61,15 @@ impl Joiner {
                 journal = self.read_or_give_up(&context, journal).await;
             }
             if let Some(choice) = conflicts.choice() {
-                let mark_key = async {
-                    if let (None, Some(me)) = (choice.handover_view, peers.own_index()) {
-                        let identity = peers.epoch().validators()[me.index()].identity;
-                        let mark = UnusedKey::above(choice.view(), spec, identity);
-                        journal.mark_if_lost(mark, self.last_vote, &context, host).await;
-                    }
-                };
-                self.resumer.pass(choice, mark_key).await;
+                // Not only if it comes to sign, since a quorum may pass the choice without it.
+                if let (None, Some(me)) = (choice.handover_view, peers.own_index())
+                    && store.history().is_some_and(|kept| *kept.end() == choice.height)
+                {
+                    let identity = peers.epoch().validators()[me.index()].identity;
+                    let mark = UnusedKey::above(choice.view(), spec, identity);
+                    journal.mark_if_lost(mark, self.last_vote, &context, host).await;
+                }
+                self.resumer.pass(choice).await;
                 // The vote that passes a choice is cast outside the engine, so no journal has it.
                 journal.close_views_up_to(choice.view());
             }

@@ -181,7 +181,7 @@ impl Journal {
         }
     }
 
-    /// For a validator that signs the operators' choice. An empty journal counts as an old one does, until a
+    /// For a validator whose last block is the chosen one. An empty journal counts as an old one does, until a
     /// later vote is shown, but only if its disk had the chosen block and its last noted vote, in any
     /// committee, is from before.
     pub async fn mark_if_lost(

@@ -289,6 +289,25 @@ fn a_validator_that_last_voted_before_a_handover_and_has_no_journal_goes_on_afte
     });
 }
 
+/// Validator 0 signs the choice but has no note, so the chain needs validator 3, which is slow to execute.
+#[test]
+fn a_validator_without_a_journal_goes_on_though_a_choice_was_passed_without_it() {
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        world.machines[1..].iter().for_each(|it| *it.last_vote.lock() = Some(Watch::default()));
+        scene.copy_disks().await;
+        scene.grow(4).await;
+        let disks =
+            Vec::from_iter(scene.stop_nodes(0..4).into_iter().map(|it| it.without("votes")));
+        scene.start_nodes(0..4, &disks);
+        assert!(!scene.pays_within(Duration::from_secs(10), 0).await);
+        let (chosen, disks) = (scene.height(0), scene.stop_and_choose().await);
+        scene.start_nodes(0..3, &disks);
+        assert!(scene.within(LIMIT, || scene.height(1) > chosen).await);
+        scene.start_nodes(3..4, &disks);
+        assert!(scene.pays_within(LIMIT, 1).await);
+    });
+}
+
 /// A backup has no journal.
 fn validators_without_journals_make_a_choice(notes: Notes) {
     let keeps_notes = notes == Notes::Kept;
