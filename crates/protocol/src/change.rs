@@ -9,7 +9,7 @@ use crate::{
     limits::{CHANGE_EDITS_MAX, EDITS_BYTES_MAX, NOTICE_MAX_MS},
 };
 
-const APPROVAL: &str = "change";
+pub(crate) const APPROVAL: &str = "change";
 const JOINING: &str = "join";
 const APPOINTMENT: &str = "operator";
 

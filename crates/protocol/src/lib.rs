@@ -6,6 +6,7 @@
 mod absence;
 pub mod access;
 pub mod api;
+mod approval_proof;
 mod attestation;
 mod batch;
 mod block;
@@ -37,6 +38,7 @@ mod verifier;
 mod version;
 
 pub use absence::{Absence, Question};
+pub use approval_proof::ApprovalProof;
 pub use attestation::{Attestation, Tally};
 pub use batch::Batch;
 pub use block::{Block, CompactBlock, Entry, Header};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
-use tollway_client::{Client, Error, Node};
-use tollway_protocol::{ChangeError, Code, Edit, Epoch, SignedChange};
+use tollway_client::{Client, Node};
+use tollway_protocol::{Edit, Epoch, SignedChange};
 
 use crate::{exit::Exit, not_ready};
 
@@ -17,8 +17,6 @@ const RISK_TIMEOUT: Duration = Duration::from_secs(10);
 struct Answers {
     safe: usize,
     risks: Vec<String>,
-    /// Whether some node tells only an operator.
-    wants_approval: bool,
 }
 
 /// Up to f nodes may invent a risk or hide one. So it takes f + 1 that see none, or all that are listed.
@@ -29,17 +27,7 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
         return Ok(());
     }
     let enough = client.nodes().len().min(ended.faults() + 1);
-    let mut question = SignedChange { change: signed.change.clone(), approvals: Vec::new() };
-    let mut answers = ask(client, &question, ended).await;
-    if answers.wants_approval
-        && answers.safe.max(answers.risks.len()) < enough
-        && ended.quorum() > 1
-    {
-        // With those of f lying operators, it is still short of a quorum.
-        question.approvals.extend(signed.approvals.first().cloned());
-        answers = ask(client, &question, ended).await;
-    }
-    let Answers { safe, risks, .. } = answers;
+    let Answers { safe, risks } = ask(client, signed, ended).await;
     if safe >= enough && risks.len() < enough {
         return Ok(());
     }
@@ -56,13 +44,9 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
     }
 }
 
-async fn ask(client: &Client, question: &SignedChange, ended: &Epoch) -> Answers {
-    // A node of 0.2.0 judges only a change that it could submit.
-    let unjudged =
-        ChangeError::TooFew { approvals: question.approvals.len(), needed: ended.quorum() };
+async fn ask(client: &Client, signed: &SignedChange, ended: &Epoch) -> Answers {
     let ask = async |node: &Node| {
-        timeout(RISK_TIMEOUT, not_ready::wait_out(async || node.risk_of_change(question).await))
-            .await
+        timeout(RISK_TIMEOUT, not_ready::wait_out(async || node.risk_of_change(signed).await)).await
     };
     let (mut asked, mut answers) =
         (FuturesUnordered::from_iter(client.nodes().iter().map(ask)), Answers::default());
@@ -71,12 +55,7 @@ async fn ask(client: &Client, question: &SignedChange, ended: &Epoch) -> Answers
     {
         match answer {
             Ok(Ok(None)) => answers.safe += 1,
-            Ok(Ok(Some(risk))) if risk != unjudged.to_string() => answers.risks.push(risk),
-            Ok(Err(Error::Refused(problem)))
-                if matches!(problem.code, Code::Unauthorized | Code::Forbidden) =>
-            {
-                answers.wants_approval = true;
-            }
+            Ok(Ok(Some(risk))) => answers.risks.push(risk),
             _ => {}
         }
     }

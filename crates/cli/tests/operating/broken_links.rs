@@ -43,3 +43,19 @@ async fn beside_a_broken_link_no_validator_says_that_the_chain_can_spare_one() {
     }
     all_count(&network, 4).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_that_does_not_reach_a_validator_is_refused_while_another_is_down() {
+    let (root, unused) = (tempdir().unwrap(), Ports::claim(1).unwrap());
+    let mut network = network(root.path(), "--followers 1");
+    let dir = network.folder().node_path(4);
+    let mut broken = Config::read(&dir).unwrap();
+    broken.validators[2].address = format!("127.0.0.1:{}", unused.first()).parse().unwrap();
+    broken.write(&dir).unwrap();
+    network.start_all().unwrap();
+    for node in 0..5 {
+        eventually("it is ready", async || network.probe(node).get("/v1/ready").await.ok()).await;
+    }
+    network.kill(3);
+    fail(root.path(), "change --dir network --add-node 4", "the chain would stop");
+}

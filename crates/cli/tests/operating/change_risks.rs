@@ -76,7 +76,7 @@ async fn a_removal_is_refused_while_another_validator_answers_and_cannot_vote() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_node_is_given_the_means_to_submit_a_change_that_is_refused() {
-    for (privacy, approvals_max) in [("", 0), ("--private", 1)] {
+    for privacy in ["", "--private"] {
         let folder = tempdir().unwrap();
         let (root, mut network) = (folder.path(), running_network(folder.path(), privacy).await);
         appoint_operators(root);
@@ -97,7 +97,7 @@ async fn no_node_is_given_the_means_to_submit_a_change_that_is_refused() {
         );
         fail(root, &format!("change submit remove.json {nodes}"), "no answer from validator 3");
         let seen = seen.lock().unwrap().clone();
-        assert_eq!(seen.iter().map(|signed| signed.approvals.len()).max(), Some(approvals_max));
+        assert_eq!(seen.iter().map(|signed| signed.approvals.len()).max(), Some(0));
 
         // A private node does not tell a stranger which validators are down.
         let told = traffic::client(network.folder(), [0]).nodes()[0].risk_of_change(&seen[0]).await;
@@ -157,4 +157,22 @@ async fn a_second_move_is_refused_until_the_first_validator_has_moved() {
     let moving = |node, port| format!("change --dir network --move {node}=127.0.0.1:{port}");
     succeed(root.path(), &(moving(0, unused.first()) + " --force"));
     fail(root.path(), &moving(1, unused.first() + 1), "the chain would stop");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_with_a_slow_clock_is_refused_while_a_validator_is_down() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1").await;
+    network.kill(4);
+    let mut slow = network.command(4);
+    slow.env("LD_PRELOAD", crate::program::preload(root.path(), "wrong_clock"));
+    slow.env("WRONG_CLOCK", root.path().join("wrong")).env("WRONG_CLOCK_SECONDS", "-3600");
+    fs::write(root.path().join("wrong"), "").unwrap();
+    network.start_as(4, slow).unwrap();
+    crate::program::eventually("it follows", async || {
+        network.probe(4).full_status().await.ok().filter(|it| it.activity == "following")
+    })
+    .await;
+    network.kill(3);
+    fail(root.path(), "change --dir network --add-node 4", "is too slow for it to vote");
 }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use tollway_protocol::{
-    Code, Height, SignedChange,
+    ApprovalProof, Code, Height, SignedChange,
     api::{self, EPOCH_HEADER, EPOCHS_MAX, Hex, NEWEST_EPOCH_HEADER},
 };
 
@@ -32,13 +32,17 @@ impl Node {
 
     /// Has the node pass an approved change to the leaders. Sending it again is safe.
     pub async fn submit_change(&self, signed: &SignedChange) -> Result<(), Error> {
-        self.post_change(&api::NewChange { change: Hex(signed.clone()), dry_run: false }).await
+        let change = Hex(signed.clone());
+        self.post_change(&api::NewChange { change, dry_run: false, approval_proof: None }).await
     }
 
-    /// Why the node advises against an approved change, if it does. The change is not passed on.
+    /// Why the node advises against an approved change, if it does. The node is given no approval, so it
+    /// cannot submit the change.
     pub async fn risk_of_change(&self, signed: &SignedChange) -> Result<Option<String>, Error> {
-        match self.post_change(&api::NewChange { change: Hex(signed.clone()), dry_run: true }).await
-        {
+        let SignedChange { change, approvals } = signed;
+        let approval_proof = approvals.first().map(|it| Hex(ApprovalProof::new(change, it)));
+        let change = Hex(SignedChange { change: change.clone(), approvals: Vec::new() });
+        match self.post_change(&api::NewChange { change, dry_run: true, approval_proof }).await {
             Err(Error::Refused(problem)) if problem.code == Code::BadChange => Ok(problem.detail),
             answer => answer.map(|()| None),
         }

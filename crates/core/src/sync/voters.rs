@@ -13,6 +13,8 @@ pub enum Answer {
     /// A validator that says that it is voting, or a follower that has caught up.
     Able,
     Unable,
+    /// Its clock is too slow for it to vote.
+    ClockBehind,
 }
 
 /// Why a validator is not counted.
@@ -21,6 +23,7 @@ pub enum Absence {
     Silent,
     NotVoting,
     NotCaughtUp,
+    ClockBehind,
     /// Peers drop its old address as soon as the change is recorded.
     Moving,
     /// It does not reach this other validator.
@@ -54,8 +57,9 @@ pub fn missing_voters(
                 // A sole validator needs nobody to call it.
                 Some(_) if committee.len() > 1 && edits.iter().any(moves) => Some(Absence::Moving),
                 Some(Answer::Able) => None,
-                Some(Answer::Unable) if sitting.contains(validator) => Some(Absence::NotVoting),
+                Some(_) if sitting.contains(validator) => Some(Absence::NotVoting),
                 Some(Answer::Unable) => Some(Absence::NotCaughtUp),
+                Some(Answer::ClockBehind) => Some(Absence::ClockBehind),
             }
         };
         let mut absent =

@@ -93,7 +93,7 @@ fn responses() {
         Response::CompactBlock(block.compact().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::WriteSet(bytes.clone()),
-        Response::Links { committee: 1, answering: vec![true, false] },
+        Response::Links { committee: 1, answering: vec![true, false], is_clock_behind: false },
         Response::Headers(vec![(block.header().clone(), tip.clone())]),
         Response::Choice { finalization: tip.clone(), vote: Some(bytes.clone()) },
         Response::VoteReport(VoteReport {

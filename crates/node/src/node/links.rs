@@ -1,38 +1,60 @@
-//! Asks the validators which of the others they do not reach. A node sees only its own links.
+//! Asks other nodes which validators they do not reach. A node sees only its own links.
 
 use futures::future::join_all;
 use tollway_core::sync::links::BrokenLinks;
+use tollway_protocol::PublicKey;
 
-use super::Node;
+use super::{Node, Seat};
 use crate::{
     limits::COMPARISON_INTERVAL,
-    p2p::{Request, Response},
+    p2p::{PeerId, Request, Response},
 };
 
+/// What the nodes that were asked say of themselves.
+pub(super) struct Reports {
+    pub broken_links: BrokenLinks,
+    pub slow_clocks: Vec<PublicKey>,
+}
+
+impl Seat {
+    pub(crate) fn describe_links(&self) -> Response {
+        Response::Links {
+            committee: self.epoch().committee(),
+            answering: self.freshness.answering(),
+            is_clock_behind: self.standing.clock_behind().is_some(),
+        }
+    }
+}
+
 impl Node {
-    /// A link is found if either end tells of it. Validators of 0.2.0 do not.
+    /// Those between validators.
     pub(crate) async fn broken_links(&self) -> BrokenLinks {
+        self.ask_for_reports(self.peers.validators().collect()).await.broken_links
+    }
+
+    /// A link between validators is found if either end tells of it, and a follower tells of its own to them.
+    /// Nodes of 0.2.0 tell nothing.
+    pub(super) async fn ask_for_reports(&self, peers: Vec<PeerId>) -> Reports {
         let seat = self.seat();
-        let validators = seat.epoch().validators();
-        let ask = async |peer| {
+        let ask = async |&peer: &PeerId| {
             if peer == self.peers.me() {
-                return seat.freshness.answering();
+                return Some(seat.describe_links());
             }
-            match self.peers.ask(peer, Request::Links, COMPARISON_INTERVAL).await {
-                Some(Response::Links { committee, answering })
-                    if committee == seat.epoch().committee() =>
-                {
-                    answering
-                }
-                _ => Vec::new(),
-            }
+            self.peers.ask(peer, Request::Links, COMPARISON_INTERVAL).await
         };
-        let answers = join_all(seat.peers.validators().map(ask)).await;
-        let broken = validators.iter().zip(answers).flat_map(|(asker, answering)| {
-            let silent = validators.iter().zip(answering).filter(|&(_, answers)| !answers);
-            silent.map(|(validator, _)| (asker.identity, validator.identity))
-        });
-        broken.collect()
+        let (mut broken, mut slow_clocks) = (Vec::new(), Vec::new());
+        for (&peer, response) in peers.iter().zip(join_all(peers.iter().map(ask)).await) {
+            if let Some(Response::Links { committee, answering, is_clock_behind }) = response
+                && committee == seat.epoch().committee()
+            {
+                let identity = self.peers.directory().identity_of(peer);
+                let validators = seat.epoch().validators().iter().zip(answering);
+                let silent = validators.filter(|&(_, answers)| !answers);
+                broken.extend(silent.map(|(validator, _)| (identity, validator.identity)));
+                slow_clocks.extend(is_clock_behind.then_some(identity));
+            }
+        }
+        Reports { broken_links: broken.into_iter().collect(), slow_clocks }
     }
 
     /// How many of [those that are voting](Self::validators_voting) all reach one another.

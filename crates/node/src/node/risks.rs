@@ -1,10 +1,12 @@
 //! What a valid change would put at risk, as far as this node can see. It is advice for the operators.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::{join, join_all};
 use tollway_core::sync::voters::{Absence, Answer, missing_voters, validators_after};
-use tollway_protocol::{Change, ChangeError, Edit, Height, PublicKey, SignedChange, Version};
+use tollway_protocol::{
+    ApprovalProof, Change, ChangeError, Edit, Height, PublicKey, SignedChange, Version,
+};
 
 use super::Node;
 use crate::{
@@ -16,10 +18,11 @@ use crate::{
 
 impl Node {
     /// The change needs no approvals, since whoever is shown those could submit it. Any that it has must
-    /// be genuine.
+    /// be genuine, and so must a `proof` of one.
     pub(crate) async fn judge_change(
         &self,
         signed: SignedChange,
+        proof: Option<ApprovalProof>,
         inquiries: &Inquiries,
     ) -> Verdict {
         if self.spec.boundaries().any(|boundary| boundary.signed.change == signed.change) {
@@ -39,6 +42,9 @@ impl Node {
                 return Err(ChangeError::Expired);
             }
             signed.check_approvals(&spec, &ended, &signed.approvals)?;
+            if let Some(proof) = proof {
+                proof.verify(&spec, &ended, &signed.change)?;
+            }
             signed.change.check(&spec, &ended).map(|()| signed.change)
         };
         let turn = inquiries.checking.lock().await;
@@ -138,6 +144,7 @@ impl Node {
                 Absence::Silent => format!("there is no answer from {name}"),
                 Absence::NotVoting => format!("{name} is not voting"),
                 Absence::NotCaughtUp => format!("{name} has not caught up"),
+                Absence::ClockBehind => format!("the clock of {name} is too slow for it to vote"),
                 Absence::Moving => format!("{name} is out of reach until it has moved"),
                 Absence::Unlinked(other) => {
                     format!("{name} and {} do not reach each other", self.name(other))
@@ -174,9 +181,10 @@ impl Node {
             Some((directory.identity_of(peer), answer))
         };
         let calls = join_all(directory.peers().into_iter().map(call));
-        let (answers, links) = join(calls, self.broken_links()).await;
-        let answers = answers.into_iter().flatten().collect();
-        last.insert(Arc::new(RollCall { began, answers, links })).clone()
+        let (answers, reports) = join(calls, self.ask_for_reports(directory.peers())).await;
+        let mut answers = BTreeMap::from_iter(answers.into_iter().flatten());
+        answers.extend(reports.slow_clocks.into_iter().map(|it| (it, Answer::ClockBehind)));
+        last.insert(Arc::new(RollCall { began, answers, links: reports.broken_links })).clone()
     }
 
     /// Whether a validator is voting, or a follower has the block at `top`. `None` if it does not answer.

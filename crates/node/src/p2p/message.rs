@@ -199,10 +199,12 @@ pub enum Response {
     /// Ascending.
     Finalizations(Vec<(Height, Finalization)>),
     WriteSet(Bytes),
-    /// By place in that committee.
     Links {
         committee: u64,
+        /// By place in that committee.
         answering: Vec<bool>,
+        /// Whether the peer's clock keeps it from voting, or would if it were a validator.
+        is_clock_behind: bool,
     },
 }
 

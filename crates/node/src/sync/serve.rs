@@ -75,10 +75,7 @@ impl Server {
                 Request::Progress => {
                     freshness.answer().map_or(Response::Nothing, Response::Progress)
                 }
-                Request::Links => Response::Links {
-                    committee: seat.epoch().committee(),
-                    answering: freshness.answering(),
-                },
+                Request::Links => seat.describe_links(),
                 Request::SignedHeight(challenge) => {
                     surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
                 }

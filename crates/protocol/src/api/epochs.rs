@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Hex;
-use crate::{Amount, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange, Version};
+use crate::{
+    Amount, ApprovalProof, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange,
+    Version,
+};
 
 /// Once a change has been recorded, every answer has these headers: the number of the newest epoch that
 /// the node knows, and that of its last committed block.
@@ -91,4 +94,8 @@ pub struct NewChange {
     /// If true, the change is not passed on. It is refused if it would stop a node or the chain, or lose history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub dry_run: bool,
+    /// For a `dry_run` at a private node, in place of a token: proof that an operator has approved the change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub approval_proof: Option<Hex<ApprovalProof>>,
 }

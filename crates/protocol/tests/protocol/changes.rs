@@ -1,9 +1,9 @@
 use tollway_protocol::{
-    AccountId, Amount, Appointment, Approval, Attestation, Block, Boundary, BoundaryError,
-    ChainSpec, Change, ChangeError, Code, Edit, Finality, Genesis, Header, Height, Joiner, LaneTip,
-    Limits, Nonce, Order, Payee, ProofError, SecretKey, Signature, SignedChange, SignedHeight,
-    StateSummary, Survey, Tally, Timestamp, Transfer, TransferId, ValidatorSecret, Version, api,
-    decode, encode,
+    AccountId, Amount, Appointment, Approval, ApprovalProof, Attestation, Block, Boundary,
+    BoundaryError, ChainSpec, Change, ChangeError, Code, Edit, Finality, Genesis, Header, Height,
+    Joiner, LaneTip, Limits, Nonce, Order, Payee, ProofError, SecretKey, Signature, SignedChange,
+    SignedHeight, StateSummary, Survey, Tally, Timestamp, Transfer, TransferId, ValidatorSecret,
+    Version, api, decode, encode,
     limits::{CHANGE_BYTES_MAX, CHANGE_EDITS_MAX, VALIDATORS_MAX},
 };
 
@@ -354,4 +354,28 @@ fn saved_epochs_show_which_committee_has_begun() {
     let restored = network.spec.at_genesis();
     api::Epochs::known_to(&network.spec).add_to(&restored).unwrap();
     assert_eq!(restored.begun_epoch().committee(), 1);
+}
+
+#[test]
+fn the_proof_of_an_approval_takes_a_genuine_one_and_holds_only_for_its_change() {
+    let network = with_operators();
+    let [signed, other] = [2, 3].map(|fee| network.approved(vec![Edit::Fee(Amount(fee))]));
+    let holds = |proof: &ApprovalProof, signed: &SignedChange| {
+        proof.verify(&network.spec, network.spec.newest_epoch(), &signed.change).is_ok()
+    };
+    let approval = &signed.approvals[1];
+    let proof = ApprovalProof::new(&signed.change, approval);
+    assert!(holds(&proof, &signed) && !holds(&proof, &other));
+    assert!(!holds(&ApprovalProof::new(&other.change, approval), &other));
+    let anothers = Approval { validator: 0, ..approval.clone() };
+    assert!(!holds(&ApprovalProof::new(&signed.change, &anothers), &signed));
+
+    let (bytes, secret) = (encode(&proof), &approval.signature.0[32..]);
+    assert!(bytes.windows(secret.len()).all(|part| part != secret));
+    assert_ne!(proof, ApprovalProof::new(&signed.change, approval), "each has its own nonce");
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1;
+        assert!(!holds(&decode(&altered).unwrap(), &signed), "byte {index}");
+    }
 }

@@ -1,6 +1,7 @@
 //! Real networks under load in which f validators lie together, judged by the checker.
 
 mod attack;
+mod changes;
 mod joint;
 mod slow_peers;
 mod trial;

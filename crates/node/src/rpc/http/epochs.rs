@@ -52,7 +52,7 @@ pub(super) async fn epochs(
 /// The node passes it to each leader until one records it. `/v1/epochs` shows when that has happened.
 ///
 /// Leave the approvals out of a `dry_run`, or the node could submit the change. A private node then needs a
-/// token with the scope `metrics`, or one approval.
+/// token with the scope `metrics`, or an `approval_proof`.
 #[utoipa::path(
     post, path = "/v1/changes", request_body = NewChange,
     responses((status = 202, description = "The change is valid"), Problems),
@@ -69,13 +69,15 @@ pub(super) async fn change(
     let throttle = head.extensions.remove().unwrap_or_default();
     // Hexadecimal doubles it, and the rest is room for spaces.
     let bytes = in_time(receive(&api, &holder, body, 3 * CHANGE_BYTES_MAX), throttle).await??;
-    let NewChange { change, dry_run } = serde_json::from_slice(&bytes).map_err(malformed)?;
+    let NewChange { change, dry_run, approval_proof } =
+        serde_json::from_slice(&bytes).map_err(malformed)?;
     if dry_run {
-        // The answer tells which validators are down. One approval shows that an operator is asking.
-        if change.0.approvals.is_empty() && api.gateway.node.epoch().quorum() > 1 {
+        // The answer tells which validators are down. An approval or its proof shows that an operator is asking.
+        let proof = approval_proof.map(|Hex(proof)| proof);
+        if change.0.approvals.is_empty() && proof.is_none() {
             reader?.require(Scope::Metrics)?;
         }
-        return match api.gateway.node.judge_change(change.0, &inquiries).await {
+        return match api.gateway.node.judge_change(change.0, proof, &inquiries).await {
             Verdict::Safe => Ok(StatusCode::ACCEPTED),
             Verdict::Risk(risk) => Err(Rejection::because(Code::BadChange, risk)),
             Verdict::CannotTell => Err(api.gateway.rejections.retry(Code::NotReady)),
