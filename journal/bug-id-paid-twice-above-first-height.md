@@ -13,4 +13,4 @@ keep out. So gateways say `not_ready`, and validators vote for no block with it.
 **Test.** `no_transfer_is_ordered_whose_id_a_block_that_was_given_up_may_hold`.
 
 **Cost.** Transfers that expire within two longest lifetimes after block `first_height` are not ordered. If a validator without the setting spreads one, those with it
-do not vote until it expires. Neither can happen once that block is two lifetimes old.
+[leave its lane out](bug-validators-differ-in-first-height.md) until it expires. Neither can happen once that block is two lifetimes old.

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Claim, Code, Height, Rules, Signatory, Timestamp, Transfer,
+    AccountId, Amount, Claim, Code, Height, Rules, Signatory, SignedTransfer, Timestamp, Transfer,
 };
 
 use crate::{
@@ -298,10 +298,20 @@ impl Reserve {
         }
         let debit = decide(&self.rules, time, transfer, facts)?;
         // Refusing it would be a verdict, which a node that has those blocks may not share.
-        if self.live.may_have_lost(transfer.expires_at.minus(self.rules.lifetime_max())) {
+        if self.may_have_lost_id(transfer.expires_at) {
             return Err(Code::NotReady);
         }
         Ok(debit)
+    }
+
+    /// Whether a block that was given up could keep a verdict on one of `transfers` from being reached.
+    pub fn may_withhold_verdict(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
+        let mut expiries = transfers.iter().map(|signed| signed.transfer.expires_at);
+        self.may_have_lost_id(time) && expiries.any(|at| at >= time && self.may_have_lost_id(at))
+    }
+
+    fn may_have_lost_id(&self, expires_at: Timestamp) -> bool {
+        self.live.may_have_lost(expires_at.minus(self.rules.lifetime_max()))
     }
 
     /// From this height up, ids come from the ancestors, since `live` may hold a rival chain's.

@@ -34,6 +34,18 @@ impl Lanes {
         salt: Salt,
         now: SystemTime,
     ) -> Vec<Reach> {
+        self.choose_before(|_| false, parent, budget, salt, now)
+    }
+
+    /// The same, but each lane ends before its first batch that `is_held_back`.
+    pub fn choose_before(
+        &mut self,
+        is_held_back: impl Fn(&Batch) -> bool,
+        parent: &CompactBlock,
+        budget: Budget,
+        salt: Salt,
+        now: SystemTime,
+    ) -> Vec<Reach> {
         self.advance_ready(now);
         let (rules, faults, count) = (self.epoch.rules(), self.epoch.faults(), self.lanes.len());
         let mut waiting = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
@@ -43,6 +55,7 @@ impl Lanes {
             let slots = lane.log.between(start.number, last);
             slots
                 .take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
+                .take_while(|slot| !slot.checked().is_some_and(|batch| is_held_back(batch)))
                 .peekable()
         }));
 

@@ -9,7 +9,7 @@ use tollway_core::{
     voter::{Ballot, Proposal, may_repeat_in},
 };
 use tollway_ledger::Reserve;
-use tollway_protocol::{Block, Hash, Height, ValidatorIndex};
+use tollway_protocol::{Batch, Block, Hash, Height, Timestamp, ValidatorIndex};
 
 use super::{Oversight, Voter};
 use crate::{executor::Executor, limits};
@@ -64,8 +64,7 @@ impl Proposer {
         // An overdue block is made smaller, in case its size is why views are failing.
         let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
         let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
-        let reaches =
-            lanes.update(|machine, now| machine.choose(parent.compact(), budget, salt, now));
+        let reaches = self.choose(&reserve, &parent, time, budget, salt);
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
         cut.change = self.voter.epochs.to_record(parent.compact(), time);
         if lanes.read(|machine, _| machine.has_junk()) {
@@ -88,6 +87,23 @@ impl Proposer {
         Some(hash)
     }
 
+    /// A gateway that has given up fewer blocks, or a liar, may spread a transfer on which this node has no
+    /// verdict. No block could be derived from a cut that named it.
+    fn choose(
+        &self,
+        reserve: &Reserve,
+        parent: &Block,
+        time: Timestamp,
+        budget: Budget,
+        salt: Salt,
+    ) -> Vec<Reach> {
+        let is_held_back = |batch: &Batch| reserve.may_withhold_verdict(time, batch.transfers());
+        let lanes = &self.voter.lanes;
+        lanes.update(|lanes, now| {
+            lanes.choose_before(is_held_back, parent.compact(), budget, salt, now)
+        })
+    }
+
     /// Lengthens a cut that `budget` has stopped short, by as much as its block would refuse.
     async fn extend(
         &self,
@@ -98,8 +114,7 @@ impl Proposer {
     ) -> Vec<Reach> {
         let Voter { host, spec, lanes, deriver, metrics, .. } = &self.voter;
         let (salt, time, started) = (cut.salt, cut.time, host.clock());
-        let choose =
-            |budget| lanes.update(|lanes, now| lanes.choose(parent.compact(), budget, salt, now));
+        let choose = |budget| self.choose(reserve, parent, time, budget, salt);
         let longest = choose(budget.beside_junk(u64::MAX));
         if !Extension::is_worthwhile(&cut.reaches, &longest, spec.sitting().faults()) {
             return cut.reaches;

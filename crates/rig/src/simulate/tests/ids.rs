@@ -67,3 +67,36 @@ fn no_transfer_is_ordered_whose_id_a_block_that_was_given_up_may_hold() {
         assert!(scene.pays_within(limit, 0).await);
     });
 }
+
+#[test]
+fn payments_go_on_while_validators_differ_in_the_blocks_that_they_have_given_up() {
+    let rules = Rules { lifetime_max_ms: 60_000, ..Rules::default() };
+    for setters in [2, 3] {
+        let plan = Plan { snapshot_interval: 4, ..calm_network(0, rules) };
+        Scene::play(plan, async |scene @ Scene(world)| {
+            let (lifetime, limit) = (rules.lifetime_max(), Duration::from_secs(40));
+            assert!(scene.pays_within(limit, 0).await);
+            let (first_height, set_at) = (Height(scene.height(0) + 1), world.now());
+            world.sleep(lifetime * 6 / 5).await;
+            for machine in &world.machines[..setters] {
+                *machine.first_height.lock() = first_height;
+                machine.start(world, machine.stop(world, false));
+            }
+            let votes = |node| scene.height(node) > 0 && scene.status(node).lane_open;
+            assert!(scene.within(limit, || (0..4).all(votes)).await);
+
+            let fare = |expires_at| world.sign(Transfer { expires_at, ..scene.fare().transfer });
+            let held_back = fare(set_at.plus(lifetime * 19 / 10));
+            assert_eq!(scene.submit(0, held_back).await, Said::Refused(Code::NotReady));
+            scene.offer(3, vec![held_back]).await;
+            world.sleep(2 * world.interval()).await;
+            while world.now() < set_at.plus(lifetime * 17 / 10) {
+                let (lasting, began) = (fare(world.now().plus(lifetime)), world.now());
+                while scene.submit(0, lasting).await != Said::Certified {
+                    assert!(world.now().since(began) < lifetime / 5, "{setters} have given up");
+                    world.sleep(world.interval()).await;
+                }
+            }
+        });
+    }
+}
