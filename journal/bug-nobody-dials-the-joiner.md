@@ -9,6 +9,6 @@ it certified a second spend beside running joiners that had the whole chain. It 
 
 **Fix.** A validator always dials those that sat in an earlier committee without it. The older one still dials by the keys, since a joiner of 0.2.0 waits for that.
 
-**Cost.** In half of such pairs both dial, and can turn each other away for a few rounds. A joiner that the stale validator does not list under `[[followers]]` is still turned away.
+**Cost.** In half of such pairs both dial, and can turn each other away for a few rounds. A joiner that the stale validator does not list under `[[followers]]` needed [another fix](bug-unlisted-joiner-is-turned-away.md).
 
 **Test.** `a_joiner_reaches_a_validator_that_missed_its_handover_whatever_their_keys`.

@@ -1,6 +1,6 @@
 //! A handover that the new validator, or an old one, has missed.
 
-use std::{fs, time::Instant};
+use std::{fs, path::Path, process::Command, time::Instant};
 
 use tempfile::tempdir;
 use tollway_node::{UnusedKey, process::Config};
@@ -67,5 +67,63 @@ async fn a_joiner_that_is_down_at_its_handover_completes_a_bare_quorum() {
         let votes = async || network.probe(4).status().await.is_ok_and(|status| status.voting);
         network.until("the joiner votes", votes).await.unwrap();
         succeed(root.path(), pay);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_missed_the_handovers_lets_in_joiners_that_it_does_not_list() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 2").await;
+    network.kill(3);
+    let dir = network.folder().node_path(3);
+    let mut config = Config::read(&dir).unwrap();
+    config.followers.clear();
+    config.write(&dir).unwrap();
+    for (leaver, joiner) in [(0, 4), (1, 5)] {
+        let change = format!("change --dir network --remove {leaver} --add-node {joiner}");
+        succeed(root.path(), &(change + " --notice 1s --force"));
+        network.wait_for(joiner, |status| status.voting).await.unwrap();
+    }
+    (0..3).for_each(|node| network.kill(node));
+    fs::remove_file(network.folder().path().join("epochs.json")).unwrap();
+
+    network.start(3).unwrap();
+    let stalled_at = network.probe(4).status().await.unwrap().ordered_height;
+    network.wait_for(3, |status| status.ordered_height > stalled_at.plus(10)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_disks_halt_beside_a_joiner_that_they_do_not_list() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1").await;
+    succeed(root.path(), "pay --dir network --from 1 --to 2 --amount 100");
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    let folders =
+        [0, 1, 2].map(|it| (network.folder().node_path(it), root.path().join(it.to_string())));
+    (0..3).for_each(|node| network.kill(node));
+    folders.iter().for_each(|(own, old)| copy(own, old));
+    (0..3).for_each(|node| network.start(node).unwrap());
+    succeed(root.path(), "change --dir network --remove 3 --add-node 4 --notice 1s --force");
+    network.wait_for(4, |status| status.voting).await.unwrap();
+
+    (0..4).for_each(|node| network.kill(node));
+    fs::remove_file(network.folder().path().join("epochs.json")).unwrap();
+    network.pause(4).unwrap();
+    for (node, (own, old)) in folders.iter().enumerate() {
+        fs::remove_dir_all(own).unwrap();
+        copy(old, own);
+        let mut config = Config::read(own).unwrap();
+        config.followers.clear();
+        config.write(own).unwrap();
+        network.start(node).unwrap();
+    }
+    succeed(root.path(), "pay --dir network --from 1 --to 3 --amount 100");
+    network.resume(4).unwrap();
+    for node in 0..3 {
+        let has_halted =
+            async || network.probe(node).full_status().await.is_ok_and(|it| it.conflicting_chain);
+        network.until("the second chain halts", has_halted).await.unwrap();
     }
 }

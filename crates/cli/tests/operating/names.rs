@@ -189,3 +189,25 @@ async fn each_validator_in_turn_hears_from_all_after_a_restart_with_no_look_ups(
         network.start(node).unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_follower_that_restarts_while_look_ups_fail_or_hang_uses_the_last_addresses() {
+    let root = tempdir().unwrap();
+    let resolver = Resolver::new(root.path());
+    let mut network = network_with_named_validators(root.path(), "peers.test");
+    resolver.set("peers.test", 0, "127.0.0.1");
+    resolver.start(&mut network, 4);
+    until_following(&network).await;
+    let is_saved = async || network.data_path(4).join("addresses.json").exists();
+    network.until("it has saved the addresses", is_saved).await.unwrap();
+
+    network.kill(4);
+    fs::remove_file(resolver.names.join("peers.test")).unwrap();
+    resolver.start(&mut network, 4);
+    until_following(&network).await;
+
+    network.kill(4);
+    resolver.set("peers.test", HUNG_MS, "127.0.0.1");
+    resolver.start(&mut network, 4);
+    until_following(&network).await;
+}

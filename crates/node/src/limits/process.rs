@@ -44,6 +44,9 @@ pub const HANDSHAKE_REPLIES: u64 = 1;
 /// How long a dial waits for a name's first addresses. A later dial uses those that come after that.
 pub const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
+/// The least time between two writes of the addresses that peers' names have led to.
+pub const ADDRESSES_SAVE_PAUSE: Duration = Duration::from_secs(1);
+
 /// The kernel would wait ever longer between tries. A fresh dial finds a healed link sooner.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -13,6 +13,8 @@ pub mod data_folder;
 pub mod durable;
 mod folder;
 mod handshakes;
+mod introductions;
+mod last_addresses;
 pub mod last_state;
 mod log_queue;
 mod logs;
@@ -168,7 +170,8 @@ fn run_until_stopped(
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
-            let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers)?);
+            let last_addresses = last_addresses::LastAddresses::keep_in(&data, &host);
+            let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers, last_addresses)?);
             let refusals = refusals::Refusals::default();
             let link = transport::connect(transport, &host, latest_config, &setup, refusals.clone())?;
             let link = wrap_link(link, &host, &mut setup);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tollway_protocol::{Boundary, ChainSpec, Edit, Epoch, Finality, PublicKey, Timestamp};
 
-use super::{Address, Config, silences::Silences};
+use super::{Address, Config, introductions::Introductions, silences::Silences};
 use crate::{
     Setup, Watch,
     limits::{ADDRESS_TURN, LEAVER_KEPT},
@@ -23,6 +23,7 @@ pub struct PeerList {
     checkpoint: Vec<Boundary>,
     me: PublicKey,
     silences: Silences,
+    introductions: Introductions,
     last: Option<Inputs>,
 }
 
@@ -37,6 +38,8 @@ struct Inputs {
     /// Validators whose call is overdue.
     dialed_back: Vec<PublicKey>,
     fallbacks: BTreeMap<PublicKey, Fallback>,
+    /// The validators of a later epoch than this node knows. They may call, as followers do.
+    introduced: Vec<PublicKey>,
 }
 
 /// An address that is used in place of the one that the latest known change names.
@@ -47,7 +50,12 @@ struct Fallback {
 }
 
 impl PeerList {
-    pub fn new(config: Watch<Arc<Config>>, setup: &Setup, silences: Silences) -> Self {
+    pub fn new(
+        config: Watch<Arc<Config>>,
+        setup: &Setup,
+        silences: Silences,
+        introductions: Introductions,
+    ) -> Self {
         let (spec, handover) = (setup.spec.clone(), setup.epochs.handover.clone());
         let checkpoint = setup.epochs.checkpoint.clone();
         Self {
@@ -57,11 +65,14 @@ impl PeerList {
             checkpoint,
             me: setup.secret.identity.public(),
             silences,
+            introductions,
             last: None,
         }
     }
 
     pub fn if_changed(&mut self, now: Timestamp) -> Option<Vec<Listed>> {
+        // Read first, so that no validator is unlisted for a moment while the node learns that epoch.
+        let later = self.introductions.later_epoch();
         let (sitting, newest_epoch) = (self.spec.sitting(), self.spec.newest_epoch().number());
         let ended_at = self.handover.read(|last| last.as_ref().map(|last| last.header.time));
         let first_kept = match ended_at {
@@ -71,6 +82,7 @@ impl PeerList {
         let callers =
             sitting.validators().iter().map(|it| it.identity).filter(|it| dials(it, &self.me));
         let inputs = Inputs {
+            introduced: later.iter().flat_map(|it| it.validators()).map(|it| it.identity).collect(),
             dialed_back: callers.filter(|&caller| self.silences.is_time_to_dial(caller)).collect(),
             fallbacks: self.fallbacks(),
             config: self.config.get(),
@@ -116,7 +128,7 @@ impl PeerList {
     /// one that missed the handover takes it for a follower, and would never call.
     fn list(
         &self,
-        Inputs { config, first_kept, dialed_back, fallbacks, .. }: &Inputs,
+        Inputs { config, first_kept, dialed_back, fallbacks, introduced, .. }: &Inputs,
         sitting: &Epoch,
     ) -> Vec<Listed> {
         let Self { spec, me, .. } = self;
@@ -131,7 +143,8 @@ impl PeerList {
             let mut earlier = spec.committees().filter(|it| it.committee() < sitting.committee());
             earlier.any(|it| it.index_of(identity).is_some() && it.index_of(me).is_none())
         };
-        let followers = config.followers.iter().map(|it| it.identity).filter(|it| !is_retired(it));
+        let followers = config.followers.iter().map(|it| it.identity).chain(introduced.clone());
+        let followers = followers.filter(|it| !is_retired(it));
         let (mut addresses, mut listed) =
             (addresses(config, spec, &self.checkpoint), Vec::<Listed>::new());
         for identity in followers.chain([*me]).chain(validators.iter().copied()) {

@@ -13,6 +13,7 @@ use commonware_stream::{
 };
 use rand::CryptoRng;
 
+use super::introductions::Introductions;
 use crate::{Watch, limits};
 
 /// For each listed peer whose latest handshake failed: how many have in a row, and when the last did.
@@ -66,6 +67,7 @@ impl Refusals {
 pub struct Watched {
     pub handshake: Sake<ed25519::PrivateKey>,
     pub refusals: Refusals,
+    pub introductions: Introductions,
 }
 
 impl Handshake for Watched {
@@ -76,7 +78,7 @@ impl Handshake for Watched {
         self.handshake.public_key()
     }
 
-    /// A peer that refuses only hangs up, so any failure counts. One that is down is never got this far.
+    /// A peer that refuses gives no reason, so any failure counts. One that is down is never got this far.
     async fn dial<E: Clock + CryptoRng, I: Stream, O: Sink>(
         self,
         context: E,
@@ -89,6 +91,9 @@ impl Handshake for Watched {
         match outcome {
             Ok(_) => self.refusals.note_success(&peer),
             Err(_) => self.refusals.note_failure(&peer),
+        }
+        if let Err(sake::Error::UnableToDecode(_)) = outcome {
+            self.introductions.tell(stream, sink).await;
         }
         outcome
     }
@@ -117,6 +122,9 @@ impl Handshake for Watched {
             (Ok((peer, _)), _) => self.refusals.note_success(peer),
             // Only a key that the bouncer lets in gets this error, so the map holds only listed ones.
             (Err(sake::Error::HandshakeError(_)), Some(peer)) => self.refusals.note_failure(peer),
+            (Err(sake::Error::PeerRejected(_)), _) => {
+                self.introductions.hear(stream, sink).await;
+            }
             _ => {}
         }
         outcome

@@ -27,6 +27,7 @@ use tollway_protocol::{ChainSpec, SecretKey, Version, encode};
 
 use super::{
     Config,
+    introductions::Introductions,
     peer_list::{Listed, PeerList},
     refusals::{Refusals, Watched},
     silences::Silences,
@@ -59,14 +60,15 @@ pub fn connect(
 ) -> Result<Link> {
     let (spec, identity) = (setup.spec.clone(), &setup.secret.identity);
     let silences = Silences::new(host.clone());
-    let mut list = PeerList::new(config.clone(), setup, silences.clone());
+    let introductions = Introductions::new(host.clone(), setup);
+    let mut list = PeerList::new(config.clone(), setup, silences.clone(), introductions.clone());
     let first = list.if_changed(host.now()).expect("nothing has been listed before");
     let identities = Vec::from_iter(first.iter().map(|peer| peer.identity));
     let directory = Directory::new(&spec, &identities).context("a follower's key is invalid")?;
     let directory = directory.with_room_for(limits::PEERS_ADDED_MAX);
 
     let peer_count = NonZeroUsize::new(directory.capacity()).expect("genesis has a validator");
-    let settings = settings(&config.get(), &spec, identity, peer_count, refusals);
+    let settings = settings(&config.get(), &spec, identity, peer_count, refusals, introductions);
     let (mut transport, oracle) = lookup::Network::new(context, settings);
     let (mut tracker, listed, mut sets) = (oracle.clone(), directory.clone(), 0..);
     let mut track = move |peers: Vec<Listed>| {
@@ -134,6 +136,7 @@ fn settings(
     identity: &SecretKey,
     peer_count: NonZeroUsize,
     refusals: Refusals,
+    introductions: Introductions,
 ) -> lookup::Config<Cups<Watched, ChaCha20Poly1305>> {
     let signer = ed25519::PrivateKey::decode(Copying(&identity.seed()[..]));
     let handshake = Sake {
@@ -145,7 +148,7 @@ fn settings(
     // Every peer may be behind one address, and all of them call when a node comes back.
     let handshake_rate = Quota::per_second(limits::HANDSHAKES_PER_SECOND);
     lookup::Config {
-        handshake: Cups::new(Watched { handshake, refusals }, cups::Version::V1),
+        handshake: Cups::new(Watched { handshake, refusals, introductions }, cups::Version::V1),
         // A node of another network, or with other rules for leaders, is turned away.
         namespace: spec.namespace(&format!("transport/{}", limits::PEER_PROTOCOL_VERSION)),
         listen: config.listen,

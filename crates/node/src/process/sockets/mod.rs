@@ -25,7 +25,7 @@ use tokio::{
 };
 use tollway_names::{LookupError, Names};
 
-use super::handshakes::Handshakes;
+use super::{handshakes::Handshakes, last_addresses::LastAddresses};
 use crate::limits;
 
 #[derive(Clone)]
@@ -34,13 +34,14 @@ pub struct Sockets {
     handshakes_max: usize,
     silence_max: Duration,
     names: Names,
+    last_addresses: LastAddresses,
     /// Those that the log has reported.
     slow_names: Arc<Mutex<HashSet<String>>>,
 }
 
 impl Sockets {
     /// `listener` is where peers connect.
-    pub fn new(listener: std::net::TcpListener) -> io::Result<Self> {
+    pub fn new(listener: std::net::TcpListener, last_addresses: LastAddresses) -> io::Result<Self> {
         SockRef::from(&listener).listen(limits::ACCEPT_BACKLOG)?;
         listener.set_nonblocking(true)?;
         let files = super::os::open_files_max() / limits::HANDSHAKE_FILES_ONE_IN;
@@ -49,6 +50,7 @@ impl Sockets {
             handshakes_max: files.clamp(1, limits::HANDSHAKES_MAX) as usize,
             silence_max: limits::CONNECTION_SILENCE,
             names: Names::default(),
+            last_addresses,
             slow_names: Arc::default(),
         })
     }
@@ -85,13 +87,14 @@ impl commonware_runtime::Network for Sockets {
 
 impl commonware_runtime::Resolver for Sockets {
     async fn resolve(&self, name: &str) -> Result<Vec<IpAddr>, Error> {
-        self.names.resolve(name, limits::LOOKUP_WAIT).await.map_err(|error| {
+        let found = self.names.resolve(name, limits::LOOKUP_WAIT).await;
+        found.inspect(|addresses| self.last_addresses.note(name, addresses)).or_else(|error| {
             if let LookupError::Slow { name } = &error
                 && self.slow_names.lock().insert(name.clone())
             {
                 tracing::warn!(name, "a peer's name is slow to look up. Is a name server down?");
             }
-            Error::ResolveFailed(error.to_string())
+            self.last_addresses.of(name).ok_or_else(|| Error::ResolveFailed(error.to_string()))
         })
     }
 }

@@ -11,7 +11,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 const STEPS: usize = 30;
 
 async fn listen(handshakes_max: usize) -> Listener {
-    let sockets = Sockets::new(std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let sockets = Sockets::new(listener, LastAddresses::default());
     let sockets = Sockets { silence_max: SILENCE, handshakes_max, ..sockets.unwrap() };
     sockets.bind(sockets.listener.local_addr().unwrap()).await.unwrap()
 }
