@@ -1,11 +1,13 @@
-# A halted node with the other chain's checkpoint serves no block
+# A halted node with the other chain's checkpoint served no block
 
-Found by the independent test of the fixes for second chains and changes. It breaks R17 and A19, and is fixed in part.
+Found by the independent test of the fixes for second chains and changes. It broke R17 and A19.
 
-**How it shows.** A node that has the other chain's `epochs.json` halts, executes nothing, and answers `not_ready` for its own blocks and certificates.
+**How it showed.** A node that had the other chain's `epochs.json` halted, executed nothing, and answered `not_ready` for its own blocks and certificates.
 
-**Cause.** The checkpoint says that the node's committee has retired, and has changes that its blocks do not record. A running node cannot forget a change.
+**Cause.** The checkpoint has changes that the node's blocks do not record, and a running node could not forget a change. Its blocks were judged by the other chain's committee.
 
-**Fix, in part.** A node that starts halted takes only addresses from a checkpoint, so a restart cures it. The process that halted still serves nothing.
+**Fix.** A node that halts drops the epochs that its last block should have recorded and has not (`ChainSpec::forget_foreign_epochs`). One that starts halted takes only addresses from a checkpoint.
 
-**Tests.** `a_node_with_the_other_chains_checkpoint_halts_that_chain_and_executes_its_own_after_a_restart`, and for the open part `known-bugs/halted_node_with_the_other_checkpoint.py`.
+**Cost.** One more atomic read for each look-up of an epoch.
+
+**Tests.** `a_node_that_halts_with_the_other_chains_checkpoint_serves_its_own_blocks_without_a_restart` and `a_node_with_the_other_chains_checkpoint_halts_that_chain_and_executes_its_own_after_a_restart`.

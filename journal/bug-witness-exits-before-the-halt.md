@@ -6,7 +6,7 @@ Found by the independent test of the fixes for second chains and changes. It bro
 
 **Cause.** A block that disagreed with the known changes stopped the node at once, before it had shown its proof to any peer.
 
-**Fix.** The node first compares chains for up to 10 s. If it halts, it stays up and shows its proof. It [serves its blocks after a restart](bug-halted-node-with-the-other-checkpoint.md).
+**Fix.** The node first compares chains for up to 10 s. If it halts, it stays up and shows its proof. It also [serves its blocks](bug-halted-node-with-the-other-checkpoint.md).
 
 **Cost.** A node that meets no other chain exits 10 s later than it did.
 

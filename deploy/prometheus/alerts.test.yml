@@ -128,7 +128,7 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
-            exp_annotations: { summary: "A peer shows blocks of a chain that the operators gave up." }
+            exp_annotations: { summary: "A peer shows blocks of a chain that the operators gave up, or that retired keys signed." }
 
   - interval: 1m
     input_series:

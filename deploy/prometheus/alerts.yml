@@ -72,7 +72,7 @@ groups:
       - alert: AbandonedChain
         expr: increase(tollway_abandoned_chain_proofs_total[10m]) > 0
         labels: { severity: ticket }
-        annotations: { summary: "A peer shows blocks of a chain that the operators gave up." }
+        annotations: { summary: "A peer shows blocks of a chain that the operators gave up, or that retired keys signed." }
 
       - alert: DiskFilling
         expr: >-

@@ -4,7 +4,7 @@ use std::{
     sync::{
         Arc,
         atomic::{
-            AtomicU64,
+            AtomicU32, AtomicU64,
             Ordering::{Acquire, Relaxed, Release},
         },
     },
@@ -23,6 +23,8 @@ pub struct ChainSpec {
     transfer_namespace: Vec<u8>,
     /// Each links to the next. The list only grows, so reading it takes no lock.
     first_epoch: Arc<Epoch>,
+    /// The epochs after this number have turned out to be another chain's, and are passed over.
+    last_own_epoch: Arc<AtomicU32>,
     /// The highest block whose finality has been verified.
     proved_height: AtomicU64,
     /// The first height of [`Self::sitting`].
@@ -45,6 +47,7 @@ impl ChainSpec {
             genesis,
             id,
             first_epoch,
+            last_own_epoch: Arc::new(u32::MAX.into()),
             proved_height: 0.into(),
             sitting: 0.into(),
         })
@@ -90,7 +93,8 @@ impl ChainSpec {
     /// A copy that shares all epochs, later ones too, but whose sitting committee stays that of `epoch`.
     pub fn pinned(&self, epoch: &Epoch) -> Self {
         let sitting = epoch.first_height().0.into();
-        Self { first_epoch: self.first_epoch.clone(), sitting, ..self.at_genesis() }
+        let (first_epoch, last_own_epoch) = (self.first_epoch.clone(), self.last_own_epoch.clone());
+        Self { first_epoch, last_own_epoch, sitting, ..self.at_genesis() }
     }
 
     /// The first epoch of each committee.
@@ -116,7 +120,20 @@ impl ChainSpec {
 
     /// From epoch 0 up.
     pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        let last = self.last_own_epoch.load(Acquire);
         std::iter::successors(Some(&self.first_epoch), |epoch| epoch.next.get())
+            .take_while(move |epoch| epoch.number() <= last)
+    }
+
+    /// For a halted node: drops the epochs that its `last_block` should have recorded and has not, with all later
+    /// ones. None can be added afterwards. It does nothing if the sitting committee's is among them.
+    pub fn forget_foreign_epochs(&self, last_block: &CompactBlock) {
+        if let Some(own) = self.epochs().find(|epoch| epoch.mark() == last_block.mark())
+            && own.number() >= self.sitting().number()
+            && !self.agrees_with(last_block)
+        {
+            self.last_own_epoch.fetch_min(own.number(), Release);
+        }
     }
 
     /// From that of epoch 1 up. With genesis they are all that it takes to check any proof offline.
@@ -167,6 +184,7 @@ impl ChainSpec {
             id: self.id,
             transfer_namespace: self.transfer_namespace.clone(),
             first_epoch: self.first_epoch.restart().into(),
+            last_own_epoch: Arc::new(u32::MAX.into()),
             proved_height: 0.into(),
             sitting: 0.into(),
         }

@@ -157,11 +157,20 @@ impl Epochs {
         while !spec.agrees_with(block) {
             let Some(mark) = block.mark().filter(|&mark| !self.knows(mark)) else {
                 // The change may be a second chain's, which halts only if this node stays to show its own.
-                match host.timeout(limits::FOREIGN_CHANGE_WAIT, conflicts.until_halted()).await {
-                    Some(()) => tracing::error!("{FOREIGN}"),
-                    None => host.fail(FOREIGN),
+                if host
+                    .timeout(limits::FOREIGN_CHANGE_WAIT, conflicts.until_halted())
+                    .await
+                    .is_none()
+                {
+                    host.fail(FOREIGN);
+                    return pending().await;
                 }
-                return pending().await;
+                tracing::error!("{FOREIGN}");
+                // Halting drops a checkpoint's changes, once it has read this node's last block.
+                while !spec.agrees_with(block) {
+                    host.sleep(limits::COMPARISON_INTERVAL).await;
+                }
+                break;
             };
             let Some(missing) = self.trace(mark, block, finality).await else {
                 if !std::mem::replace(&mut is_reported, true) {

@@ -12,6 +12,9 @@ use crate::{
     p2p::{PeerId, Request, Response},
 };
 
+const RETIRED_SIGNERS: &str = "a peer shows another chain that retired keys have signed. Either they are \
+    stolen, or this chain is a second one: keep that peer's data, and call the other operators";
+
 /// Why the proof of a conflicting block does not hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Unproven {
@@ -111,9 +114,14 @@ impl Conflicts {
     /// that it could be disconnected for.
     async fn report_abandoned(&self, peer: PeerId, proof: Finality) -> Result<(), Unproven> {
         if !self.reported.read(|reported| reported.contains(&peer)) {
+            let is_given_up = self.is_from_before_choice(&proof);
             let Finality { header, .. } = self.verified(proof).await?;
             let (height, hash) = (header.height, header.hash());
-            tracing::warn!(%peer, %height, %hash, "ignoring a peer's proof of the abandoned chain");
+            if is_given_up {
+                tracing::warn!(%peer, %height, %hash, "ignoring a peer's proof of the abandoned chain");
+            } else {
+                tracing::error!(%peer, %height, %hash, "{RETIRED_SIGNERS}");
+            }
             self.reported.update(|reported| reported.insert(peer));
         }
         self.abandoned_proofs.inc();

@@ -235,10 +235,15 @@ impl Conflicts {
         })
     }
 
-    /// The latest finalization known may be the other chain's. This node's own blocks still have to
-    /// be executed, so that it can serve them.
+    /// The latest finalization known may be the other chain's, and so may a checkpoint's changes. This node's
+    /// own blocks still have to be executed, so that it can serve them.
     async fn keep_to_own_chain(&self) {
         let own = self.own_finality(Height(u64::MAX)).await;
+        if let Some(own) = &own
+            && let Some(block) = self.store.compact(own.header.hash()).await
+        {
+            self.spec.forget_foreign_epochs(&block);
+        }
         let own = own.and_then(|own| own.decode_finalization(&self.spec).ok());
         self.finalized.set(own);
     }

@@ -5,7 +5,11 @@ use std::{num::NonZeroU8, ops::Range, time::Duration};
 use tollway_node::{Choice, Watch};
 use tollway_protocol::{Change, Edit, Limits};
 
-use super::{handovers::with_joiners, scene::Scene, shares};
+use super::{
+    handovers::with_joiners,
+    scene::{Said, Scene},
+    shares,
+};
 use crate::simulate::{Plan, disk::Image};
 
 const LIMIT: Duration = Duration::from_secs(40);
@@ -435,5 +439,50 @@ fn an_empty_node_follows_handovers_before_and_after_a_choice_whose_block_is_prun
         scene.prune_all_so_far().await;
         scene.wipe(3);
         assert!(scene.votes_within(LIMIT, 3).await);
+    });
+}
+
+#[test]
+fn a_node_that_halts_with_the_other_chains_checkpoint_serves_its_own_blocks_without_a_restart() {
+    // Its own chain ends before the other's change, within the notice, or after the handover.
+    for (own_blocks, other_blocks, notice_blocks) in [(2, 20, 2), (20, 2, 30), (40, 2, 2)] {
+        Scene::play(with_joiners(0), async |scene| {
+            let copies = scene.copy_disks().await;
+            scene.grow(own_blocks).await;
+            let fare = scene.fare();
+            assert_eq!(scene.submit(3, fare).await, Said::Certified);
+            let (top, ends) = (scene.height(3), scene.stop_nodes(0..4));
+            scene.start_nodes(0..3, &copies);
+            scene.grow(other_blocks).await;
+            let last = scene.record(Handover::Limits, notice_blocks).await;
+            assert!(scene.within(LIMIT, || scene.height(0) > last + 3).await);
+            scene.hand_out_checkpoint();
+            scene.start_nodes(3..4, &ends);
+            assert!(scene.within(LIMIT, || (0..4).all(|node| scene.has_halted(node))).await);
+
+            let has_executed = || scene.status(3).executed_height.0 >= top;
+            assert!(scene.within(LIMIT, has_executed).await, "after {own_blocks} blocks");
+            assert_eq!(scene.look_up(3, fare).await, Said::Certified, "after {own_blocks} blocks");
+        });
+    }
+}
+
+/// `journal/bug-second-chain-after-new-keys.md` says why it cannot.
+#[test]
+#[should_panic(expected = "the second chain halts")]
+fn known_bug_a_second_chain_that_has_replaced_most_keys_halts() {
+    Scene::play(with_joiners(3), async |scene| {
+        let copies = scene.copy_disks().await;
+        scene.grow(2).await;
+        let ends = scene.stop_nodes(0..7);
+        scene.start_nodes(0..3, &copies);
+        scene.start_nodes(4..7, &copies);
+        scene.grow(2).await;
+        for (leaver, joiner) in [(1, 4), (2, 5), (0, 6)] {
+            scene.hand_over(Handover::Replace { leaver, joiner }).await;
+        }
+        scene.start_nodes(3..4, &ends);
+        assert!(scene.within(LIMIT, || scene.has_halted(3)).await, "the chains meet");
+        assert!(scene.within(LIMIT, || scene.has_halted(4)).await, "the second chain halts");
     });
 }
