@@ -74,14 +74,33 @@ impl Client {
 
     /// A page of an account's statement, on one node's word. It fails with [`Code::NotFound`] if no node
     /// keeps statements.
+    ///
+    /// It needs a quorum, to show that the node follows the running chain. [`Node::statement`] reads a closed
+    /// period without one.
     pub async fn statement(
         &self,
         account: AccountId,
         query: api::StatementQuery,
         timeout: Duration,
     ) -> Result<api::Statement, Error> {
-        let read = |node: Node| async move { node.statement(account, query).await };
-        self.reader.page(timeout, Code::NotFound, read).await
+        let began_at = Instant::now();
+        // For a query with no last block, the node itself asks a quorum.
+        let last = if query.newest_first { query.height } else { query.until_height };
+        let latest = match last {
+            Some(_) => Some(self.latest_block(timeout).await?),
+            None => None,
+        };
+        let read = |node: Node| {
+            let latest = latest.clone();
+            async move {
+                let page = node.statement(account, query).await?;
+                if let Some(latest) = latest {
+                    node.require_block(&latest).await?;
+                }
+                Ok(page)
+            }
+        };
+        self.reader.page(timeout.saturating_sub(began_at.elapsed()), Code::NotFound, read).await
     }
 
     fn note_page(&self, entries: usize, began_at: Instant) {

@@ -357,6 +357,12 @@ impl Node {
         self.verify_block(&mut block, height).await.map(|()| block)
     }
 
+    /// Fails unless the node has this block. A follower of an abandoned chain has the network's id, and
+    /// still gives statements of closed periods.
+    pub async fn require_block(&self, header: &Header) -> Result<(), Error> {
+        require(self.block(header.height).await?.hash == header.hash(), "it is of another chain")
+    }
+
     /// A block's transfers by index, on the node's word.
     pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
         let transfers_max = self.spec().epoch_at(height).rules().block_transfers_max as usize;

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Error, Node};
+use tollway_client::Node;
 use tollway_protocol::{
     AccountId, Amount, Height, Position, Reference, Timestamp, TransferId,
     api::{Movement, StatementLine, StatementQuery},
@@ -136,11 +136,7 @@ pub async fn run(Options { audited, from, to, connection }: Options, output: Out
     };
     let has_period = async |node: &Node| {
         node.statement(account, probe).await?;
-        // A halted follower of an abandoned chain has the network's id, and still gives closed periods.
-        if node.block(latest.height).await?.hash != latest.hash() {
-            return Err(Error::Contradiction("it is of another chain"));
-        }
-        Ok(())
+        node.require_block(&latest).await
     };
     let (_, follower) = from_follower(client.nodes(), timeout, has_period).await?;
     let lines = Lines { follower, account, timeout };

@@ -1,11 +1,12 @@
 //! An auditor's statements and proofs.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
 use serde_json::{Value, json};
 use tempfile::tempdir;
 use tollway_node::process::{Config, secret_file};
 use tollway_protocol::{AccountId, api::StatementQuery};
+use tollway_rig::local::TIMEOUT;
 
 use crate::{
     program::{
@@ -189,6 +190,13 @@ async fn no_statement_is_taken_from_a_follower_of_another_network_or_chain() {
             other.wait_for(FOLLOWER, |status| status.executed_height >= ahead).await.unwrap();
             (0..4).for_each(|node| other.pause(node).unwrap());
             (0..4).for_each(|node| ours.resume(node).unwrap());
+
+            let spec = traffic::client(ours.folder(), [0]).spec().clone();
+            let client = tollway_client::Client::new(spec, nodes.split(',')).unwrap();
+            let until_height = Some(client.latest_block(TIMEOUT).await.unwrap().height);
+            let closed = StatementQuery { until_height, ..StatementQuery::default() };
+            let page = client.statement(AccountId(2), closed, Duration::from_secs(3)).await;
+            assert!(page.is_err(), "the library took {page:?}");
         }
         let output =
             tollway(&root, &format!("statement 2 --dir network --node {nodes}")).output().unwrap();

@@ -15,7 +15,10 @@ use tollway_protocol::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::covered::{Covered, Extent, Hole};
+use super::{
+    covered::{Covered, Extent, Hole},
+    rosters::{self, Rosters},
+};
 use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES, STATEMENT_SWEEP_LINES};
 
 /// The name carries the version of the layout. An index of another version is written afresh.
@@ -42,6 +45,8 @@ const MENDED_KEY: [u8; 7] = [0xff; 7];
 
 /// The value of an id that it wrote. Any other was written together with all the ids of its block.
 const MENDED_ID: [u8; 1] = [1];
+
+const LINE_LOST: &str = "a line is not under its key";
 
 /// No index sees this many writes. The database panics when it runs out of numbers for them.
 const WRITES_MAX: u64 = 1 << 62;
@@ -91,6 +96,7 @@ pub fn is_medium_error(error: &anyhow::Error) -> bool {
 pub struct Index {
     database: Database,
     lines: Keyspace,
+    rosters: Rosters,
 }
 
 impl Index {
@@ -99,15 +105,18 @@ impl Index {
         check_lists_of_tables(folder)?;
         let database =
             Database::builder(folder).cache_size(STATEMENT_CACHE_BYTES).worker_threads(3).open()?;
-        let options = || {
+        let options = |buffer_bytes| {
             // Every read is of a range, which filters cannot help.
             KeyspaceCreateOptions::default()
                 .filter_policy(FilterPolicy::disabled())
-                .max_memtable_size(STATEMENT_BUFFER_BYTES)
+                .max_memtable_size(buffer_bytes)
         };
         // The database's journal has no checksum over the number of a write.
         ensure!(database.seqno() < WRITES_MAX, "the number of a write is damaged");
-        let index = Self { lines: database.keyspace(KEYSPACE, options)?, database };
+        let lines = database.keyspace(KEYSPACE, || options(STATEMENT_BUFFER_BYTES))?;
+        let rosters =
+            database.keyspace(rosters::KEYSPACE, || options(STATEMENT_BUFFER_BYTES / 4))?;
+        let index = Self { database, lines, rosters: Rosters(rosters) };
         for run in index.covered()?.runs() {
             let mut marks = index.lines.range(mark(*run.start())..=mark(*run.end()));
             let count = marks.try_fold(0, |count, mark| mark.key().map(|_| count + 1))?;
@@ -203,7 +212,13 @@ impl Index {
         if !self.covered()?.contains(position.height) {
             return Ok(None);
         }
-        Ok(Some(account < IDS && self.lines.contains_key(key(account, position))?))
+        let has_line = account < IDS && self.lines.contains_key(key(account, position))?;
+        // A sweep may have begun meanwhile.
+        if !self.covered()?.contains(position.height) {
+            return Ok(None);
+        }
+        ensure!(has_line || self.rosters.count(account, position..=position)? == 0, LINE_LOST);
+        Ok(Some(has_line))
     }
 
     /// Nothing is synced. What a power cut takes is written again from the blocks.
@@ -218,6 +233,7 @@ impl Index {
         // The tree's buffer is a skip list, into which sorted keys go with fewer cache misses.
         keyed.sort_unstable_by_key(|(key, _)| *key);
         let mut batch = self.database.batch();
+        self.rosters.write(&mut batch, &Vec::from_iter(keyed.iter().map(|(key, _)| *key)));
         for (key, line) in keyed {
             batch.insert(&self.lines, key, encode_line(&key, &line));
         }
@@ -241,6 +257,9 @@ impl Index {
             let key = row.key()?;
             if position(&key).is_some_and(|position| position.height < below) {
                 batch.remove(&self.lines, key.clone());
+                if let Ok(line) = (*key).try_into() {
+                    self.rosters.remove(&mut batch, line);
+                }
             }
             last = Some(key);
         }
@@ -287,6 +306,12 @@ impl Index {
             return Ok(Err(Hole::Unknown));
         }
         let next = lines.get(limit as usize).map(|line| line.position);
+        let read = match next {
+            Some(next) if query.newest_first => next..=newest,
+            Some(next) => oldest..=next,
+            None => oldest..=newest,
+        };
+        ensure!(read.is_empty() || self.rosters.count(account, read)? <= lines.len(), LINE_LOST);
         lines.truncate(limit as usize);
         if let (None, Some(hole)) = (next, route.then) {
             return Ok(Err(hole));
@@ -334,7 +359,7 @@ fn decode_line(key: &[u8], value: &[u8]) -> Result<(Timestamp, Movement)> {
     Ok(line)
 }
 
-fn checksum(key: &[u8], body: &[u8]) -> [u8; 3] {
+pub(super) fn checksum(key: &[u8], body: &[u8]) -> [u8; 3] {
     let [first, second, third, ..] = xxh3_64_with_seed(body, xxh3_64(key)).to_le_bytes();
     [first, second, third]
 }
@@ -343,7 +368,7 @@ fn mark(height: Height) -> [u8; 16] {
     key(MARKS, Position { height, index: 0 })
 }
 
-fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
+pub(super) fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
     (u128::from(account.0) << 96 | u128::from(height.0) << 32 | u128::from(index)).to_be_bytes()
 }
 
@@ -352,7 +377,7 @@ fn id_prefix(id: TransferId) -> Vec<u8> {
     [&IDS.0.to_be_bytes()[..], &id.0].concat()
 }
 
-fn position(key: &[u8]) -> Option<Position> {
+pub(super) fn position(key: &[u8]) -> Option<Position> {
     let key = u128::from_be_bytes(*key.last_chunk()?);
     Some(Position { height: Height((key >> 32) as u64), index: key as u32 })
 }
@@ -514,6 +539,7 @@ mod tests {
         let keys = statements.lines.iter().map(|row| row.key().unwrap());
         let heights: Vec<_> = keys.filter_map(|key| Some(position(&key)?.height.0)).collect();
         assert_eq!(heights, [3; 7], "six lines and a mark");
+        assert_eq!(statements.rosters.0.iter().count(), 3);
         let extent = Extent { floor: Height(3), ..ALL };
         let first = StatementQuery { height: Some(Height(1)), ..Default::default() };
         let read = |query| statements.read(AccountId(2), query, extent).unwrap();
@@ -572,6 +598,36 @@ mod tests {
             let error = statements.read(AccountId(2), StatementQuery::default(), ALL).unwrap_err();
             assert_eq!(Failure::of(&error), Failure::Damage, "bit {bit}");
         }
+    }
+
+    #[test]
+    fn a_line_whose_key_has_changed_inside_the_database_is_missed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (statements, account) = (filled(folder.path()), AccountId(2));
+        for (height, index) in [(1, 0), (2, 1), (3, 1)] {
+            let position = Position { height: Height(height), index };
+            let sound = key(account, position);
+            let value = statements.lines.get(sound).unwrap().unwrap();
+            // The line is now under an account that nobody asks about.
+            statements.lines.remove(sound).unwrap();
+            statements.lines.insert(key(AccountId(2 | 1 << 20), position), value.clone()).unwrap();
+            for (newest_first, limit) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
+                let mut query =
+                    StatementQuery { newest_first, limit: Some(limit), ..Default::default() };
+                let error = loop {
+                    let page = match statements.read(account, query, ALL) {
+                        Ok(page) => page.unwrap(),
+                        Err(error) => break error,
+                    };
+                    let next = page.next.expect("it ended without a line");
+                    (query.height, query.index) = (Some(next.height), Some(next.index));
+                };
+                assert_eq!(Failure::of(&error), Failure::Damage);
+            }
+            assert!(statements.has_line(account, position).is_err());
+            statements.lines.insert(sound, value).unwrap();
+        }
+        assert_eq!(all_pages(&statements, StatementQuery::default()).len(), 6);
     }
 
     #[test]

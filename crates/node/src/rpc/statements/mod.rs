@@ -8,6 +8,7 @@
 
 mod covered;
 mod index;
+mod rosters;
 mod terms;
 
 use std::{
