@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use tollway_node::misbehaviour::{Accusation, Offence};
 use tollway_protocol::{ChainSpec, PublicKey};
@@ -17,7 +17,16 @@ pub struct Conviction {
 }
 
 pub fn verify(accusation: &Accusation, spec: &ChainSpec) -> Result<Conviction> {
-    let validator = accusation.verify(spec, &mut rand::rng()).context(Exit::Unproven)?;
+    let validator = accusation.verify(spec, &mut rand::rng());
+    // Version 0.2.0 saved no epochs with a proof.
+    if validator.is_err() && accusation.may_be_of_unknown_validator(spec) {
+        let advice = anyhow!(
+            "it is not of the validators known here, and there may be later ones. Put the \
+             network's latest epochs.json beside genesis"
+        );
+        return Err(advice.context(Exit::Unknown));
+    }
+    let validator = validator.context(Exit::Unproven)?;
     let identity = spec
         .epochs()
         .find_map(|epoch| epoch.numbered(validator))

@@ -17,8 +17,8 @@ use tollway_node::process::{
     read_json,
 };
 use tollway_protocol::{
-    AccountId, Amount, Boundary, Certificate, ChainSpec, Hash, Position, ProofError, PublicKey,
-    SignedTransfer, Transfer,
+    AccountId, Amount, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
+    Transfer,
     api::{self, Hex},
 };
 
@@ -214,23 +214,18 @@ impl Record {
     /// The position that the certificate proves, if there is one yet.
     pub fn position(&self, spec: &ChainSpec) -> Result<Option<Position>> {
         let Some(Hex(certificate)) = &self.certificate else { return Ok(None) };
-        let positions = certificate.verify(spec);
-        let header = &certificate.inclusion.finality.header;
-        let follows_change = usize::from(header.lanes) != spec.genesis().validators.len();
-        // Version 0.2.0 saved no epochs with a payment.
-        if positions == Err(ProofError::Finalization)
-            && follows_change
-            && spec.boundaries().next().is_none()
-        {
-            let advice =
-                anyhow!("{UNKNOWN_VALIDATORS}. Put the network's epochs.json beside genesis");
-            return Err(advice.context(Exit::Unknown));
-        }
-        let positions = positions.context(Exit::Unproven)?;
         let index = certificate.transfers.iter().position(|signed| *signed == self.signed());
         let index =
             index.context("the certificate is of another transfer").context(Exit::Unproven)?;
-        Ok(Some(positions[index]))
+        // Version 0.2.0 saved no epochs with a payment.
+        if certificate.inclusion.finality.may_be_by_unknown_validators(spec) {
+            let advice = anyhow!(
+                "{UNKNOWN_VALIDATORS}. Put the network's latest epochs.json beside genesis, or \
+                 `resolve` the file"
+            );
+            return Err(advice.context(Exit::Unknown));
+        }
+        Ok(Some(certificate.verify(spec).context(Exit::Unproven)?[index]))
     }
 
     /// The same where there are nodes to ask, since validators that are not known here may have signed it.
@@ -244,6 +239,7 @@ impl Record {
             _ = self.add_epochs_to(client.spec());
             let learnt = client.learn_validators_of(&certificate.inclusion.finality, timeout).await;
             learnt.context(UNKNOWN_VALIDATORS).context(Exit::Unknown)?;
+            certificate.verify(client.spec()).context(Exit::Unproven)?;
         }
         self.position(client.spec())
     }

@@ -11,7 +11,9 @@ use tollway_protocol::{
 use tollway_rig::local::{LocalNetwork, TIMEOUT};
 
 use crate::{
-    program::{DUPLICATE, REFUSED, UNKNOWN, UNPROVEN, exit_with, fail, running_network, succeed},
+    program::{
+        DUPLICATE, REFUSED, UNKNOWN, UNPROVEN, exit_with, fail, running_network, succeed, tollway,
+    },
     traffic,
 };
 
@@ -68,6 +70,50 @@ async fn a_certificate_of_later_validators_is_called_false_only_if_it_is() {
     network.kill(0);
     succeed(root, "resolve paid.json --dir network");
     exit_with(root, &afresh(root, "resolve paid.json --timeout 100ms"), UNKNOWN, "later ones");
+}
+
+/// Pays, and leaves `paid.json` as version 0.2.0 saved it.
+fn pay_as_released(root: &Path) {
+    let _ = fs::remove_file(root.join("paid.json"));
+    succeed(root, &format!("{PAY} --save paid.json --dir network"));
+    let mut record: Value = read_json(&root.join("paid.json")).unwrap();
+    record.as_object_mut().unwrap().remove("epochs").unwrap();
+    fs::write(root.join("paid.json"), record.to_string()).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_true_payment_without_its_epochs_is_never_called_false() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    // The mark then fills the place of the leaver's lane, and a header shows no change.
+    succeed(root, "change --dir network --remove 3 --notice 500ms --force");
+    pay_as_released(root);
+    let epochs = fs::read(root.join("network/epochs.json")).unwrap();
+    exit_with(root, &afresh(root, "verify paid.json"), UNKNOWN, "later ones");
+
+    succeed(root, &format!("{HANDOVER} --force"));
+    pay_as_released(root);
+    fs::write(root.join("network/epochs.json"), epochs).unwrap();
+    exit_with(root, "verify paid.json --dir network", UNKNOWN, "later ones");
+    succeed(root, "resolve paid.json --dir network");
+    succeed(root, "verify paid.json --dir network");
+
+    let mut record: Value = read_json(&root.join("paid.json")).unwrap();
+    record["transfer"]["amount"] = "6".into();
+    fs::write(root.join("paid.json"), record.to_string()).unwrap();
+    exit_with(root, &afresh(root, "verify paid.json"), UNPROVEN, "another transfer");
+}
+
+/// `journal/bug-proofs-need-epochs.md` says why it cannot.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it needs epochs.json")]
+async fn known_bug_a_payment_that_0_2_0_saved_after_a_handover_verifies_with_genesis_alone() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    succeed(root, HANDOVER);
+    pay_as_released(root);
+    let verified = tollway(root, &afresh(root, "verify paid.json")).output().unwrap();
+    assert!(verified.status.success(), "it needs epochs.json");
 }
 
 #[tokio::test(flavor = "multi_thread")]

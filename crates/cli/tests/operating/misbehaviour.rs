@@ -15,7 +15,7 @@ use tollway_node::{
 };
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, VoteScheme, encode};
 
-use crate::program::{eventually, network, running_network, succeed, tollway};
+use crate::program::{UNKNOWN, eventually, exit_with, network, running_network, succeed, tollway};
 
 const LIAR_DIR: &str = "TOLLWAY_TEST_LYING_NODE";
 
@@ -144,7 +144,14 @@ async fn a_proof_against_an_added_validator_needs_only_genesis() {
                 (0..4).filter_map(|node| fs::read(network.data_path(node).join(&file)).ok());
             saved.find(|proof| proof.ends_with(b"}\n"))
         });
-        fs::write(root.join("proof"), proof.await).unwrap();
-        assert_eq!(succeed(root, "verify --genesis genesis.json proof")["validator"], 4);
+        let (proof, verify) = (proof.await, "verify --genesis genesis.json proof");
+        fs::write(root.join("proof"), &proof).unwrap();
+        assert_eq!(succeed(root, verify)["validator"], 4);
+
+        // As version 0.2.0 saved it.
+        let last_line = proof.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap();
+        fs::write(root.join("proof"), last_line).unwrap();
+        exit_with(root, verify, UNKNOWN, "epochs.json");
+        assert_eq!(succeed(root, "verify --dir network proof")["validator"], 4);
     }
 }

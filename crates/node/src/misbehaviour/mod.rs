@@ -7,13 +7,13 @@ mod recorder;
 mod tests;
 
 use commonware_codec::{Copying, Decode, Encode};
-use commonware_consensus::simplex::types::Attributable;
+use commonware_consensus::{Epochable, simplex::types::Attributable};
 use commonware_cryptography::certificate::Verifier;
 use commonware_parallel::Sequential;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use tollway_protocol::{
-    Boundary, BoundaryError, ChainSpec, Epoch, ForkProof, ProofError, api::Hex,
+    Boundary, BoundaryError, ChainSpec, Epoch, ForkProof, ProofError, SignedBatchHeader, api::Hex,
 };
 
 pub(crate) use self::recorder::Recorder;
@@ -59,6 +59,23 @@ impl Accusation {
         committees.dedup_by_key(|epoch| epoch.committee());
         let verdicts = committees.into_iter().map(|epoch| Self::verify_votes(epoch, bytes, rng));
         verdicts.reduce(Result::or).expect("genesis has a committee")
+    }
+
+    /// For one that does not verify: whether it may be true of a validator that `spec` does not know yet.
+    pub fn may_be_of_unknown_validator(&self, spec: &ChainSpec) -> bool {
+        match self {
+            Self::ForkedLane(proof) => {
+                let Hex(proof) = &**proof;
+                proof.verify(spec) == Err(ProofError::Signer)
+                    && SignedBatchHeader::are_signed(spec, &proof.0)
+            }
+            Self::ConflictingVotes(Hex(bytes)) => {
+                let newest = spec.committees().last().expect("genesis has a committee");
+                let limits = newest.vote_verifier().certificate_codec_config();
+                Activity::decode_cfg(Copying(bytes), &limits)
+                    .is_ok_and(|votes| votes.epoch().get() > newest.committee())
+            }
+        }
     }
 
     fn verify_votes(
