@@ -6,12 +6,21 @@
 
 **Cause.** `learn_epochs` took the first answer, however old, and the commands dropped its failure.
 
-**Fix.** It first gets a fresh block. One with no mark proves that nothing has changed. Otherwise it hears f + 1 nodes
-that prove that height. `tollway change` uses the same function. Python's `async with` calls it too.
+**Fix.** It first gets a fresh block. One with no mark proves that nothing has changed. Otherwise a node must prove the mark of a block that is
+at least as high, by `mark_path`. A mark commits to every change before it, so one answer is enough and none can mislead. `tollway change` uses the
+same function. Python's `async with` calls it too.
 
-**Test.** `all_works_beside_a_lying_node`, `all_works_beside_a_stale_node`, and
+The first fix counted f + 1 answers, and settled for fewer if the rest were late, so that a client with few gateways could pay. A liar beside a paused
+node then set the fee. Counting remains only below protocol version 4, for nodes of 0.2.0, and fewer than f + 1 or all that are listed is an error.
+
+**Tests.** `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, `all_works_beside_a_lying_node`, `all_works_beside_a_stale_node`, and
 `test_a_new_client_signs_its_own_transfer_for_the_fee_in_force` in Python.
 
-**Cost and limits.** One proof of freshness for each command. It settles for fewer than f + 1 if the others fail, or are
-5 s late. `new_transfer` does no I/O, so Rust and TypeScript programs, and Python without `async with`, must still call
-`learn_epochs`. The browser entry follows no change.
+**Cost.** One proof of freshness for each command. A client that lists two nodes of 0.2.0, of which one is down, learns nothing once the network has made a change.
+
+**What remains.** Below version 4, a client that lists only liars believes them if they pose as 0.2.0.
+
+A Rust or TypeScript program that calls `new_transfer` before any request signs for the fee of genesis
+(`known_bug_a_new_client_that_has_asked_nothing_signs_for_the_fee_in_force`). It is refused as `fee_raised`, and the next transfer is right. That call is synchronous, and
+in TypeScript it has no node to ask. Blocking in it would stall the caller's runtime and break offline signing. A limit with room for a rise would hold back
+money that the sender may need, and still be a guess. So such a program must call `learn_epochs` first.

@@ -1,7 +1,8 @@
 //! What a client must know before it signs or judges: the fees, the validators, and whether to name a key.
 //!
 //! No node can invent an epoch, and naming a first key does no harm. So a node can mislead only by leaving
-//! something out, and it is enough that one of those that answer is honest and has reached a fresh block.
+//! something out. A block proves which epoch is the newest. Where there is no such proof, it is enough that one
+//! of those that answer is honest and has reached a fresh block.
 
 use std::time::Duration;
 
@@ -37,10 +38,17 @@ impl NamedKeys {
     }
 }
 
+/// One node's answer.
+enum Word<T> {
+    /// No other node need be heard.
+    Proved(T),
+    Bare(T),
+}
+
 /// What one or more nodes answered.
 struct Heard<T> {
     answers: Vec<T>,
-    /// They are f + 1, or all that are listed.
+    /// One is proved, or they are f + 1, or all that are listed.
     are_enough: bool,
 }
 
@@ -50,8 +58,8 @@ impl Client {
     /// Any other answer brings them too. Call this before the first [`Self::new_transfer`], which would
     /// otherwise go by the fees of genesis.
     ///
-    /// It hears f + 1 nodes that have reached a fresh block, or as many as answer soon. It fails without
-    /// such a block.
+    /// It fails without a fresh block, and one node's proof that no change up to that block is left out. Nodes
+    /// of 0.2.0 give no such proof, so it hears f + 1 of those, or all that are listed.
     pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
         self.catch_up(timeout).await.map(drop)
     }
@@ -60,17 +68,25 @@ impl Client {
     pub async fn catch_up(&self, timeout: Duration) -> Result<Header, Error> {
         let began_at = Instant::now();
         let latest = self.latest_block(timeout).await?;
-        if self.spec().boundaries().next().is_none() && !self.spec().is_marked(&latest) {
+        if !self.spec().is_marked(&latest) {
             return Ok(latest);
         }
         let height = latest.height;
+        let may_be_old = self.spec().version_at(height) < Version::GUARDED_KEYS;
         let ask = |node: Node| async move {
-            if node.learn_epochs().await? < height {
-                return Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into()));
+            let listing = node.list_epochs().await?;
+            match listing.is_proved {
+                Some(true) if listing.height >= height => Ok(Word::Proved(())),
+                None if listing.height >= height && may_be_old => Ok(Word::Bare(())),
+                _ => Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into())),
             }
-            Ok(())
         };
-        self.hear_several(timeout.saturating_sub(began_at.elapsed()), ask).await?;
+        let left = timeout.saturating_sub(began_at.elapsed());
+        if !self.hear_several(left, left, ask).await?.are_enough {
+            let detail = "too few nodes answered to show which fees are in force".to_owned();
+            let problem = api::Problem::new(Code::NotReady, 0);
+            return Err(Error::Refused(api::Problem { detail: Some(detail), ..problem }.into()));
+        }
         Ok(latest)
     }
 
@@ -119,18 +135,21 @@ impl Client {
         let must_name = |node: Node| async move {
             match node.with_signer(Signer::owner(key.clone())).account(account, query).await {
                 Ok(found) => {
-                    Ok(found.key == public && found.profile.is_some_and(|it| it.key_replaced))
+                    let is_replaced = found.profile.is_some_and(|it| it.key_replaced);
+                    Ok(Word::Bare(found.key == public && is_replaced))
                 }
                 // No account of that number has this key.
                 Err(error)
                     if matches!(error.code(), Some(Code::UnknownAccount | Code::Forbidden)) =>
                 {
-                    Ok(false)
+                    Ok(Word::Bare(false))
                 }
                 Err(error) => Err(error),
             }
         };
-        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), must_name).await;
+        let are_few = self.nodes().len() <= 2 * self.spec().faults();
+        let patience = if are_few { WITNESS_PATIENCE_AMONG_FEW } else { WITNESS_PATIENCE };
+        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), patience, must_name).await;
         if heard.is_ok_and(|heard| heard.are_enough && !heard.answers.contains(&true)) {
             return None;
         }
@@ -165,22 +184,21 @@ impl Client {
         self.reader.any(timeout, None, read).await
     }
 
-    /// Asks until enough nodes have answered, the rest have failed, or they are long after the first.
+    /// Asks until enough nodes have answered, the rest have failed, or they are `patience` after the first.
     async fn hear_several<T, Asking>(
         &self,
         mut limit: Duration,
+        patience: Duration,
         ask: impl Fn(Node) -> Asking,
     ) -> Result<Heard<T>, Error>
     where
-        Asking: Future<Output = Result<T, Error>>,
+        Asking: Future<Output = Result<Word<T>, Error>>,
     {
         let (began_at, faults) = (Instant::now(), self.spec().faults());
         let interval = Timing::new(self.spec().newest_epoch().rules()).interval;
         let (mut nodes, ask) = (self.nodes().to_vec(), &ask);
         nodes.shuffle(&mut rand::rng());
         let enough = nodes.len().min(faults + 1);
-        let patience =
-            if nodes.len() > 2 * faults { WITNESS_PATIENCE } else { WITNESS_PATIENCE_AMONG_FEW };
         // A lone address may be a balancer, which deals the next request to another node.
         let is_alone = nodes.len() == 1;
         let ask_in_turn = |(number, node): (usize, Node)| async move {
@@ -201,9 +219,12 @@ impl Client {
         let (mut answers, mut failure) = (Vec::new(), Error::TimedOut);
         while answers.len() < enough {
             match timeout(limit.saturating_sub(began_at.elapsed()), asked.next()).await {
-                Ok(Some(Ok(answer))) => {
+                Ok(Some(Ok(Word::Proved(answer)))) => {
+                    return Ok(Heard { answers: vec![answer], are_enough: true });
+                }
+                Ok(Some(Ok(Word::Bare(answer)))) => {
                     answers.push(answer);
-                    limit = limit.min(began_at.elapsed() + patience);
+                    limit = limit.min(began_at.elapsed().saturating_add(patience));
                 }
                 Ok(Some(Err(error))) => failure = error,
                 Ok(None) | Err(_) => break,

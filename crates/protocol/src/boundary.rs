@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainSpec, ChangeError, CompactBlock, Finality, Hash, Height, LaneTip, ProofError,
+    ChainSpec, ChangeError, CompactBlock, Finality, Hash, Header, Height, LaneTip, ProofError,
     SignedChange, encode, merkle::root_from,
 };
 
@@ -29,6 +29,13 @@ impl EpochMark {
     pub fn to_tip(self) -> LaneTip {
         LaneTip { number: MARK_BIT | self.first_height.0, hash: self.change }
     }
+
+    /// Whether `path` shows that this is the mark of the block with this header.
+    pub fn is_of(self, header: &Header, path: &[Hash]) -> bool {
+        let Some(last) = usize::from(header.lanes).checked_sub(1) else { return false };
+        let leaf = vec![(last, Hash::of(&[&encode(&self.to_tip())]))];
+        self.first_height.0 < MARK_BIT && root_from(last + 1, leaf, path) == Some(header.lanes_root)
+    }
 }
 
 impl CompactBlock {
@@ -36,6 +43,11 @@ impl CompactBlock {
     pub fn mark(&self) -> Option<EpochMark> {
         let tip = self.lanes.last().filter(|tip| tip.number & MARK_BIT != 0)?;
         Some(EpochMark { first_height: Height(tip.number & !MARK_BIT), change: tip.hash })
+    }
+
+    /// The siblings that lead from its mark to its header, if it has one.
+    pub fn mark_path(&self) -> Option<Vec<Hash>> {
+        self.mark().map(|_| LaneTip::tree(&self.lanes).prove([self.lanes.len() - 1]))
     }
 }
 
@@ -63,8 +75,7 @@ impl Boundary {
     pub fn new(signed: SignedChange, block: &CompactBlock, finality: Finality) -> Option<Self> {
         let EpochMark { first_height, .. } =
             block.mark().filter(|it| it.change == signed.hash())?;
-        let siblings = LaneTip::tree(&block.lanes).prove([block.lanes.len() - 1]);
-        Some(Self { signed, first_height, finality, siblings })
+        Some(Self { signed, first_height, finality, siblings: block.mark_path()? })
     }
 
     pub fn mark(&self) -> EpochMark {
@@ -83,12 +94,7 @@ impl Boundary {
 
     /// Whether a committed block has its mark.
     pub fn verify_record(&self, spec: &ChainSpec) -> Result<(), ProofError> {
-        let header = &self.finality.header;
-        let last = usize::from(header.lanes).checked_sub(1).ok_or(ProofError::Path)?;
-        let leaf = vec![(last, Hash::of(&[&encode(&self.mark().to_tip())]))];
-        if self.first_height.0 >= MARK_BIT
-            || root_from(last + 1, leaf, &self.siblings) != Some(header.lanes_root)
-        {
+        if !self.mark().is_of(&self.finality.header, &self.siblings) {
             return Err(ProofError::Path);
         }
         self.finality.verify(spec).map(drop)

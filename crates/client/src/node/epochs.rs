@@ -4,28 +4,46 @@ use std::time::Instant;
 
 use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use tollway_protocol::{
-    ApprovalProof, Code, Height, SignedChange,
+    ApprovalProof, Code, Hash, Header, Height, SignedChange,
     api::{self, EPOCH_HEADER, EPOCHS_MAX, Hex, NEWEST_EPOCH_HEADER},
 };
 
 use super::{Node, accepted, parse};
 use crate::{Error, limits::READ_TIMEOUT};
 
+/// What a node's list of epochs shows.
+pub(crate) struct Listing {
+    /// The node says that the chain had recorded no others by this height.
+    pub height: Height,
+    /// Whether its proof of that holds. A node of 0.2.0 gives none.
+    pub is_proved: Option<bool>,
+}
+
 impl Node {
     /// Adds the epochs that this node knows to the spec, verifying each. It may withhold the newest.
     /// Returns the height up to which it says that there are no others.
     pub async fn learn_epochs(&self) -> Result<Height, Error> {
+        Ok(self.list_epochs().await?.height)
+    }
+
+    pub(crate) async fn list_epochs(&self) -> Result<Listing, Error> {
         loop {
             let from = self.spec().newest_epoch().number() + 1;
             let request = |http: &reqwest::Client| {
                 http.get(format!("{}/v1/epochs?from={from}", self.url)).timeout(READ_TIMEOUT)
             };
-            let page: api::Epochs = parse(accepted(self.exchange(request).await?).await?).await?;
-            let height = page.latest.as_ref().map(|Hex(latest)| latest.header.height);
+            let mut page: api::Epochs =
+                parse(accepted(self.exchange(request).await?).await?).await?;
+            let header = page.latest.as_ref().map(|Hex(latest)| latest.header.clone());
+            let path = page.mark_path.take();
             let spec = self.verifier.spec.clone();
             crate::off_thread(move || page.add_to(&spec)).await?;
             if self.spec().newest_epoch().number() + 1 < from + EPOCHS_MAX as u32 {
-                return Ok(height.unwrap_or_default());
+                let height = header.as_ref().map(|it| it.height).unwrap_or_default();
+                let holds = |(header, Hex(path)): (Header, Hex<Vec<Hash>>)| {
+                    self.spec().boundaries().any(|known| known.mark().is_of(&header, &path))
+                };
+                return Ok(Listing { height, is_proved: header.zip(path).map(holds) });
             }
         }
     }

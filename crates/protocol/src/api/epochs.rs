@@ -5,8 +5,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Hex;
 use crate::{
-    Amount, ApprovalProof, Boundary, BoundaryError, ChainSpec, Finality, Height, SignedChange,
-    Version,
+    Amount, ApprovalProof, Boundary, BoundaryError, ChainSpec, Finality, Hash, Height,
+    SignedChange, Version,
 };
 
 /// Once a change has been recorded, every answer has these headers: the number of the newest epoch that
@@ -32,6 +32,11 @@ pub struct Epochs {
     /// Proves the node's last committed block, and so which epochs have begun. Only the last page has it.
     #[schema(value_type = Option<String>)]
     pub latest: Option<Hex<Finality>>,
+    /// Leads from the newest epoch's mark to the header in `latest`, and so proves that no epoch is left out.
+    /// It is missing before the first change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub mark_path: Option<Hex<Vec<Hash>>>,
 }
 
 impl Epochs {
@@ -41,7 +46,8 @@ impl Epochs {
         let latest = spec.epochs().skip(1).filter_map(|epoch| epoch.proof.get()).last();
         // One that was accepted before a handover was known may be by retired keys.
         let latest = latest.filter(|proof| proof.verify(spec).is_ok()).cloned().map(Hex);
-        Self { epochs: spec.epochs().map(|epoch| epoch.as_ref().into()).collect(), latest }
+        let epochs = spec.epochs().map(|epoch| epoch.as_ref().into()).collect();
+        Self { epochs, latest, mark_path: None }
     }
 
     /// Verifies them, and adds them to `spec`. It takes a pairing for each that is new.

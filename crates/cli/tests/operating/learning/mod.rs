@@ -1,6 +1,7 @@
 //! Every command and call that signs or judges, from genesis alone, whatever the network has been through.
 
 mod errands;
+mod fees;
 mod outages;
 
 use std::{fs, path::Path, sync::Arc};

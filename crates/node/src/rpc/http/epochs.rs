@@ -43,8 +43,9 @@ pub(super) async fn epochs(
     let latest = chain.ordered().and_then(|header| chain.commit_at(header.height));
     let mut rest = node.spec.epochs().skip(query.from.unwrap_or(0) as usize);
     let epochs = rest.by_ref().take(EPOCHS_MAX).map(|epoch| epoch.as_ref().into()).collect();
-    let latest = latest.filter(|_| rest.next().is_none()).map(|commit| Hex(commit.finality));
-    Json(Epochs { epochs, latest })
+    let latest = latest.filter(|_| rest.next().is_none());
+    let mark_path = latest.as_ref().and_then(|commit| commit.block.compact().mark_path()).map(Hex);
+    Json(Epochs { epochs, latest: latest.map(|commit| Hex(commit.finality)), mark_path })
 }
 
 /// Submit a change that a quorum of operators has approved
