@@ -198,6 +198,9 @@ pub const DETAIL_CHARACTERS_MAX: usize = 300;
 
 // Statements
 
+/// For each part of a submission, how many refused rows' accounts are checked for damage in memory.
+pub const REFUSED_ACCOUNTS_PROVED: usize = 8;
+
 /// Lines gathered in memory before they are written out. More means less rewriting on disk.
 pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
 

@@ -15,8 +15,9 @@ use tollway_core::{
     access::Privacy,
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
 };
+use tollway_ledger::State;
 use tollway_protocol::{
-    Code, Debit, Height, SignedTransfer,
+    Code, Height, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -29,7 +30,10 @@ use super::{
     rejection::{Rejection, Rejections},
     tips,
 };
-use crate::{Node, Tip, limits::WATCHED_TRANSFERS_MAX};
+use crate::{
+    Node, Tip,
+    limits::{REFUSED_ACCOUNTS_PROVED, WATCHED_TRANSFERS_MAX},
+};
 
 pub struct Intake {
     node: Arc<Node>,
@@ -134,19 +138,31 @@ impl Intake {
         Ok((events, refused))
     }
 
-    /// Reports any damage that a refusal may rest on, and withdraws such refusals. Only the first
-    /// balance that was found too low is proved, or unfunded transfers would be dear to refuse.
+    /// Reports any damage that a refusal may rest on, and withdraws such refusals. Only the first few
+    /// accounts are proved, or junk would be dear to refuse.
     fn confirm(&self, verdict: &mut Verdict, transfers: &[SignedTransfer]) {
         verdict.damage.inspect(|&damage| self.node.report_damaged_key(damage));
-        let mut unfunded =
-            verdict.refused.iter_mut().filter(|it| it.1 == Code::InsufficientReserve);
-        let Some(first) = unfunded.next() else { return };
-        let needs = transfers[first.0 as usize].transfer.needs();
-        let damage_to =
-            |debit: Debit| verdict.bases.iter().find_map(|base| base.prove(debit.account).err());
-        if let Some(damage) = [needs.signer].into_iter().chain(needs.card).find_map(damage_to) {
+        let mut accounts = Vec::new();
+        for &(row, _) in verdict.refused.iter().filter(|it| rests_on_an_account(it.1)) {
+            let transfer = &transfers[row as usize].transfer;
+            for account in [transfer.signer()].into_iter().chain(transfer.subject()) {
+                if !accounts.contains(&account) {
+                    accounts.push(account);
+                }
+            }
+            if accounts.len() >= REFUSED_ACCOUNTS_PROVED {
+                break;
+            }
+        }
+        let damage_to = |account| {
+            let check =
+                |base: &State| base.prove(account).and_then(|_| base.profile(account)).err();
+            verdict.bases.iter().find_map(check)
+        };
+        if let Some(damage) = accounts.into_iter().find_map(damage_to) {
             let code = damaged(&self.node, damage);
-            unfunded.chain([first]).for_each(|refusal| refusal.1 = code);
+            let doubted = verdict.refused.iter_mut().filter(|it| rests_on_an_account(it.1));
+            doubted.for_each(|refusal| refusal.1 = code);
         }
     }
 
@@ -178,6 +194,22 @@ impl Intake {
         events.announce(Event::Refused(refused.into_iter().map(refusal).collect()));
         events
     }
+}
+
+/// Whether the admission rule gives this refusal by a balance or a profile, which it reads unchecked.
+fn rests_on_an_account(code: Code) -> bool {
+    matches!(
+        code,
+        Code::InsufficientReserve
+            | Code::WrongKey
+            | Code::Frozen
+            | Code::NotController
+            | Code::TooManyHolds
+            | Code::UnknownHold
+            | Code::OverHold
+            | Code::TapUsed
+            | Code::TapTooEarly
+    )
 }
 
 fn fresh_by_promise(node: &Node) -> Option<Arc<Tip>> {

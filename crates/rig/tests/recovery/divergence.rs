@@ -1,10 +1,11 @@
-//! A balance changes in a running validator's memory.
+//! A balance or a profile changes in a running validator's memory.
 
 use std::{fs::File, os::unix::fs::FileExt};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use procfs::process::{MMPermissions, MMapPath, Process};
-use tollway_protocol::{AccountId, Amount, Code};
+use tollway_client::Client;
+use tollway_protocol::{AccountId, Action, Amount, Code, Payee, SecretKey};
 
 use crate::trial::{MARKED, Trial, files_under, opening_balance};
 
@@ -46,6 +47,32 @@ async fn a_validator_does_not_refuse_a_transfer_for_a_corrupted_balance() -> Res
     trial.clients.deliver(vec![transfer]).await;
     repairs_itself(&mut trial).await?;
     trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_does_not_refuse_a_transfer_for_a_corrupted_profile() -> Result<()> {
+    let mut trial = Trial::begin(3, &[]).await?;
+    let client = Client::new(trial.spec.clone(), trial.network.folder().apis())?;
+    let (first, key) = (trial.network.folder().seed()?.account_key(MARKED), SecretKey::generate());
+    let replace = Action::ReplaceKey { account: MARKED, owner: key.public() };
+    let replace =
+        client.new_transfer(MARKED, replace.into(), Amount::ZERO).sign(&trial.spec, &first);
+    let replaced =
+        trial.clients.deliver(vec![replace]).await[0].position().context("it is unpaid")?;
+    trial.network.wait_for(0, |status| status.executed_height > replaced.height.plus(8)).await?;
+
+    // In its cell the key follows a link and two bytes.
+    let word = *key.public().0[2..].first_chunk().expect("a key has 32 bytes");
+    overwrite(&trial, word, (u64::from_le_bytes(word) ^ 1).to_le_bytes())?;
+    let to = Payee::Account(AccountId(2)).with_key(key.public());
+    let transfer = client.new_transfer(MARKED, to, Amount(5)).sign(&trial.spec, &key);
+    let has_judged = async || {
+        let refusal = crate::keys::refusal(&trial, transfer).await;
+        assert_ne!(refusal, Some(Code::WrongKey), "it called the account's key wrong");
+        trial.events(0, "divergence").await.is_ok_and(|count| count > 0)
+    };
+    trial.network.until("the node notices", has_judged).await?;
+    repairs_itself(&mut trial).await
 }
 
 pub async fn repairs_itself(trial: &mut Trial) -> Result<()> {
