@@ -218,6 +218,50 @@ impl History {
         self.conclude(transfers, found).await
     }
 
+    /// Where exactly these bytes are, for each transfer that the node can show to be ordered. That tells
+    /// nothing of any other transfer with its id.
+    pub async fn locate(&self, transfers: &[SignedTransfer]) -> Vec<Option<Position>> {
+        let live_ids = &self.node.live_ids;
+        let mut positions =
+            Vec::from_iter(transfers.iter().map(|SignedTransfer { transfer, .. }| {
+                Some(
+                    live_ids
+                        .find_expiring(transfer.from, transfer.id, transfer.expires_at)?
+                        .position,
+                )
+            }));
+        let is_old = |&row: &usize| !live_ids.remembers(transfers[row].transfer.expires_at);
+        let old = Vec::from_iter((0..transfers.len()).filter(is_old));
+        if !old.is_empty() {
+            let sought = Vec::from_iter(old.iter().map(|&row| transfers[row].transfer));
+            for (row, found) in old.into_iter().zip(self.search(&sought).await) {
+                if let Finding::Found(position) = found {
+                    positions[row] = Some(position);
+                }
+            }
+        }
+
+        let mut candidates =
+            Vec::from_iter((0..).zip(positions).filter_map(|(row, at)| Some((at?, row))));
+        candidates.sort_unstable();
+        let mut located = vec![None; transfers.len()];
+        for in_block in candidates.chunk_by(|(one, _), (next, _)| one.height == next.height) {
+            let indexes = Vec::from_iter(in_block.iter().map(|(position, _)| position.index));
+            let wanted = indexes.clone();
+            let pick = move |excerpts: Vec<Excerpt>| {
+                let at = |index| excerpts.iter().find_map(|it| Some(*it.at(index)?.1));
+                Vec::from_iter(wanted.into_iter().map(at))
+            };
+            let found = self.excerpts(in_block[0].0.height, &indexes, pick).await;
+            for (&(position, row), found) in in_block.iter().zip(found.unwrap_or_default()) {
+                if found == Some(transfers[row]) {
+                    located[row] = Some(position);
+                }
+            }
+        }
+        located
+    }
+
     /// As [`Self::search`], but among the blocks that are committed so far.
     pub async fn search_so_far(&self, transfer: Transfer) -> Finding {
         let found = self.node.old_blocks.find(&[transfer]).await[0];

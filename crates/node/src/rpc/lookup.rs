@@ -144,15 +144,25 @@ impl Lookup {
     /// whether a guessed id was paid. One that cannot be judged yet may get its own certificate, and no more.
     async fn screen(&self, tip: &Tip, rows: &[Asked], findings: &mut Findings) -> Vec<Asked> {
         let transfers = Vec::from_iter(rows.iter().map(|(_, signed)| signed.transfer));
-        let verdicts = self.signers.so_far(&tip.executed, &transfers, Privacy::Private).await;
-        let mut admitted = Vec::new();
-        for (&asked @ (_, signed), verdict) in rows.iter().zip(verdicts) {
-            if verdict.ok().is_none_or(Standing::speaks) {
-                admitted.push(asked);
-            } else if signed.transfer.expires_at < tip.ordered.time {
-                findings.unsearched.push(asked);
-            } else {
-                findings.unordered.push(asked);
+        let verdicts = self.signers.soon(&tip.executed, &transfers, Privacy::Private).await;
+        let (mut admitted, mut unjudged) = (Vec::new(), Vec::new());
+        for (&asked, verdict) in rows.iter().zip(verdicts) {
+            let has_expired = expiry_of(&asked) < tip.ordered.time;
+            match verdict {
+                Ok(standing) if standing.speaks() => admitted.push(asked),
+                Ok(_) if has_expired => findings.unsearched.push(asked),
+                Ok(_) => findings.unordered.push(asked),
+                Err(code) => {
+                    unjudged.push((asked, if has_expired { code } else { Code::NotReady }))
+                }
+            }
+        }
+        let transfers = Vec::from_iter(unjudged.iter().map(|&((_, signed), _)| signed));
+        for ((asked, code), own) in unjudged.into_iter().zip(self.history.locate(&transfers).await)
+        {
+            match own.filter(|position| position.height <= tip.ordered.height) {
+                Some(position) => findings.locate(position, asked),
+                None => findings.refuse(asked, code),
             }
         }
         admitted

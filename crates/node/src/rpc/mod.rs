@@ -81,6 +81,11 @@ impl Gateway {
         }
     }
 
+    /// The same node, as it would answer with another setting.
+    pub fn with_privacy(&self, privacy: Privacy) -> Self {
+        Self { privacy, ..self.clone() }
+    }
+
     /// Accepts what it can of `transfers`, and tells what becomes of them for as long as `wait`.
     ///
     /// What was accepted stays accepted if the events are dropped.

@@ -157,7 +157,11 @@ impl Index {
         self.contents.update(|it| it.gone = (failure == Some(Code::Pruned)).then_some(highest));
         if failure.is_some() {
             let node = &self.history.node;
-            node.host.sleep(node.epoch().rules().block_interval()).await;
+            // No verdict can be given while the newest block is not entered.
+            let height_of = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|tip| tip.ordered.height);
+            let top = node.tip.read(height_of);
+            let moved = node.tip.until(|tip| height_of(tip) != top);
+            node.host.timeout(node.epoch().rules().block_interval(), moved).await;
         }
     }
 

@@ -29,6 +29,7 @@ pub type Verdict = Result<Standing, Code>;
 
 pub struct Signers {
     node: Arc<Node>,
+    history: Arc<History>,
     index: Arc<Index>,
 }
 
@@ -40,7 +41,7 @@ pub struct Keys {
 
 impl Signers {
     pub fn start(history: Arc<History>) -> Self {
-        Self { node: history.node.clone(), index: Index::start(history) }
+        Self { node: history.node.clone(), index: Index::start(history.clone()), history }
     }
 
     /// A state that knows every key which has signed in the node's blocks. Otherwise a replaced key could
@@ -55,24 +56,35 @@ impl Signers {
         Ok(Keys { state: tip.executed.clone(), is_fresh })
     }
 
-    /// Waits a little for the index. A node that is behind does not know the keys and accounts that have
-    /// come since, so only a fresh state turns a key away.
+    /// A node that is behind does not know the keys and accounts that have come since, so only a fresh state
+    /// turns a key away.
     pub async fn judge(
         &self,
         keys: &Keys,
         transfers: &[Transfer],
         privacy: Privacy,
     ) -> Vec<Verdict> {
-        let (host, began) = (&self.node.host, self.node.host.clock());
-        let mut verdicts = self.so_far(&keys.state, transfers, privacy).await;
-        while verdicts.contains(&Err(Code::NotReady)) && host.since(began) < READ_WAIT_MAX / 2 {
-            host.sleep(KEY_FILL_POLL).await;
-            verdicts = self.so_far(&keys.state, transfers, privacy).await;
-        }
+        let mut verdicts = self.soon(&keys.state, transfers, privacy).await;
         for verdict in &mut verdicts {
             if !keys.is_fresh && verdict.is_ok_and(|standing| !standing.speaks()) {
                 *verdict = Err(Code::NotReady);
             }
+        }
+        verdicts
+    }
+
+    /// As [`Self::so_far`], but it waits a little for the index.
+    pub async fn soon(
+        &self,
+        state: &State,
+        transfers: &[Transfer],
+        privacy: Privacy,
+    ) -> Vec<Verdict> {
+        let (host, began) = (&self.node.host, self.node.host.clock());
+        let mut verdicts = self.so_far(state, transfers, privacy).await;
+        while verdicts.contains(&Err(Code::NotReady)) && host.since(began) < READ_WAIT_MAX / 2 {
+            host.sleep(KEY_FILL_POLL).await;
+            verdicts = self.so_far(state, transfers, privacy).await;
         }
         verdicts
     }
@@ -186,13 +198,17 @@ impl Signers {
             }
         }
         // Intake has shown the node to be fresh.
-        let keys = Keys { state, is_fresh: true };
-        let verdicts = self.judge(&keys, &by_replaced, Privacy::Private).await;
+        let verdicts = self.soon(&state, &by_replaced, Privacy::Private).await;
+        let unjudged = doubted.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_err());
+        let unjudged = Vec::from_iter(unjudged.map(|(it, _)| transfers[it.row as usize]));
+        let mut own_positions = self.history.locate(&unjudged).await.into_iter();
         for ((refusal, verdict), transfer) in doubted.into_iter().zip(verdicts).zip(&by_replaced) {
+            let is_ordered = verdict.is_err() && own_positions.next().flatten().is_some();
             match verdict {
                 // These very bytes may be ordered.
                 Ok(standing) if standing.speaks() && refusal.code == Code::Duplicate => {}
-                Err(_) if keys.state.remembers_key(sender_of(transfer)) => {
+                Err(_) if is_ordered && refusal.code == Code::Duplicate => {}
+                Err(_) if state.remembers_key(sender_of(transfer)) => {
                     replace(refusal, Code::NotReady)
                 }
                 _ => replace(refusal, Code::WrongKey),

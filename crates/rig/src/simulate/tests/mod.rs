@@ -3,6 +3,7 @@
 mod adoption;
 mod clocks;
 mod epochs;
+mod every_answer;
 mod far_nodes;
 mod fares;
 mod forks;
@@ -24,6 +25,7 @@ mod shares;
 mod slow_execution;
 mod slow_validators;
 mod stale_nodes;
+mod twin_ledgers;
 mod uncommitted;
 mod voters;
 

@@ -7,20 +7,45 @@ use tollway_node::{
     rpc::{KEY_CHANGES_PARTITION, Privacy},
 };
 use tollway_protocol::{
-    AccountId, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer, stream::Event,
+    AccountId, Code, Height, Payee, Rules, SecretKey, SignedTransfer, Transfer, stream::Event,
 };
 
 use super::{
     calm_network,
-    scene::{Said, Scene},
+    scene::{CALLER, Said, Scene},
     shares::plan,
 };
-use crate::simulate::disk::Image;
+use crate::simulate::{Plan, disk::Image};
 
 const PATIENCE: Duration = Duration::from_secs(90);
 const PAYEE: Payee = Payee::Account(AccountId(3));
 
+pub(super) const LIFETIME: Duration = Duration::from_secs(16);
+
+/// The node that [`Scene::replace_key_and_forget`] wipes.
+pub(super) const FORGETFUL: usize = 1;
+
+/// Its validators keep no shares, so one that gives up old blocks cannot read them again.
+pub(super) fn forgetful_network(seed: u64) -> Plan {
+    let rules = Rules { lifetime_max_ms: LIFETIME.as_millis() as u64, ..Rules::default() };
+    Plan { snapshot_interval: 8, ..calm_network(seed, rules) }
+}
+
 impl Scene {
+    /// Afterwards the index of keys at [`FORGETFUL`] can never be filled as far as this change.
+    pub(super) async fn replace_key_and_forget(&self, key: &SecretKey) {
+        assert!(self.pays_within(PATIENCE, 0).await);
+        self.replace_key(0, None, key).await;
+        *self.0.machines[FORGETFUL].first_height.lock() = Height(self.height(0));
+        // So many blocks make a snapshot the quicker way back.
+        let forgotten_at = self.0.elapsed() + LIFETIME * 5 / 2;
+        while self.0.elapsed() < forgotten_at {
+            assert!(self.pays_within(PATIENCE, 0).await);
+        }
+        self.wipe(FORGETFUL);
+        assert!(self.votes_within(PATIENCE, FORGETFUL).await);
+    }
+
     fn signed_with(&self, key: &SecretKey, transfer: Transfer) -> SignedTransfer {
         Transfer { to: transfer.to.with_key(key.public()), ..transfer }.sign(&self.0.spec, key)
     }
@@ -174,5 +199,86 @@ fn a_row_with_an_unknown_key_keeps_no_other_row_from_its_answer() {
             }
             assert_eq!(proved, [0, 1], "{privacy:?}");
         }
+    });
+}
+
+#[test]
+fn paid_bytes_stay_a_duplicate_at_a_private_node_whose_index_lacks_their_key() {
+    Scene::play(forgetful_network(0), async |scene| {
+        let [second, third, fourth] = &[2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        scene.replace_key_and_forget(second).await;
+        let paid = scene.pay_with(0, Some(second), PAYEE, 1).await;
+        scene.replace_key(0, Some(second), third).await;
+        scene.replace_key(0, Some(third), fourth).await;
+        let guess = scene.signed_with(&SecretKey::from_seed([9; 32]), paid.transfer);
+        let gateway = scene.gateway(FORGETFUL).with_privacy(Privacy::Private);
+        let events = gateway.submit(CALLER, vec![guess, paid], Duration::ZERO).await;
+        assert_eq!(
+            Said::of_each(events, 2).await,
+            [Code::WrongKey, Code::Duplicate].map(Said::Refused)
+        );
+        assert_eq!(scene.look_up_privately(FORGETFUL, paid).await, Said::Certified);
+    });
+}
+
+/// A key is replaced, and its successor pays. Gives `test` a transfer by the old key with that payment's id, and
+/// one with a free id. Both could have been ordered before the change, and have expired.
+fn after_a_successor_paid(test: impl AsyncFnOnce(&Scene, [SignedTransfer; 2])) {
+    Scene::play(forgetful_network(0), async |scene @ Scene(world)| {
+        let (old, new) = (&world.seed.account_key(AccountId(5)), &SecretKey::from_seed([2; 32]));
+        assert!(scene.pays_within(PATIENCE, 0).await);
+        let free = scene.unsent_by(old);
+        scene.replace_key(0, None, new).await;
+        let id = scene.pay_with(0, Some(new), PAYEE, 1).await.transfer.id;
+        world.sleep(LIFETIME).await;
+        test(scene, [scene.signed_with(old, Transfer { id, ..free.transfer }), free]).await;
+    });
+}
+
+/// `journal/bug-replaced-key-hears-too-much-or-too-little.md` says why these three cannot all pass.
+#[test]
+#[should_panic(expected = "it tells a taken id from a free one")]
+fn known_bug_a_replaced_key_cannot_tell_whether_a_guessed_id_is_taken() {
+    after_a_successor_paid(async |scene, [taken, free]| {
+        let of_taken = scene.final_word(0, Privacy::Private, taken).await;
+        let of_free = scene.final_word(0, Privacy::Private, free).await;
+        assert!(of_taken == of_free, "it tells a taken id from a free one");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the second signer gets no certificate")]
+fn known_bug_a_replaced_key_gets_a_certificate_as_a_second_signer() {
+    after_a_successor_paid(async |scene, [taken, _]| {
+        assert!(scene.holder_shown(Privacy::Public, taken).await.is_some());
+        let holder = scene.holder_shown(Privacy::Private, taken).await;
+        assert!(holder.is_some(), "the second signer gets no certificate");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it gets no outcome")]
+fn known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_change() {
+    after_a_successor_paid(async |scene @ Scene(world), _| {
+        let late = scene.unsent_by(&world.seed.account_key(AccountId(5)));
+        assert_eq!(scene.final_word(0, Privacy::Public, late).await, Said::Expired);
+        let said = scene.final_word(0, Privacy::Private, late).await;
+        assert!(said == Said::Expired, "it gets no outcome");
+    });
+}
+
+/// `journal/bug-first-key-put-back.md`.
+#[test]
+#[should_panic(expected = "the account's own key is called wrong")]
+fn known_bug_below_version_4_a_first_key_that_is_put_back_need_not_be_named() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let (first, second) =
+            (&world.seed.account_key(AccountId(5)), &SecretKey::from_seed([2; 32]));
+        assert!(scene.pays_within(PATIENCE, 0).await);
+        scene.replace_key(0, None, second).await;
+        scene.replace_key(0, Some(second), first).await;
+        scene.pay_with(0, Some(first), PAYEE, 1).await;
+        let said = scene.submit(0, world.sign(world.new_transfer(AccountId(5), PAYEE, 1, 1))).await;
+        assert!(said != Said::Refused(Code::WrongKey), "the account's own key is called wrong");
     });
 }

@@ -7,7 +7,10 @@ use tollway_node::{
     Leaders,
     rpc::{Caller, Events, Gateway, Rejection, Source},
 };
-use tollway_protocol::{AccountId, Code, Payee, SignedTransfer, api, stream::Event};
+use tollway_protocol::{
+    AccountId, Code, Payee, SignedTransfer, api,
+    stream::{Event, Row},
+};
 
 use crate::simulate::{
     Plan,
@@ -17,7 +20,7 @@ use crate::simulate::{
     world::World,
 };
 
-const CALLER: Caller = Caller::new(Source::from_key(0), 0);
+pub const CALLER: Caller = Caller::new(Source::from_key(0), 0);
 const POLL: Duration = Duration::from_millis(10);
 
 pub struct Scene(pub Arc<World>);
@@ -134,21 +137,32 @@ pub enum Said {
 }
 
 impl Said {
+    /// Of a request with one row.
     pub async fn last_of(events: Result<Events, Rejection>) -> Self {
+        Self::of_each(events, 1).await[0]
+    }
+
+    /// The last word on each of so many rows.
+    pub async fn of_each(events: Result<Events, Rejection>, rows: usize) -> Vec<Self> {
         let mut events = match events {
             Ok(events) => events,
-            Err(rejection) => return Self::Refused(rejection.code),
+            Err(rejection) => return vec![Self::Refused(rejection.code); rows],
         };
-        let mut said = Self::Pending;
+        let mut said = vec![Self::Pending; rows];
         while let Some(event) = events.next().await {
-            said = match event {
-                Event::Refused(refusals) => {
-                    refusals.first().map_or(said, |it| Self::Refused(it.code))
+            let mut note = |row: Row, word| said[row as usize] = word;
+            match event {
+                Event::Refused(all) => {
+                    all.iter().for_each(|it| note(it.row, Self::Refused(it.code)))
                 }
-                Event::Certified { .. } => Self::Certified,
-                Event::Duplicate { .. } => Self::Refused(Code::Duplicate),
-                Event::Expired { .. } => Self::Expired,
-            };
+                Event::Certified { rows, .. } => {
+                    rows.into_iter().for_each(|row| note(row, Self::Certified));
+                }
+                Event::Duplicate { row, .. } => note(row, Self::Refused(Code::Duplicate)),
+                Event::Expired { rows, .. } => {
+                    rows.into_iter().for_each(|row| note(row, Self::Expired));
+                }
+            }
         }
         said
     }

@@ -53,7 +53,7 @@ impl Scene {
         assert!(self.within(PATIENCE, shows).await, "{:?}", self.status(node));
     }
 
-    async fn until_whole(&self, node: usize) {
+    pub(super) async fn until_whole(&self, node: usize) {
         self.until_status(node, |it| it.voting && it.spare >= Some(1) && it.gaps.is_empty()).await;
     }
 
