@@ -12,14 +12,19 @@ import { Folder } from "tollway";
 export const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
 export const BALANCE = 1_000_000n;
 
-const PROGRAM = process.env.TOLLWAY_PROGRAM ?? join(ROOT, "target/debug/tollway");
+export const PROGRAM = process.env.TOLLWAY_PROGRAM ?? join(ROOT, "target/debug/tollway");
 const NODES = 4;
 
 /** A private network, which runs until the file's tests have ended. `page` may call it from a browser. */
-export async function devnet(page?: string): Promise<Folder> {
+export async function devnet(
+  page?: string,
+  { followers = 0, blockIntervalMs = 500 } = {},
+): Promise<Folder> {
   const root = mkdtempSync(join(tmpdir(), "tollway-"));
   const dir = ["--dir", join(root, "network")] as const;
-  const options = `--private --accounts 50 --burn-us 0 --base-port ${await freePorts(2 * NODES)}`;
+  const port = await freePorts(2 * (NODES + followers));
+  const shape = `--followers ${followers} --block-interval-ms ${blockIntervalMs}`;
+  const options = `--private --accounts 50 --burn-us 0 --base-port ${port} ${shape}`;
   execFileSync(PROGRAM, ["init", ...dir, ...options.split(" ")], { stdio: "ignore" });
   for (let node = 0; page && node < NODES; node++) {
     const path = join(dir[1], `node-${node}/node.toml`);

@@ -15,6 +15,28 @@ interface Result {
   problem?: { code: string };
 }
 
+async function request(url: string, path: string, options: RequestInit) {
+  const response = await fetch(`${url.replace(/\/$/, "")}/v1/${path}`, options);
+  const answer = await response.json();
+  if (!response.ok) throw new Error(`${answer.code}: ${answer.detail ?? answer.title}`);
+  return answer;
+}
+
+/**
+ * Adds the changes of fees and validators that one node knows, each verified from genesis. Call it
+ * before the first `newTransfer`. The node may withhold the newest.
+ */
+export async function learnEpochs(
+  network: Network,
+  url: string,
+  signal = AbortSignal.timeout(15_000),
+): Promise<void> {
+  for (let known = -1; network.newestEpoch > known;) {
+    known = network.newestEpoch;
+    network.addEpochs(await request(url, `epochs?from=${known + 1}`, { signal }));
+  }
+}
+
 /**
  * Offers a transfer to one node, which must list the page in `access.browser_origins`.
  *
@@ -30,12 +52,19 @@ export async function post(
   const body = JSON.stringify(toJson({ network: network.id, transfers: [signed] }));
   async function ask(path: string): Promise<{ result: Result; certificate?: Hex }> {
     const headers = { "content-type": "application/json" };
-    const address = `${url.replace(/\/$/, "")}/v1/${path}`;
-    const response = await fetch(address, { method: "POST", headers, body, signal });
-    const answer = await response.json();
-    if (!response.ok) throw new Error(`${answer.code}: ${answer.detail ?? answer.title}`);
+    const answer = await request(url, path, { method: "POST", headers, body, signal });
     const [result] = answer.results;
     return { result, certificate: answer.certificates[result.certificate] };
+  }
+
+  async function verify(certificate: Hex) {
+    try {
+      return network.verify(certificate, signed);
+    } catch {
+      // Later validators may have signed it.
+      await learnEpochs(network, url, signal);
+      return network.verify(certificate, signed);
+    }
   }
 
   try {
@@ -45,9 +74,13 @@ export async function post(
       ({ result, certificate } = await ask("certificates"));
     }
     if (result.status === "ordered" && certificate) {
-      return { status: "certified", position: network.verify(certificate, signed), certificate };
+      return { status: "certified", position: await verify(certificate), certificate };
     }
     if (result.status === "pending") return { status: "unknown" };
+    if (result.problem?.code === "fee_raised") {
+      // This only spares the next transfer the same refusal.
+      await learnEpochs(network, url, signal).catch(() => {});
+    }
     return { status: "declined", code: result.problem?.code ?? result.status };
   } catch (error) {
     return { status: "unknown", cause: String(error) };

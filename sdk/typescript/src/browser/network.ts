@@ -1,18 +1,12 @@
 // Signing one transfer, and checking its certificate against genesis.
 
-import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { bytesToNumberBE, bytesToNumberLE, equalBytes } from "@noble/curves/utils.js";
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { randomHex, type SecretKey } from "../keys.js";
-import {
-  type Hex,
-  type Payment,
-  type Position,
-  type SignedTransfer,
-  TollwayError,
-  type Transfer,
-} from "../types.js";
+import type { Hex, Payment, Position, SignedTransfer, Transfer } from "../types.js";
+import { type Epoch, epochAfter, firstEpoch, readBoundary } from "./epochs.js";
+import { ensure, ensureFinalized, type Finality, readFinality, rootFrom } from "./proofs.js";
 import { encodeTransfer, framed, hash, join, Reader, whole } from "./wire.js";
 
 /** Each with its size in bytes, in the order that they are hashed. */
@@ -43,19 +37,21 @@ export interface Genesis {
     Record<"balances_root" | "keys_root" | "openings" | "burn", Hex>;
 }
 
-const HEADER_BYTES = 270;
-const VOTE_TAG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-
-function ensure(holds: boolean, otherwise: string): asserts holds {
-  if (!holds) throw new TollwayError("proof", otherwise);
+/** A parsed epochs.json, or one answer from `/v1/epochs`. */
+export interface Epochs {
+  epochs: { boundary?: Hex | null }[];
+  latest?: Hex | null;
 }
 
 export const publicKey = (key: SecretKey): Hex =>
   bytesToHex(ed25519.getPublicKey(hexToBytes(key.reveal())));
 
-/** It knows the fees and validators of genesis, and follows no change. */
+/** Genesis, and the changes of fees and validators that it has been given since. */
 export class Network {
   readonly id: Hex;
+  readonly #epochs: Epoch[];
+  /** The highest block that was verified, which shows the epochs that have begun. */
+  #provedHeight = 0;
 
   /** Serve genesis with your own page, and never take it from a node. */
   constructor(readonly genesis: Genesis) {
@@ -70,12 +66,40 @@ export class Network {
       [whole(state.height, 8), whole(state.accounts, 4), hexToBytes(roots.join(""))],
     ];
     this.id = bytesToHex(hash("tollway/genesis", ...parts.flat()));
+    this.#epochs = [firstEpoch(genesis)];
   }
 
-  /** With a random id. If fees have risen since genesis, replace its `feeLimit`. */
+  /** The number of the newest epoch that it knows. */
+  get newestEpoch(): number {
+    return this.#epochs.length - 1;
+  }
+
+  /** Verifies them, and adds those that are new. */
+  addEpochs({ epochs, latest }: Epochs): void {
+    for (const { boundary: bytes } of epochs) {
+      if (!bytes) continue;
+      const boundary = readBoundary(hexToBytes(bytes));
+      const known = this.#epochs[boundary.number];
+      if (known) {
+        ensure(known.mark === boundary.mark, "another change is known to begin that epoch");
+        continue;
+      }
+      const epoch = epochAfter(this.id, this.#epochs.at(-1) as Epoch, boundary);
+      this.#ensureFinalized(boundary.finality);
+      this.#epochs.push(epoch);
+    }
+    if (latest) this.#ensureFinalized(readFinality(new Reader(hexToBytes(latest))));
+  }
+
+  /** With a random id, and the least fee limit that every epoch which could order it admits. */
   newTransfer({ from, to, amount }: Payment): Transfer {
-    const { fee, opening_fee, lifetime_max_ms } = this.genesis.rules;
-    const feeLimit = BigInt(typeof to === "number" ? fee : opening_fee);
+    const open = this.#epochs.slice(this.#epochAt(this.#provedHeight).number);
+    let feeLimit = 0n;
+    for (const epoch of [this.#epochAt(0), ...open]) {
+      const fee = typeof to === "number" ? epoch.fee : epoch.openingFee;
+      if (fee > feeLimit) feeLimit = fee;
+    }
+    const { lifetime_max_ms } = this.genesis.rules;
     const expiresAt = Date.now() + Math.floor(Number(lifetime_max_ms) / 2);
     return { from, to, amount, feeLimit, id: randomHex(16), expiresAt };
   }
@@ -92,14 +116,8 @@ export class Network {
     const isOfIt = reader.whole(4) === 1 && equalBytes(reader.take(transfer.length), transfer);
     ensure(isOfIt, "the certificate is not of this transfer alone");
 
-    const header = readHeader(reader);
-    let last = header;
-    for (const child of reader.vector(() => readHeader(reader))) {
-      ensure(equalBytes(child.parent, last.hash), "the headers do not form a chain");
-      last = child;
-    }
-    const finalization = reader.take(reader.whole(4));
-
+    const finality = readFinality(reader);
+    const { header } = finality;
     const entry = readEntry(reader);
     const entriesRoot = rootFrom(reader, header.entries, reader.whole(4), entry.hash);
     ensure(reader.whole(4) === 1, "the certificate is not of one slot");
@@ -109,60 +127,18 @@ export class Network {
     const leadsToRoot =
       equalBytes(entriesRoot, header.entriesRoot) && equalBytes(batch, entry.batch);
     ensure(leadsToRoot, "the Merkle path does not lead to the root");
-    this.#ensureFinalized(last.hash, finalization);
+    this.#ensureFinalized(finality);
     return { height: header.height, index: entry.firstIndex + slot };
   }
 
-  #ensureFinalized(header: Uint8Array, finalization: Uint8Array): void {
-    const validators = this.genesis.validators.toSorted((a, b) =>
-      a.identity < b.identity ? -1 : 1,
-    );
-    const [count, reader] = [validators.length, new Reader(finalization)];
-    // The epoch, the view and the parent's view are varints.
-    for (let left = 3; left > 0;) if (reader.whole(1) < 0x80) left--;
-    ensure(equalBytes(reader.take(32), header), "the headers do not lead to the finalized block");
-    const proposal = finalization.subarray(0, reader.offset);
-    const listed = bytesToNumberBE(reader.take(8));
-    const bits = bytesToNumberLE(reader.take(Math.ceil(count / 8)));
-    const signature = reader.take(48);
-    reader.finish();
-
-    const signers = validators.filter((_, number) => (bits >> BigInt(number)) & 1n);
-    const isQuorum = signers.length >= count - Math.floor((count - 1) / 3);
-    const message = framed(join("vote", hexToBytes(this.id), "_FINALIZE"), proposal);
-    ensure(
-      listed === BigInt(count) &&
-        bits >> listed === 0n &&
-        isQuorum &&
-        isSigned(signers, message, signature),
-      "the finalization is not signed by a quorum of the validators in genesis",
-    );
+  #epochAt(height: number): Epoch {
+    return this.#epochs.findLast((epoch) => epoch.firstHeight <= height) as Epoch;
   }
-}
 
-function isSigned(signers: Genesis["validators"], message: Uint8Array, signature: Uint8Array) {
-  const scheme = bls12_381.shortSignatures;
-  const key = scheme.aggregatePublicKeys(signers.map((signer) => hexToBytes(signer.vote_key)));
-  try {
-    return scheme.verify(signature, scheme.hash(message, VOTE_TAG), key);
-  } catch {
-    // The signature is no point of the group.
-    return false;
+  #ensureFinalized(finality: Finality): void {
+    ensureFinalized(this.id, this.#epochAt(finality.finalized.height).committee, finality);
+    this.#provedHeight = Math.max(this.#provedHeight, finality.header.height);
   }
-}
-
-function readHeader(outer: Reader) {
-  const reader = new Reader(outer.take(HEADER_BYTES));
-  return {
-    hash: hash("tollway/header", reader.bytes),
-    height: reader.whole(8),
-    view: reader.whole(8),
-    parent: reader.take(32),
-    time: reader.whole(8),
-    transfers: reader.whole(4),
-    entries: reader.whole(4),
-    entriesRoot: reader.take(32),
-  };
 }
 
 function readEntry(outer: Reader) {
@@ -174,17 +150,4 @@ function readEntry(outer: Reader) {
     length: reader.whole(2),
     firstIndex: reader.whole(4),
   };
-}
-
-/** Reads the siblings of one of so many `leaves`, and returns the root that they lead to. */
-function rootFrom(reader: Reader, leaves: number, leaf: number, leafHash: Uint8Array): Uint8Array {
-  ensure(leaf < leaves, "the Merkle path starts outside the tree");
-  const siblings = new Reader(reader.take(32 * reader.whole(4)));
-  let node = leafHash;
-  for (let [width, index] = [leaves, leaf]; width > 1; width = Math.ceil(width / 2), index >>>= 1) {
-    if (index % 2 === 1) node = hash(siblings.take(32), node);
-    else if (index + 1 < width) node = hash(node, siblings.take(32));
-  }
-  siblings.finish();
-  return node;
 }

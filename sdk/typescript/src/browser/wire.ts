@@ -51,6 +51,15 @@ export class Reader {
     return Number(bytesToNumberLE(this.take(bytes)));
   }
 
+  varint(): number {
+    let value = 0;
+    for (let scale = 1; ; scale *= 0x80) {
+      const byte = this.whole(1);
+      value += (byte & 0x7f) * scale;
+      if (byte < 0x80) return value;
+    }
+  }
+
   vector<T>(read: () => T): T[] {
     const items = [];
     for (let left = this.whole(4); left > 0; left--) items.push(read());

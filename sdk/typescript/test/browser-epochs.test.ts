@@ -1,0 +1,74 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import {
+  type Epochs,
+  learnEpochs,
+  Network,
+  post,
+  SecretKey,
+  type SignedTransfer,
+  TollwayError,
+} from "tollway/browser";
+import { devnet, PROGRAM } from "./devnet.js";
+
+const folder = await devnet(undefined, { followers: 1, blockIntervalMs: 100 });
+const genesis = JSON.parse(readFileSync(join(folder.path, "genesis.json"), "utf8"));
+const [url, key] = [folder.urls[0] as string, new SecretKey(folder.testKey(1).reveal())];
+
+for (const change of [
+  "--add-node 4",
+  "--fee 3 --opening-fee 300 --block-transfers-max 2048",
+  "--remove 1",
+]) {
+  const words = ["change", "--dir", folder.path, ...`${change} --notice 500ms --force`.split(" ")];
+  await promisify(execFile)(PROGRAM, words);
+}
+
+const sign = (network: Network) =>
+  network.sign(network.newTransfer({ from: 1, to: 2, amount: 5n }), key);
+
+/** The node may be busy with the last handover. */
+async function insist(network: Network, signed: SignedTransfer) {
+  for (;;) {
+    const answer = await post(network, url, signed);
+    const isDecided = answer.status === "certified" || answer.code === "fee_raised";
+    if (isDecided || Date.now() > signed.expiresAt) return answer;
+  }
+}
+
+test("a page with only genesis follows changes of fees and validators", async () => {
+  const network = new Network(genesis);
+  await learnEpochs(network, url);
+  const signed = sign(network);
+  assert.equal(signed.feeLimit, 3n);
+  assert.equal((await insist(new Network(genesis), signed)).status, "certified");
+
+  const refused = new Network(genesis);
+  assert.deepEqual(await insist(refused, sign(refused)), {
+    status: "declined",
+    code: "fee_raised",
+  });
+  assert.equal((await insist(refused, sign(refused))).status, "certified");
+});
+
+test("no change can be altered or left out", async () => {
+  const { epochs } = (await (await fetch(`${url}/v1/epochs?from=1`)).json()) as Epochs;
+  assert.equal(epochs.length, 4);
+  assert.throws(() => new Network(genesis).addEpochs({ epochs: epochs.slice(1) }), TollwayError);
+  const network = new Network(genesis);
+  for (const epoch of epochs) {
+    const sound = Buffer.from(epoch.boundary ?? "", "hex");
+    for (let index = 0; index < sound.length; index += 13) {
+      const bytes = Buffer.from(sound);
+      bytes.writeUInt8(bytes.readUInt8(index) ^ (1 << (index % 8)), index);
+      const altered = { epochs: [{ boundary: bytes.toString("hex") }] };
+      assert.throws(() => network.addEpochs(altered), TollwayError, `byte ${index}`);
+    }
+    network.addEpochs({ epochs: [epoch] });
+  }
+  assert.equal(network.newestEpoch, 4);
+});
