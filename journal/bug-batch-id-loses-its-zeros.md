@@ -10,6 +10,8 @@ Found by an independent test of the commands. It broke C9, C10 and O12.
 
 Notes stay on one machine, and `pay --order` and 0.2.0 write none. So a batch also reads the feed of its orders' time, keeps the payments that have a row's terms, and hashes for those rows the ids that they may have had.
 
+A later test of the clients paid `123` first and `000123` second, in a batch and in `fares.py`, and `="000123"` before `000123`. It also found that `fares.py` knew no decimals, signs or rounding. Both programs now look in both directions, with the same spellings, and refuse such a formula.
+
 **Cost.** Such a batch needs a folder that it can write, and its note stays until it is removed. A batch whose ids are numbers reads the ledger before it pays, for up to 15 s on a busy chain. Where it cannot finish, as on a private network without the scope `ledger`, it warns and has only its notes: to refuse would bar every numbered batch there. The feed is one node's word.
 
-**Tests.** `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid` and `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`.
+**Tests.** `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid` and `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`, and `test_a_tap_that_a_sheet_changed_is_not_another`. `known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere` shows what remains.

@@ -22,6 +22,7 @@ import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from decimal import ROUND_DOWN, ROUND_HALF_UP, Context, Decimal
 from pathlib import Path
 
 from tollway import (
@@ -91,6 +92,12 @@ SHEET_ERRORS = ("#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE
 #: A spreadsheet keeps so many digits of a number, and writes zeros for the rest.
 SHEET_DIGITS = 15
 
+#: What it takes for a number.
+NUMBER = re.compile(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)(e[+-]?[0-9]{1,2})?", re.IGNORECASE)
+
+#: A fare's tap, rider and amount.
+Row = tuple[str, int, int]
+
 
 @dataclass(frozen=True)
 class Header:
@@ -130,6 +137,8 @@ def parse(line: bytes, header: Header) -> tuple[str, int, int]:
         raise ValueError(f"`tap` is {tap!r}, with an unseen character that makes it another")
     if EXPONENT.fullmatch(tap.strip()) or tap.strip() in SHEET_ERRORS:
         raise ValueError(f"`tap` is {tap!r}, which a spreadsheet has changed. Keep it as text")
+    if tap.strip().startswith('="'):
+        raise ValueError(f"`tap` is {tap!r}, a formula that a spreadsheet would save as another")
     check_comma(line, cells, header)
     return tap, number("rider", rider, range(2**32)), number("amount", amount, range(1, 2**63))
 
@@ -300,15 +309,29 @@ def summand(cell: str) -> int:
     return int(cell) if re.fullmatch(r"-?[0-9]{1,30}", cell) else 0
 
 
-def respelt_taps(database: sqlite3.Connection) -> dict[tuple[str, int, int], str]:
-    """Each stored tap, by the fare that a spreadsheet makes of it if it takes it for a number."""
-    query = "SELECT tap, rider, amount FROM fares WHERE tap NOT GLOB '*[^0-9]*'"
-    fares, respelt = set(database.execute(query)), {}
-    for tap, rider, amount in fares:
-        digits = tap.lstrip("0")
-        for spelling in digits, digits[:SHEET_DIGITS].ljust(len(digits), "0"):
-            if (spelling, rider, amount) not in fares:
+def respellings(tap: str) -> set[str]:
+    """What a spreadsheet may save in its place, if it takes it for a number."""
+    if not NUMBER.fullmatch(tap):
+        return set()
+    precisions = len(tap), SHEET_DIGITS
+    contexts = [Context(it, way) for it in precisions for way in (ROUND_DOWN, ROUND_HALF_UP)]
+    return {f"{context.normalize(Decimal(tap)):f}" for context in contexts} - {tap}
+
+
+def respelt_taps(database: sqlite3.Connection, fares: set[Row]) -> dict[Row, str]:
+    """Those of these new fares that are stored with another spelling of their tap, and that."""
+    query = "SELECT tap, rider, amount FROM fares WHERE tap NOT GLOB '*[^0-9.eE+-]*'"
+    stored, respelt = set(database.execute(query)), {}
+    # A file that has both spellings has two fares.
+    new, absent = fares - stored, stored - fares
+    for tap, rider, amount in absent:
+        for spelling in respellings(tap):
+            if (spelling, rider, amount) in new:
                 respelt[spelling, rider, amount] = tap
+    for tap, rider, amount in new:
+        for spelling in respellings(tap):
+            if (spelling, rider, amount) in absent:
+                respelt[tap, rider, amount] = spelling
     return respelt
 
 
@@ -327,8 +350,8 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
         yield f"{taps} {cause}: it must be {form}, and the columns {','.join(COLUMNS)}"
         return
     quoted, padding = quoted_lines(lines, header.separator), f'{header.separator}" \r\n'.encode()
-    totals, respelt = Totals(), respelt_taps(database)
-    fares: dict[int, tuple[str, int, int]] = {}
+    totals = Totals()
+    fares: dict[int, Row] = {}
     faults: dict[int, str] = {}
     for index, line in enumerate(lines):
         if index == header.index or not line.strip(padding):
@@ -349,12 +372,13 @@ def store_taps(database: sqlite3.Connection, taps: Path) -> Iterator[str]:
         else:
             fares[index] = fare
     subtotals = totals.late_subtotals()
+    respelt = respelt_taps(database, {(it[0].strip(), it[1], it[2]) for it in fares.values()})
     with database:
         for index, (tap, rider, amount) in fares.items():
             if index in subtotals:
                 fault = ADDS_UP
             elif stored := respelt.get((tap.strip(), rider, amount)):
-                fault = f"it is tap {stored}, as a spreadsheet writes that. Keep `tap` as text"
+                fault = f"to a spreadsheet it is tap {stored}, which is stored. Keep `tap` as text"
             else:
                 fault = store(database, tap, rider, amount)
             if fault:

@@ -29,7 +29,12 @@ def test_nor_is_the_subtotal_of_one_fare(tmp_path: Path) -> None:
         ("2027010906450001", "2.02701E+15"),
         ("2027010906450001", '"2,02701E+15"'),
         ("2027010906450001", "2027010906450000"),
+        ("2027010906450007", "2027010906450010"),
         ("000123", "123"),
+        ("123", "000123"),
+        ("000123", '="000123"'),
+        ("1041.10", "1041.1"),
+        ("+4915112345", "4915112345"),
         ("a", "#REF!"),
         ("12e45", "1.20E+46"),
     ],
@@ -102,3 +107,9 @@ def test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat(
     fares, faults = stored(tmp_path, HEADER + "".join(f"{row}\n" for row in rows.split()).encode())
     assert [tap for tap, *_ in fares] == charged.split()
     assert len(faults.splitlines()) == len(rows.split()) - len(fares)
+
+
+def test_a_file_that_has_both_spellings_has_two_fares(tmp_path: Path) -> None:
+    first = HEADER + b"2027010906450000,20,250\nx,21,5\n"
+    fares, faults = stored(tmp_path, first, first + b"2027010906450001,20,250\n")
+    assert len(fares) == 3 and not faults

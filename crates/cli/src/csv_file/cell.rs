@@ -59,6 +59,11 @@ impl Cell<'_> {
             "`{column}` is {id:?}, which a spreadsheet has put in place of the id. Take the \
              ids from their source again, and keep that column as text"
         );
+        ensure!(
+            !id.starts_with("=\""),
+            "`{column}` is {id:?}, a formula that a spreadsheet would save as another id. Write the \
+             id itself, unless it has been paid so: then give it to `pay --order`"
+        );
         Ok(id)
     }
 }

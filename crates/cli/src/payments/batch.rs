@@ -277,8 +277,15 @@ mod tests {
             assert_eq!(with_id(id).unwrap(), [order]);
         }
         let padded = ["a ", " a", "\"A17  \"", "a\t", "a\u{a0}", "\u{feff}a"];
-        let shortened =
-            ["2.02701E+15", "\"2,02701E+15\"", "1E+15", "2.027e+15", "2.027E15", "#REF!"];
+        let shortened = [
+            "2.02701E+15",
+            "\"2,02701E+15\"",
+            "1E+15",
+            "2.027e+15",
+            "2.027E15",
+            "#REF!",
+            "=\"007\"",
+        ];
         for (ids, cause) in [(&padded[..], "space around it"), (&shortened[..], "spreadsheet")] {
             for id in ids {
                 let message = format!("{:#}", with_id(id).unwrap_err());

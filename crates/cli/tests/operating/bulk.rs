@@ -3,11 +3,14 @@
 use std::{fs, time::SystemTime};
 
 use serde_json::json;
+use tollway_node::process::secret_file;
 use tollway_protocol::{AccountId, Amount, Height, Payee, Position, SecretKey, Timestamp};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
-    program::{ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, exit_with, fail, running_network, succeed},
+    program::{
+        ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, exit_with, fail, running_network, succeed, tollway,
+    },
     traffic::{self, Ledger},
 };
 
@@ -140,17 +143,36 @@ async fn a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere() {
         let file = format!("order,placed_at,from,to,amount\n{}", String::from_iter(rows));
         fs::write(root.join("orders.csv"), file).unwrap();
     };
-    write(&[("2027010906450017", 1), ("1.50", 1), ("007", 3)]);
+    write(&[("2027010906450017", 1), ("1.50", 1), ("007", 3), ("55", 1)]);
     succeed(root, command);
     fs::remove_dir_all(root.join("network/payments/respelt")).unwrap();
     let order = format!("--order 000123 --placed-at {now}");
     succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"));
 
     let long = [("2027010906450010", 1), ("2027010906450020", 1)];
-    for (changed, from) in [("123", 1), ("1.5", 1), ("7", 3)].into_iter().chain(long) {
+    for (changed, from) in [("123", 1), ("1.5", 1), ("7", 3), ("0055", 1)].into_iter().chain(long) {
         write(&[("124", 1), (changed, from)]);
         fail(root, command, &format!("row 2 of the orders: `order` is {changed:?}"));
     }
     write(&[("124", 1), ("7", 1), ("000123", 1), ("123", 1)]);
     assert_eq!(succeed(root, command)["counts"], json!({ "paid": 4 }));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the order was paid again")]
+async fn known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere() {
+    let root = tempfile::tempdir().unwrap();
+    let (network, root) = (running_network(root.path(), "--private").await, root.path());
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
+    let now = Timestamp::from(SystemTime::now());
+    let order = format!("--order 000123 --placed-at {now}");
+    succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"));
+
+    let file = format!("order,placed_at,from,to,amount\n123,{now},1,2,5\n");
+    fs::write(root.join("orders.csv"), file).unwrap();
+    let nodes = Vec::from_iter((0..4).map(|node| network.folder().api(node))).join(",");
+    let batch =
+        format!("pay --genesis network/genesis.json --node {nodes} --key 1.key --batch orders.csv");
+    assert!(!tollway(root, &batch).output().unwrap().status.success(), "the order was paid again");
 }

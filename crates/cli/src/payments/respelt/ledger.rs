@@ -1,7 +1,7 @@
 //! Looks in the ledger for an order that was paid under an id which a spreadsheet has changed since.
 //!
 //! The ledger has only a hash of each id. So this reads the payments of the orders' time that have their terms,
-//! and tries on those the ids that each row may once have had.
+//! and tries on those the ids that each row may once have had, or that a spreadsheet makes of it.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -31,8 +31,8 @@ const LOST_DIGITS_MAX: usize = 4;
 
 type Terms = (AccountId, Payee, Amount);
 
-/// The ids of payments that are not the file's own.
-type Others = HashMap<Terms, HashSet<TransferId>>;
+/// The ids of the payments that have each row's terms.
+type Paid = HashMap<Terms, HashSet<TransferId>>;
 
 /// The index of the first row that was paid under another id, and that id. `present` are the file's transfers.
 ///
@@ -44,15 +44,12 @@ pub async fn find(
     timeout: Duration,
 ) -> Option<(usize, String)> {
     let spec = client.spec();
-    let rows = Vec::from_iter(rows.iter().enumerate().filter(|(_, (id, _))| may_be_respelt(id)));
-    let orders = Vec::from_iter(rows.iter().map(|(_, (_, order))| *order));
-    let mut others = Others::from_iter(
+    let orders = Vec::from_iter(rows.iter().map(|&(_, order)| order));
+    let mut paid = Paid::from_iter(
         orders.iter().map(|order| (terms(&first_attempt(spec, order)), HashSet::new())),
     );
     let keep = |transfer: Transfer| {
-        if let Some(ids) = others.get_mut(&terms(&transfer))
-            && !present.contains(&transfer.id)
-        {
+        if let Some(ids) = paid.get_mut(&terms(&transfer)) {
             ids.insert(transfer.id);
         }
     };
@@ -63,16 +60,18 @@ pub async fn find(
             "warning: the ledger does not show whether a spreadsheet has changed any id: {error:#}"
         ));
     }
-    rows.par_iter().find_map_first(|&(index, &(id, order))| {
-        let paid = &others[&terms(&first_attempt(spec, order))];
-        if paid.is_empty() {
+    rows.par_iter().enumerate().find_map_first(|(index, &(id, order))| {
+        let paid = &paid[&terms(&first_attempt(spec, order))];
+        if paid.is_empty() || paid.contains(&order.transfer_id()) {
             return None;
         }
-        let is_paid = |written: &String| {
-            order.with_id(written).is_ok_and(|other| paid.contains(&other.transfer_id()))
-                && respellings(written).iter().any(|spelling| spelling == id)
+        let is_paid = |spelling: &String| {
+            let other = order.with_id(spelling).map(|other| other.transfer_id());
+            other.is_ok_and(|other| paid.contains(&other) && !present.contains(&other))
         };
-        originals(id).into_iter().find(is_paid).map(|written| (index, written))
+        let becomes_id = |written: &String| respellings(written).iter().any(|it| it == id);
+        let original = originals(id).into_iter().filter(is_paid).find(becomes_id);
+        original.or_else(|| respellings(id).into_iter().find(is_paid)).map(|other| (index, other))
     })
 }
 
@@ -110,11 +109,6 @@ fn first_attempt(spec: &ChainSpec, order: &Order) -> Transfer {
 
 fn terms(transfer: &Transfer) -> Terms {
     (transfer.from, transfer.to.with_key(None), transfer.amount)
-}
-
-/// Whether a spreadsheet writes a number so.
-fn may_be_respelt(id: &str) -> bool {
-    id.parse::<f64>().is_ok_and(f64::is_finite) && respellings(id).is_empty()
 }
 
 /// What may have been written in place of `id`, and some that may not.

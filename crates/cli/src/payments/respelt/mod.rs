@@ -77,11 +77,11 @@ pub async fn guard(
         .context("ids that a spreadsheet would change need a place to be noted in")
 }
 
-fn refusal(row: usize, id: &str, written: &str) -> anyhow::Error {
+fn refusal(row: usize, id: &str, earlier: &str) -> anyhow::Error {
     anyhow!(
-        "row {row} of the orders: `order` is {id:?}, which is what a spreadsheet makes of {written:?}. \
-         An earlier order had that id, with the same time and terms. Take the ids from their source \
-         again, and keep that column as text. If it is another order, give it to `pay --order`"
+        "row {row} of the orders: `order` is {id:?}, and an earlier order with the same time and terms was \
+         {earlier:?}. A spreadsheet makes one of the other. Write the id as it was then, and keep that \
+         column as text. If it is another order, give it to `pay --order`"
     )
 }
 
