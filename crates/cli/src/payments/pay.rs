@@ -14,8 +14,8 @@ use serde::Serialize;
 use tollway_client::{Client, Holder, Node, Outcome, Payment};
 use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
-    AccountId, Action, Amount, ChainSpec, Code, Height, Order, Payee, Position, SecretKey,
-    SignedTransfer, Timestamp, Transfer, TransferId, api,
+    AccountId, Action, Amount, Certificate, ChainSpec, Code, Height, Order, Payee, Position,
+    PublicKey, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId, Version, api,
 };
 
 use super::{
@@ -23,7 +23,7 @@ use super::{
     describe::{Described, describe},
     ended::{self, Sought},
     order,
-    record::Record,
+    record::{self, Record, are_versions},
     signing,
     unfinished::Claim,
 };
@@ -238,10 +238,14 @@ async fn send(
     let record = if file.try_exists()? {
         Record::read_to_send(file, client.spec())?
     } else {
+        // Invalid terms leave nothing behind.
+        sign(&client, (to, amount), None, options)?;
+        // Another run that finishes this file during the wait removes the draft, which stops this one.
+        let draft = record::first_draft(file);
         let learnt = options.learn_soon(&client, to).await?;
         // The id is drawn at random now, by this run or by one that saves the file first.
         client = client.as_sole_signer();
-        sign(&client, (to, amount), learnt, options)?.create_or_read(file, client.spec())?
+        sign(&client, (to, amount), learnt, options)?.finish_or_read(draft, file, client.spec())?
     };
     *claim = Claim::on(&options.connection.trust, client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
@@ -256,8 +260,8 @@ async fn send_unnamed(
 ) -> Result<Paid> {
     let (client, trust) =
         (options.connection.client()?.as_sole_signer(), &options.connection.trust);
-    let learnt = options.learn_soon(&client, to).await?;
-    // It comes round again only after it has removed a claim that another run left.
+    let (mut learnt, mut has_asked) = (None, false);
+    // It comes round again once it has asked the nodes, and after it has removed a claim that another run left.
     loop {
         let new = sign(&client, (to, amount), learnt, options)?;
         let new_id = new.signed().transfer.id;
@@ -265,6 +269,12 @@ async fn send_unnamed(
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
         let file = options.default_file(id);
         let resumed = id != new_id;
+        if !resumed && !has_asked {
+            // This claim is never sent. It keeps an equal run from paying during the wait.
+            (learnt, has_asked) = (options.learn_soon(&client, to).await?, true);
+            taken.release()?;
+            continue;
+        }
         if resumed {
             note(format_args!(
                 "The same payment was left unfinished, as {} shows. This run finishes that one, \
@@ -340,8 +350,37 @@ async fn deliver(
     if record.is_provisional(client.spec()) {
         record = explaining_delay(confirm(client, &file, record, options), file.display()).await?;
     }
-    let (signed, left) = ([record.signed()], timeout.saturating_sub(began_at.elapsed()));
-    finish(client, file, record, timeout, client.deliver(&signed, left)).await
+    let (signed, signer) =
+        (record.signed(), record.signer().filter(|_| record.is_intact(client.spec())));
+    let left = || timeout.saturating_sub(began_at.elapsed());
+    let errand = async {
+        let outcomes = client.deliver(&[signed], left()).await;
+        if let [Outcome::Unknown { last_refusal: Some(Code::BadSignature), .. }] = outcomes[..]
+            && let Some(named) = name_key(client, signed.transfer, signer, options, left()).await
+        {
+            return client.deliver(&[named], left()).await;
+        }
+        outcomes
+    };
+    finish(client, file, record, timeout, errand).await
+}
+
+/// The version of `transfer` that names its key, if that has become the account's since it was signed.
+async fn name_key(
+    client: &Client,
+    transfer: Transfer,
+    signer: Option<PublicKey>,
+    options: &Options,
+    timeout: Duration,
+) -> Option<SignedTransfer> {
+    let spec = client.spec();
+    let key = options.secret_key(spec).ok().filter(|key| Some(key.public()) == signer)?;
+    let to = options.learn(client, transfer.to, &key, timeout).await.ok();
+    let to = to.filter(|&to| to != transfer.to)?;
+    Some(
+        Transfer { to, fee_limit: spec.fee_limit(&to, transfer.amount), ..transfer }
+            .sign(spec, &key),
+    )
 }
 
 /// Gives a provisional payment the fee limit and the form of key that the network asks for. It keeps its id and
@@ -380,7 +419,7 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
     let sought = Sought::HolderOfId(signed[0].transfer);
     let found = ended::find(&client, sought, &included, timeout).await.context(Exit::Unknown)?;
-    if found.as_ref().is_none_or(|payment| payment.signed.transfer != signed[0].transfer) {
+    if found.as_ref().is_none_or(|it| !are_versions(&it.signed.transfer, &signed[0].transfer)) {
         ensure_signed(&record, &proof, client.spec()).context(Exit::Unknown)?;
         if let Some(Payment { signed: holder, position, certificate }) = found {
             let holder = Holder { signed: holder, position, certificate: (*certificate).clone() };
@@ -389,14 +428,14 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     }
     record.certificate = None;
     if let Some(payment) = found {
-        record.certify(client.spec(), &payment.certificate);
+        record.adopt(client.spec(), payment.signed, &payment.certificate);
     }
     let absent = || included.absence();
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid {
         dated: record.dated(),
-        transfer: signed[0].into(),
+        transfer: record.signed().into(),
         position,
         opened: record.opened(),
         file: Some(file),
@@ -442,7 +481,11 @@ fn sign(
     options: &Options,
 ) -> Result<Record> {
     let key = options.secret_key(client.spec())?;
-    let unsigned = client.new_transfer(options.from, learnt.unwrap_or(to), amount);
+    // A named key is valid whether or not it is the first, so `resolve` and `cancel` can use these bytes.
+    let may_name =
+        options.key.is_some() && client.spec().begun_epoch().rules().version >= Version::FARES;
+    let guessed = if may_name { to.with_key(key.public()) } else { to };
+    let unsigned = client.new_transfer(options.from, learnt.unwrap_or(guessed), amount);
     let intervals_ms =
         client.spec().newest_epoch().rules().block_interval_ms.saturating_mul(LIFETIME_INTERVALS);
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
@@ -466,10 +509,13 @@ async fn finish(
         Some(position) => position,
         None => match explaining_delay(errand, file.display()).await.remove(0) {
             Outcome::Certified { position, certificate } => {
-                record.certify(client.spec(), &certificate);
-                // Plain failure would invite paying again.
-                file = record.update(&file).context(Exit::Unknown)?;
-                position
+                save_certified(client.spec(), (&mut record, &mut file), position, &certificate)?
+            }
+            Outcome::Duplicate(holder)
+                if are_versions(&holder.signed.transfer, &signed.transfer) =>
+            {
+                let Holder { position, certificate, .. } = &*holder;
+                save_certified(client.spec(), (&mut record, &mut file), *position, certificate)?
             }
             Outcome::Duplicate(holder) => {
                 return Err(displaced(&file, signed.transfer, &holder, client.spec()));
@@ -493,7 +539,8 @@ async fn finish(
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
             Outcome::Unknown {
-                last_refusal: Some(code @ (Code::BadSignature | Code::WrongKey)),
+                last_refusal:
+                    Some(code @ (Code::BadSignature | Code::WrongKey | Code::UnknownAccount)),
                 ..
             } if record.is_intact(client.spec())
                 && expired_in_no_block(client, &record, timeout).await =>
@@ -511,6 +558,7 @@ async fn finish(
             }
         },
     };
+    let signed = record.signed();
     if signed.transfer.opens_account() && record.opened().is_none() {
         let advice = || format!("it is open, but for its number `resolve {}`", file.display());
         let receipt = client.receipt(&signed, timeout).await;
@@ -525,6 +573,19 @@ async fn finish(
         file: Some(file),
         resumed: false,
     })
+}
+
+/// The transfer at `position` is a version of the record's, and another run may have signed it.
+fn save_certified(
+    spec: &ChainSpec,
+    (record, file): (&mut Record, &mut PathBuf),
+    position: Position,
+    certificate: &Certificate,
+) -> Result<Position> {
+    record.adopt(spec, *certificate.transfer_at(position).expect("it is verified"), certificate);
+    // Plain failure would invite paying again.
+    *file = record.update(file).context(Exit::Unknown)?;
+    Ok(position)
 }
 
 /// Says what has the id of `transfer`. If that is a payment, it saves its certificate beside `file` for

@@ -80,11 +80,14 @@ impl Record {
     pub fn confirm(self, signed: SignedTransfer, path: &Path) -> Result<Self> {
         let confirmed = Self { transfer: signed.into(), provisional: false, ..self };
         let confirm = || {
+            // The draft comes first. A run that calls the payment unpaid takes no lock and only removes drafts,
+            // and the name may then pass to the next payment.
+            let draft = confirmed.draft(path)?;
             let Some((_lock, saved)) = confirmed.lock_own(path)? else { return Ok(confirmed) };
             if !saved.provisional || saved.certificate.is_some() {
                 return Ok(saved);
             }
-            confirmed.draft(path)?.replace()?;
+            draft.replace()?;
             anyhow::Ok(confirmed)
         };
         confirm().with_context(|| format!("cannot write {}", path.display()))
@@ -94,6 +97,15 @@ impl Record {
         are_versions(&self.signed().transfer, &other.signed().transfer)
     }
 
+    /// The ledger has taken this version of it.
+    pub fn adopt(&mut self, spec: &ChainSpec, version: SignedTransfer, certificate: &Certificate) {
+        if version != self.signed() {
+            self.signer = self.signer.filter(|signer| version.is_signed_by(spec, signer));
+            self.transfer = version.into();
+        }
+        self.certify(spec, certificate);
+    }
+
     pub fn certify(&mut self, spec: &ChainSpec, certificate: &Certificate) {
         (self.certificate, self.provisional) = (Some(Hex(certificate.clone())), false);
         self.epochs = spec.boundaries_of_committees().cloned().map(Hex).collect();
@@ -101,8 +113,18 @@ impl Record {
 
     /// Saves this, or reads what another run has saved first. Only that may be sent.
     pub fn create_or_read(self, path: &Path, spec: &ChainSpec) -> Result<Self> {
+        self.finish_or_read(first_draft(path), path, spec)
+    }
+
+    /// The same, for a run that has begun its [`first_draft`].
+    pub fn finish_or_read(
+        self,
+        draft: io::Result<NewFile>,
+        path: &Path,
+        spec: &ChainSpec,
+    ) -> Result<Self> {
         let cannot_write = || format!("cannot write {}", path.display());
-        match self.first_draft(path).map(NewFile::finish) {
+        match draft.and_then(|draft| self.fill(draft)).map(NewFile::finish) {
             Ok(Ok(())) => Ok(self),
             _ if path.exists() => Self::read_to_send(path, spec),
             Ok(Err(error)) if error.kind() == ErrorKind::NotFound => {
@@ -184,10 +206,12 @@ impl Record {
     /// A finished file is never replaced, since its owner may be moving it away at this moment. And
     /// while this run has the lock, no other can finish it.
     fn replace_own(&self, path: &Path) -> Result<bool> {
-        let own = self.lock_own(path)?.filter(|(_, saved)| saved.signed() == self.signed());
+        let is_same = |saved: &Self| saved.signed() == self.signed();
+        let is_outdated = |saved: &Self| saved.certificate.is_none() && self.certificate.is_some();
+        let own = self.lock_own(path)?.filter(|(_, saved)| is_same(saved) || is_outdated(saved));
         let Some((_lock, saved)) = own else { return Ok(false) };
-        let is_news = (saved.certificate.is_none() && self.certificate.is_some())
-            || self.opened().is_some_and(|opened| saved.opened != Some(opened));
+        let is_news =
+            is_outdated(&saved) || self.opened().is_some_and(|opened| saved.opened != Some(opened));
         if is_news {
             // A run that is still saving a transfer of its own would find the name free once this
             // file has been moved, and pay again.
@@ -244,24 +268,27 @@ impl Record {
         self.position(client.spec())
     }
 
-    /// Makes the folders too. Their names are synced only once there is a draft, since a run that
-    /// stalls before then cannot be stopped from paying again.
-    fn first_draft(&self, path: &Path) -> io::Result<NewFile> {
-        let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
-        let new_folders = Vec::from_iter(path.ancestors().skip(1).take_while(is_new));
-        fs::create_dir_all(durable::folder_of(path))?;
-        let draft = self.draft(path)?;
-        // These have to succeed, whereas an old folder may lie in one that cannot be opened.
-        new_folders.into_iter().try_for_each(durable::sync_name)?;
-        durable::sync_folder_names(path)?;
-        Ok(draft)
+    fn draft(&self, path: &Path) -> io::Result<NewFile> {
+        self.fill(NewFile::begin(path, Readers::Owner)?)
     }
 
-    fn draft(&self, path: &Path) -> io::Result<NewFile> {
-        let mut file = NewFile::begin(path, Readers::Owner)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
-        Ok(file)
+    fn fill(&self, mut draft: NewFile) -> io::Result<NewFile> {
+        writeln!(draft, "{}", serde_json::to_string_pretty(self)?)?;
+        Ok(draft)
     }
+}
+
+/// Makes the folders too. Their names are synced only once there is a draft, since a run that
+/// stalls before then cannot be stopped from paying again.
+pub fn first_draft(path: &Path) -> io::Result<NewFile> {
+    let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
+    let new_folders = Vec::from_iter(path.ancestors().skip(1).take_while(is_new));
+    fs::create_dir_all(durable::folder_of(path))?;
+    let draft = NewFile::begin(path, Readers::Owner)?;
+    // These have to succeed, whereas an old folder may lie in one that cannot be opened.
+    new_folders.into_iter().try_for_each(durable::sync_name)?;
+    durable::sync_folder_names(path)?;
+    Ok(draft)
 }
 
 /// Whether they differ only in the fee limit, and in naming the key. The ledger takes at most one.
@@ -319,6 +346,24 @@ mod tests {
             opened: None,
             opened_checksum: None,
         }
+    }
+
+    #[test]
+    fn a_run_that_stalls_while_it_confirms_saves_nothing_once_the_payment_is_called_unpaid() {
+        let folder = tempfile::tempdir().unwrap();
+        let fare = folder.path().join("fare");
+        record(1).provisional().draft(&fare).unwrap().finish().unwrap();
+        let stall = lock(&fare, Duration::ZERO).unwrap();
+        std::thread::scope(|threads| {
+            let stalled = threads.spawn(|| record(1).confirm(record(1).signed(), &fare));
+            while fs::read_dir(&folder).unwrap().count() == 1 {
+                assert!(!stalled.is_finished(), "it had no draft by which to stop it");
+                sleep(LOCK_PAUSE);
+            }
+            durable::remove_drafts(&fare).unwrap();
+            drop(stall);
+            assert!(stalled.join().unwrap().is_err(), "the name may be the next payment's by now");
+        });
     }
 
     #[test]

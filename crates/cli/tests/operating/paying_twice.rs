@@ -183,3 +183,32 @@ async fn an_unfinished_payment_that_has_expired_unpaid_is_signed_anew() {
     assert_ne!(paid["id"], id);
     assert_eq!(balance(root, 2, &paid), BALANCE + 100);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    for (save, codes) in [("", (0, UNKNOWN)), ("--save fare.json", (UNKNOWN, 0))] {
+        let (asked, is_asked) = tokio::sync::watch::channel(false);
+        let (open, is_open) = tokio::sync::watch::channel(false);
+        let node = network.folder().api(0).to_owned();
+        let paused = crate::gateway::serve(move |request| {
+            asked.send_replace(true);
+            let (node, mut is_open) = (node.clone(), is_open.clone());
+            async move {
+                is_open.wait_for(|&it| it).await.unwrap();
+                request.pass_to(&node).await
+            }
+        })
+        .await;
+        let waiting = format!("{PAY} {save} --node {paused} --timeout 1h");
+        let mut waiting = tollway(root, &waiting).stdout(Stdio::null()).spawn().unwrap();
+        is_asked.clone().wait_for(|&it| it).await.unwrap();
+        let second = tollway(root, &format!("{PAY} {save}")).output().unwrap().status;
+        _ = fs::rename(root.join("fare.json"), root.join("done.json"));
+        open.send_replace(true);
+        let first = waiting.wait().unwrap();
+        assert_eq!((first.code().unwrap(), second.code().unwrap()), codes, "{save}");
+    }
+    assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 300);
+}

@@ -16,7 +16,7 @@ use tollway_rig::local::TIMEOUT;
 use super::{Condition::*, RIDER, TILL, Till};
 use crate::{
     gateway,
-    program::{UNKNOWN, exit_with},
+    program::{REFUSED, UNKNOWN, exit_with, succeed},
 };
 
 const PAY: &str = "pay --from 1 --to 2 --amount 5 --key 1.key";
@@ -86,4 +86,52 @@ async fn a_batch_does_not_ask_about_each_of_many_payers() {
     write(&till, (first..).take(PAYERS).map(|payer| format!("{payer},2,5")).collect());
     assert_eq!(till.run("pay --batch orders.csv --key 1.key")["counts"]["paid"], PAYERS);
     assert!(reads.load(Relaxed) < PAYERS, "{reads:?}");
+}
+
+const UNSENT: &str = "--node http://127.0.0.1:1 --timeout 1ms";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_version_of_a_saved_payment_is_that_payment() {
+    let till = Till::new(&[RisenFees]).await;
+    let pay = format!("{PAY} --save fare.json");
+    exit_with(till.root(), &format!("{} {UNSENT}", till.offline(&pay)), UNKNOWN, "resolve");
+    fs::copy(till.root().join("fare.json"), till.root().join("copy.json")).unwrap();
+    let paid = till.run(&pay);
+    let resolved = till.run("resolve copy.json");
+    assert_eq!(
+        (&resolved["position"], &resolved["file"]),
+        (&paid["position"], &"copy.json".into())
+    );
+    assert_eq!(
+        succeed(till.root(), &till.offline("verify copy.json"))["position"],
+        paid["position"]
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_was_saved_during_an_outage_can_be_cancelled_by_its_payee_and_resolved() {
+    let till = Till::new(&[ReplacedKeys, Private]).await;
+    let pay = till.offline(&format!("{PAY} --save fare.json"));
+    exit_with(till.root(), &format!("{pay} {UNSENT}"), UNKNOWN, "resolve");
+    till.run("cancel fare.json --as-payee --key 2.key");
+    exit_with(till.root(), &till.online("resolve fare.json"), REFUSED, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_was_signed_before_its_key_was_put_in_does_not_bar_the_command() {
+    let till = Till::new(&[Private]).await;
+    let owner = succeed(till.root(), "new-key --out next.key")["public_key"].take();
+    let pay = PAY.replace("1.key", "next.key");
+    let is_confirmed = |entry: fs::DirEntry| {
+        fs::read_to_string(entry.path()).is_ok_and(|saved| !saved.contains("provisional"))
+    };
+    let saved = || fs::read_dir(till.root().join("payments")).into_iter().flatten().flatten();
+    while !saved().any(is_confirmed) {
+        exit_with(till.root(), &till.online(&format!("{pay} --timeout 3s")), UNKNOWN, "");
+    }
+    let owner = owner.as_str().unwrap();
+    let replaced = till.run(&format!("replace-key --account 1 --owner {owner} --key 1.key"));
+    let height = replaced["position"]["height"].as_u64().unwrap();
+    till.network.wait_for(0, |status| status.executed_height.0 > height + 8).await.unwrap();
+    till.run(&pay);
 }
