@@ -88,8 +88,7 @@ impl Handovers {
     ) -> Result<(), DiskError> {
         let Node { spec, identity, .. } = &self.node;
         let mark = UnusedKey::above(view, spec, identity.public());
-        let has_journal = earlier.peers.own_index().is_some() && !earlier.witness.has_lost_votes();
-        if earlier.precedes_handover() || has_journal {
+        if earlier.precedes_handover() || earlier.has_journal() {
             mark.write(storage).await?;
         }
         Ok(())

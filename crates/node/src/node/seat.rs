@@ -52,6 +52,8 @@ pub struct Seat {
     pub earlier_view: Watch<Option<u64>>,
     /// A vote that it had sent before this start, and that its `data` lacked.
     pub lost_vote: Option<Signed>,
+    /// Whether it began with a journal that lacked no known vote.
+    had_journal: bool,
     /// Stops the engine.
     pub is_over: Watch<bool>,
 }
@@ -86,6 +88,15 @@ impl Seat {
     /// Whether the next committee's seat [is new](Self::is_new).
     pub fn precedes_handover(&self) -> bool {
         !self.is_retired && (self.is_new || self.freshness.was_sitting.get())
+    }
+
+    /// Whether this validator is known to have all of its votes in the committee. One that waits for
+    /// `begin` reports that it has, but only on the guess that no chain has begun.
+    pub fn has_journal(&self) -> bool {
+        let has_passed_fence = self.earlier_view.get().is_some();
+        self.peers.own_index().is_some()
+            && !self.witness.has_lost_votes()
+            && (self.had_journal || has_passed_fence)
     }
 }
 
@@ -189,6 +200,7 @@ impl Seats {
                 signer,
                 vote: Watch::default(),
             },
+            had_journal: !witness.has_lost_votes(),
             witness,
             earlier_view: Watch::default(),
             lost_vote,

@@ -53,6 +53,8 @@ pub struct Machine {
     pub journals_set_aside: Mutex<Option<usize>>,
     /// What its operator gives it for its next start.
     pub choice: Mutex<Option<Choice>>,
+    /// False for a node of a real network, which waits for its operator.
+    pub may_begin: Mutex<bool>,
     pub checkpoint: Mutex<Option<Arc<ChainSpec>>>,
     running: Mutex<Option<Running>>,
 }
@@ -87,6 +89,7 @@ impl Machine {
             last_vote: Mutex::default(),
             journals_set_aside: Mutex::default(),
             choice: Mutex::default(),
+            may_begin: Mutex::new(true),
             checkpoint: Mutex::default(),
             running: Mutex::default(),
         }
@@ -203,7 +206,7 @@ async fn run_node(
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: *machine.first_height.lock(),
         snapshot_interval: world.plan.snapshot_interval,
-        may_begin: true,
+        may_begin: *machine.may_begin.lock(),
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice,
     };

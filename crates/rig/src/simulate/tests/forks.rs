@@ -312,6 +312,30 @@ fn a_validator_without_a_journal_goes_on_though_a_choice_was_passed_without_it()
     });
 }
 
+#[test]
+fn wiped_validators_that_wait_to_begin_do_not_go_on_from_a_handover_that_another_remembers() {
+    for blocks_after in 0..3 {
+        Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+            scene.change(0, Vec::new()).await;
+            let last = scene.record(Handover::Limits, 3).await;
+            while scene.height(3) < last + blocks_after {
+                world.sleep(Duration::from_millis(1)).await;
+            }
+            let remembered = scene.stop_nodes(3..4).remove(0);
+            scene.grow(2).await;
+
+            scene.stop_nodes(0..3);
+            for machine in &world.machines[0..3] {
+                *machine.may_begin.lock() = false;
+                machine.start(world, Image::default());
+            }
+            world.sleep(Duration::from_secs(10)).await;
+            world.machines[3].start(world, remembered);
+            assert!(!scene.pays_within(LIMIT, 3).await, "{blocks_after} after the last block");
+        });
+    }
+}
+
 /// A backup has no journal.
 fn validators_without_journals_make_a_choice(notes: Notes) {
     let keeps_notes = notes == Notes::Kept;
