@@ -10,4 +10,4 @@ Found by the independent test of the fixes for second chains and changes. It bro
 
 **Cost.** One more atomic read for each look-up of an epoch.
 
-**Tests.** `a_node_that_halts_with_the_other_chains_checkpoint_serves_its_own_blocks_without_a_restart` and `a_node_with_the_other_chains_checkpoint_halts_that_chain_and_executes_its_own_after_a_restart`.
+**Tests.** `a_node_that_halts_with_the_other_chains_checkpoint_serves_its_own_blocks_without_a_restart`, `a_pruned_node_that_halts_with_the_other_chains_checkpoint_takes_its_snapshot_back` and `a_node_with_the_other_chains_checkpoint_halts_that_chain_and_executes_its_own_after_a_restart`.

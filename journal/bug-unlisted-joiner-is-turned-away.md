@@ -13,4 +13,4 @@ and lets the validators of the latest one call as followers do. It then learns t
 **Cost.** A stranger at the peer port gets five bytes, and can have one signature checked at a time, at low priority. A joiner of 0.2.0 sends nothing. A starting validator waits only for peers that it knows,
 so a quorum on old disks may commit in the moment before a joiner connects. It halts then.
 
-**Tests.** `a_validator_that_missed_the_handovers_lets_in_joiners_that_it_does_not_list` and `old_disks_halt_beside_a_joiner_that_they_do_not_list`.
+**Tests.** `a_validator_that_missed_the_handovers_lets_in_joiners_that_it_does_not_list` and `old_disks_halt_beside_a_joiner_that_they_do_not_list`. For the bound, `only_a_joiner_that_the_operators_approved_is_let_in_by_showing_changes`.

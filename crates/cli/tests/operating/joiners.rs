@@ -1,10 +1,17 @@
 //! A handover that the new validator, or an old one, has missed.
 
-use std::{fs, path::Path, process::Command, time::Instant};
+use std::{fs, net::SocketAddr, path::Path, process::Command, time::Instant};
 
 use tempfile::tempdir;
-use tollway_node::{UnusedKey, process::Config};
-use tollway_protocol::Validator;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tollway_node::{
+    UnusedKey,
+    process::{Config, EPOCHS_FILE, add_saved_epochs},
+};
+use tollway_protocol::{Boundary, Edit, PublicKey, SecretKey, Validator, encode};
 
 use crate::program::{eventually, running_network, succeed};
 
@@ -126,4 +133,62 @@ async fn old_disks_halt_beside_a_joiner_that_they_do_not_list() {
             async || network.probe(node).full_status().await.is_ok_and(|it| it.conflicting_chain);
         network.until("the second chain halts", has_halted).await.unwrap();
     }
+}
+
+/// Calls as `key`, and sends `boundaries` if it is turned away. Returns whether it was.
+async fn is_turned_away(address: SocketAddr, key: PublicKey, boundaries: &[Boundary]) -> bool {
+    let frame = |bytes: &[u8]| match bytes.len() {
+        length @ ..128 => [&[length as u8], bytes].concat(),
+        length => [&[length as u8 | 128, (length >> 7) as u8], bytes].concat(),
+    };
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(&[frame(&key.0), frame(&[])].concat()).await.unwrap();
+    let mut reply = [0; 5];
+    if socket.read_exact(&mut reply).await.is_err() {
+        return false;
+    }
+    let known = u32::from_le_bytes(*reply.last_chunk().unwrap());
+    let frames = boundaries[known as usize..].iter().flat_map(|boundary| frame(&encode(boundary)));
+    drop(socket.write_all(&Vec::from_iter(frames.chain(frame(&[])))).await);
+    drop(socket.read_to_end(&mut Vec::new()).await);
+    true
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_joiner_that_the_operators_approved_is_let_in_by_showing_changes() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 1").await;
+    network.kill(3);
+    let dir = network.folder().node_path(3);
+    let mut config = Config::read(&dir).unwrap();
+    let joiner = config.followers.remove(0).identity;
+    config.write(&dir).unwrap();
+    succeed(root.path(), "change --dir network --add-node 4 --notice 1s --force");
+    [0, 1, 2, 4].into_iter().for_each(|node| network.kill(node));
+    let (spec, saved) =
+        (network.folder().spec().unwrap(), network.folder().path().join(EPOCHS_FILE));
+    add_saved_epochs(&saved, &spec).unwrap();
+    fs::remove_file(saved).unwrap();
+    let genuine = Vec::from_iter(spec.boundaries().cloned());
+    let (mut forged, stranger) = (genuine.clone(), SecretKey::from_seed([7; 32]).public());
+    let mut later = genuine.last().unwrap().clone();
+    later.signed.change.epoch += 1;
+    later.signed.change.replaces = spec.newest_epoch().mark();
+    for edit in &mut later.signed.change.edits {
+        if let Edit::Join(joining) = edit {
+            joining.keys.identity = stranger;
+        }
+    }
+    forged.push(later);
+
+    network.start(3).unwrap();
+    network.wait_for(3, |_| true).await.unwrap();
+    let address = config.listen;
+    assert!(is_turned_away(address, joiner, &genuine[..genuine.len() - 1]).await);
+    eventually("the joiner is let in", async || {
+        assert!(is_turned_away(address, stranger, &forged).await);
+        (!is_turned_away(address, joiner, &forged).await).then_some(())
+    })
+    .await;
+    assert!(is_turned_away(address, stranger, &forged).await);
 }

@@ -510,3 +510,23 @@ fn known_bug_a_second_chain_that_has_replaced_most_keys_halts() {
         assert!(scene.within(LIMIT, || scene.has_halted(4)).await, "the second chain halts");
     });
 }
+
+#[test]
+fn a_pruned_node_that_halts_with_the_other_chains_checkpoint_takes_its_snapshot_back() {
+    Scene::play(shares::plan(0), async |scene| {
+        let copies = scene.copy_disks().await;
+        scene.grow(30).await;
+        // Only whole files stay pruned through a restart, and a restart ends a file.
+        scene.start_nodes(0..4, &scene.stop_nodes(0..4));
+        scene.prune_all_so_far().await;
+        let (top, ends) = (scene.height(3), scene.stop_nodes(0..4));
+        scene.start_nodes(0..3, &copies);
+        scene.grow(2).await;
+        scene.hand_over(Handover::Limits).await;
+        scene.hand_out_checkpoint();
+        scene.start_nodes(3..4, &ends);
+        assert!(scene.within(LIMIT, || (0..4).all(|node| scene.has_halted(node))).await);
+        assert!(scene.gateway(3).node.store.history().unwrap().start().0 > 30);
+        assert!(scene.within(LIMIT, || scene.status(3).executed_height.0 >= top).await);
+    });
+}
