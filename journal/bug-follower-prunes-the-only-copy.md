@@ -6,10 +6,10 @@ Found by an independent tester. It broke D2 and D7.
 
 **Cause.** A follower assumed that the validators have everything.
 
-**Fix.** It prunes only below the first block that fewer than 2f + 1 validators claim, whole or as a share (`sync/custody.rs`). They fetch what they lack from it. It notes that height under any retention, so that it can prune on a full disk without peers. With no note, it first asks them.
+**Fix.** It prunes only the heights that 2f + 1 validators have sealed (`Census::kept`, `sync/custody.rs`). They fetch what they lack from it. It notes those heights under any retention, so that it can prune on a full disk without peers. A validator does the same at heights for which it has no seat.
 
-**What remains.** It believes a claim of whole blocks, since a validator keeps those until they are sealed. If more than f drop them unsealed all the same, as the rig's node can, the block is lost, and `known-bugs/follower_prunes_the_only_copy.py` shows that. Waiting for shares would close it. But a segment with a lasting gap is never sealed, and the follower would then never prune again.
+A first fix believed claims of whole blocks. The rig's validators claim blocks and then drop them unsealed, and the follower lost the block beside them. Waiting for every segment would not do either, since one with a lasting gap is never sealed. So a claim of whole blocks counts only below a later sealed segment.
 
-**Cost.** With over f validators away, a follower prunes nothing. A start on a full disk with no note waits up to 8 s for them.
+**Cost.** A follower keeps up to one segment, 1,024 blocks, beyond a very short `retention`. With over f validators away, it prunes nothing.
 
-**Tests.** `a_follower_keeps_the_only_copy_of_a_block_whatever_its_retention` and `a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do`.
+**Tests.** `a_follower_keeps_the_only_copy_of_a_block_whatever_its_retention`, `a_follower_keeps_a_block_that_a_validator_claims_and_then_drops_unsealed` and `a_height_is_kept_only_if_enough_validators_claim_it_and_have_sealed_it_or_a_later_one`.

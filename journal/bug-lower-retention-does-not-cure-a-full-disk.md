@@ -8,6 +8,8 @@ Found by the independent test of history. It broke R2 and O9.
 
 **Fix.** The marks are written under any retention, and stay.
 
-**Cost.** One empty file for each segment. After the upgrade a validator that keeps everything reads its shares once. One whose disk filled under an earlier release may have no marks, and still needs some room first.
+A validator whose disk filled under 0.2.0 may have no marks. A start on a full disk therefore also takes a dropped second share for one, since that needs more validators' agreement than a mark does.
 
-**Tests.** `nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers`.
+**Cost.** One empty file for each segment. After the upgrade a validator that keeps everything reads its shares once. One that has *lost* a second share may prune that segment early on a full disk, and is then one of the lost disks that history survives.
+
+**Tests.** `nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers` and `a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares`.

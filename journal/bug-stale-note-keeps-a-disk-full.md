@@ -6,6 +6,6 @@ Found by the independent test of [followers' pruning](bug-follower-prunes-the-on
 
 **Cause.** A start on a full disk asked the validators only if there was no note.
 
-**Fix.** If the note lets it prune nothing, it asks them, for up to 8 s.
+**Fix.** If the note is what stops its pruning, and it still lacks room, it asks them, for up to 8 s. A first fix asked only if the note let it prune no block. But a note that ends inside the first file lets blocks go at every start, and frees nothing. Writing the test showed that, and so did the independent test of the operator's tools.
 
-**Test.** None in the project. The tester's script needs a small mounted volume.
+**Test.** `a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date`.

@@ -76,11 +76,16 @@ impl Census {
             .map(|stretch| stretch.heights)
     }
 
-    /// The lowest height in these runs that f + 1 honest validators are not sure to hold.
-    pub fn first_unheld(&self, runs: &[Run], validators: usize) -> Option<Height> {
-        let faults = Thresholds::among(validators).faults();
-        let mut stretches = runs.iter().flat_map(|run| self.stretches(run));
-        stretches.find(|stretch| stretch.holders <= 2 * faults).map(|it| *it.heights.start())
+    /// The heights up to `top` that f + 1 honest validators are sure to keep, ascending.
+    ///
+    /// A claim of whole blocks says nothing of tomorrow, so it counts only below a height that they have
+    /// sealed. There it stands for a segment that cannot be sealed, and whose blocks they keep instead.
+    pub fn kept(&self, top: Height, validators: usize) -> Vec<Run> {
+        let enough = 2 * Thresholds::among(validators).faults() + 1;
+        let mut stretches = self.stretches(&(Height(1)..=top));
+        let sealed = stretches.iter().rposition(|stretch| stretch.with_shares >= enough);
+        stretches.truncate(sealed.map_or(0, |last| last + 1));
+        stretches.into_iter().filter(|it| it.holders >= enough).map(|it| it.heights).collect()
     }
 
     pub fn at(&self, height: Height) -> Stretch {
@@ -157,17 +162,20 @@ mod tests {
     }
 
     #[test]
-    fn a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do() {
-        let validators = vec![
-            holdings(&[(1, 90)], &[]),
-            holdings(&[(41, 90)], &[(1, 40)]),
-            holdings(&[(11, 80)], &[]),
-        ];
-        let census = Census { validators, followers: vec![holdings(&[(1, 90)], &[]); 3] };
-        for (first, last, unheld) in [(1, 90, Some(1)), (11, 90, Some(81)), (11, 80, None)] {
-            assert_eq!(census.first_unheld(&[Height(first)..=Height(last)], 4), unheld.map(Height));
-        }
-        assert_eq!(Census::default().first_unheld(&[Height(5)..=Height(9)], 1), Some(Height(5)));
+    fn a_height_is_kept_only_if_enough_validators_claim_it_and_have_sealed_it_or_a_later_one() {
+        let kept = |shares: [&[(u64, u64)]; 3]| {
+            let blocks = [(1, 90), (1, 90), (11, 80)].into_iter().zip(shares);
+            let validators = blocks.map(|(run, shares)| holdings(&[run], shares)).collect();
+            let census =
+                Census { validators, followers: vec![holdings(&[(1, 90)], &[(1, 90)]); 3] };
+            let runs = census.kept(Height(90), 4).into_iter();
+            Vec::from_iter(runs.flat_map(|run| run.start().0..=run.end().0))
+        };
+        assert_eq!(kept([&[], &[], &[]]), [0; 0]);
+        assert_eq!(kept([&[(1, 40)], &[(1, 40)], &[]]), [0; 0]);
+        assert_eq!(kept([&[(1, 40)], &[(1, 60)], &[(1, 60)]]), Vec::from_iter(1..=40));
+        assert_eq!(kept([&[(21, 40)]; 3]), Vec::from_iter(11..=40));
+        assert_eq!(Census::default().kept(Height(9), 1), []);
     }
 
     #[test]

@@ -163,7 +163,8 @@ impl Shelves {
         self.all().flat_map(|shelf| shelf.held()).chain(self.unseated()).collect()
     }
 
-    fn unseated(&self) -> RangeSet<u64> {
+    /// The heights at which it has no seat: all, for a follower.
+    pub fn unseated(&self) -> RangeSet<u64> {
         let Current { seating, by_code, .. } = &*self.current.get();
         let runs = seating.runs().filter(|(_, code)| !by_code.contains_key(code));
         runs.map(|(run, _)| range_of(&run)).collect()

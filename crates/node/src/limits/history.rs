@@ -8,6 +8,9 @@ pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The runs of blocks, and of shares, in one answer to a poll.
 pub const HELD_RUNS_MAX: usize = 256;
 
+/// The runs of heights that a follower notes as kept by the validators.
+pub const NOTED_RUNS_MAX: usize = 32;
+
 /// The transfers in the blocks that are coded or decoded together, unless one block has more.
 pub const CODED_TRANSFERS_MAX: u32 = 1 << 15;
 

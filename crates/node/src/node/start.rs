@@ -92,12 +92,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         shelves: shelves.clone(),
         notes: disk::partition(context.child("custody"), Custody::PARTITION).into(),
     };
-    if (setup.room_wanted_bytes)() > 0 && retention.first_unexpired() > Some(Height(1)) {
-        let lowest = log.store.lowest(Height(1));
-        if let Some(noted) = custody.noted().await {
-            retention.prune(&snapshots, Some(noted)).await;
-        }
-        if log.store.lowest(Height(1)) == lowest {
+    let lacks_room = || (setup.room_wanted_bytes)() > 0;
+    if lacks_room() && retention.first_unexpired() > Some(Height(1)) {
+        shelves.all().for_each(|shelf| shelf.infer_agreed());
+        let noted = custody.first_needed_as_noted().await;
+        retention.prune(&snapshots, noted).await;
+        let is_held_back = noted.is_some() && log.store.lowest(Height(1)) == noted;
+        if is_held_back && lacks_room() {
             retention.prune(&snapshots, custody.first_needed_at_start(&host).await).await;
         }
     }

@@ -67,6 +67,12 @@ impl Image {
     }
 
     #[cfg(test)]
+    pub fn without_names_ending(mut self, end: &str) -> Self {
+        self.0.retain(|path, _| !path.1.ends_with(end.as_bytes()));
+        self
+    }
+
+    #[cfg(test)]
     pub fn with(mut self, files: Self) -> Self {
         self.0.extend(files.0);
         self

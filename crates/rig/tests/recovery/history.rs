@@ -83,8 +83,8 @@ async fn a_follower_takes_transfers_and_keeps_what_validators_prune() -> Result<
     trial.audit().await
 }
 
-/// One follower keeps everything, until it loses its disk. The other prunes, and so shows when the validators
-/// would have.
+/// One follower keeps everything, until it loses its disk. The other is the rig's, which prunes by age, and so
+/// shows when the validators would have.
 #[tokio::test(flavor = "multi_thread")]
 async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
     let mut trial = Trial::prepare(3, &["--followers", "2"]).await?;
@@ -98,6 +98,7 @@ async fn no_setting_and_no_series_of_wipes_loses_a_block() -> Result<()> {
     for (node, retention) in ["1s", "1s", "5s", "forever", "forever", "1s"].iter().enumerate() {
         configure(&trial, node, retention, Height(1))?;
     }
+    trial.network.set_command(FOLLOWER + 1, env!("CARGO_BIN_EXE_tollway-rig"), &["node"]);
     trial.network.start_all()?;
     trial.certifies(30).await?;
     let early = trial.certified();

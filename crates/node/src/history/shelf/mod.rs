@@ -171,6 +171,14 @@ impl Shelf {
         }
     }
 
+    /// For a start on a full disk. Release 0.2.0 wrote no such notes under `"forever"`, but a second share is
+    /// dropped only once over a quorum agrees. If one was lost instead, this disk is among the lost ones.
+    pub fn infer_agreed(&self) {
+        let Catalogue { entries, with_second, agreed, .. } = &mut *self.catalogue.lock();
+        let sound = entries.iter().filter(|(_, entry)| entry.standing != Standing::Doubted);
+        agreed.extend(sound.map(|(segment, _)| *segment).filter(|it| !with_second.contains(it)));
+    }
+
     pub async fn drop_second(&self, segment: SegmentId) {
         let _turn = self.changing.lock().await;
         let was_kept = self.catalogue.lock().with_second.remove(&segment);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tollway_protocol::{Height, Rules};
 
 use super::{calm_network, scene::Scene};
-use crate::simulate::Plan;
+use crate::simulate::{Plan, disk::Image};
 
 #[test]
 fn snapshots_are_saved_while_a_follower_is_down() {
@@ -59,20 +59,9 @@ fn a_follower_that_starts_on_a_full_disk_waits_for_no_peer() {
 /// Validator 0 and the follower have kept everything. Validator 1 has pruned, and the blocks are back at its start.
 #[test]
 fn nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers() {
-    let rules = Rules { block_interval_ms: 100, lifetime_max_ms: 4000, ..Rules::default() };
-    let plan = Plan {
-        has_follower: true,
-        retention: Some(Duration::ZERO),
-        snapshot_interval: 1,
-        segment_heights: Some(32),
-        ..calm_network(0, rules)
-    };
-    Scene::play(plan, async |Scene(world)| {
-        for machine in [&world.machines[0], &world.machines[4]] {
-            let disk = machine.stop(world, false);
-            *machine.keeps_all.lock() = true;
-            machine.start(world, disk);
-        }
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        scene.keep_all_from_now(0);
+        scene.keep_all_from_now(4);
         world.sleep(Duration::from_secs(40)).await;
         let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
         for node in [0, 1, 4] {
@@ -86,5 +75,74 @@ fn nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers() {
             machine.stop(world, false);
         }
         world.machines.iter().zip(disks).for_each(|(machine, disk)| machine.start(world, disk));
+    });
+}
+
+fn beside_shares() -> Plan {
+    let rules = Rules { block_interval_ms: 100, lifetime_max_ms: 4000, ..Rules::default() };
+    Plan {
+        has_follower: true,
+        retention: Some(Duration::ZERO),
+        snapshot_interval: 1,
+        segment_heights: Some(32),
+        ..calm_network(0, rules)
+    }
+}
+
+impl Scene {
+    fn keep_all_from_now(&self, node: usize) {
+        let (world, machine) = (&self.0, &self.0.machines[node]);
+        let disk = machine.stop(world, false);
+        *machine.keeps_all.lock() = true;
+        machine.start(world, disk);
+    }
+
+    /// The lowest block that the node has once it has started. A real disk would stop it before it pruned again.
+    async fn lowest_after_a_full_start(&self, node: usize, disk: Image) -> Option<Height> {
+        let machine = &self.0.machines[node];
+        *machine.keeps_all.lock() = false;
+        *machine.room_wanted_bytes.lock() = u64::MAX;
+        machine.start(&self.0, disk);
+        assert!(self.within(Duration::from_secs(20), || machine.gateway().is_some()).await);
+        self.gateway(node).node.store.lowest(Height(1))
+    }
+}
+
+/// An old note may allow nothing, or only some of the first file's blocks, which frees no room.
+#[test]
+fn a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date() {
+    const NOTES: &str = "held-by-validators";
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        let follower = &world.machines[4];
+        scene.keep_all_from_now(4);
+        world.sleep(Duration::from_secs(12)).await;
+        let old_note = follower.process().unwrap().disk.lock().image().only(NOTES);
+        assert_eq!(old_note.names(NOTES).count(), 1);
+        world.sleep(Duration::from_secs(40)).await;
+        let disk = follower.stop(world, false).without(NOTES);
+        for note in [Image::default(), old_note] {
+            let lowest = scene.lowest_after_a_full_start(4, disk.clone().with(note)).await;
+            assert!(lowest > Some(Height(200)), "it keeps all from {lowest:?}");
+            follower.stop(world, false);
+        }
+    });
+}
+
+/// Release 0.2.0 wrote none under `"forever"`. While a validator is down, the others keep their second shares.
+#[test]
+fn a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares() {
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        scene.keep_all_from_now(0);
+        world.sleep(Duration::from_secs(40)).await;
+        let sealed_by_all = Height(scene.height(0));
+        world.machines[3].stop(world, false);
+        world.sleep(Duration::from_secs(40)).await;
+        let disks = [0, 1, 2].map(|node| world.machines[node].stop(world, false));
+        let disk = disks[0].clone().without_names_ending(".agreed");
+        let lowest = scene.lowest_after_a_full_start(0, disk).await;
+        assert!(
+            lowest > Some(Height(100)) && lowest < Some(sealed_by_all),
+            "it keeps all from {lowest:?}"
+        );
     });
 }
