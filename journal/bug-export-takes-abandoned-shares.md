@@ -6,6 +6,8 @@ Found by the independent test of [the export from shares](bug-export-ignores-epo
 
 **Cause.** It took the first segment that followed the last block.
 
-**Fix.** It stops where a second segment follows that block too, or cannot be decoded, and says that it leaves blocks out. If only the abandoned chain was ever sealed on that node, nothing shows that, by reading.
+**Fix.** It stops where a second segment follows that block too, or cannot be decoded, and says that it leaves blocks out. That missed a node on which only the abandoned chain was ever sealed. So it also reads the `choice` in `node.toml`. It then takes only segments that were finalized after the choice, or that hashes link to the chosen block or to the log, and refuses a log that the choice gives up.
 
-**Test.** `an_export_chooses_neither_of_two_chains_that_are_only_in_shares`.
+**Cost.** With a `choice` and no log, segments below the chosen block count only if the shares reach up to it.
+
+**Tests.** `an_export_chooses_neither_of_two_chains_that_are_only_in_shares`, `after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no_other` and `an_export_refuses_blocks_that_the_choice_gives_up`.

@@ -1,10 +1,13 @@
 //! `export-state` counts every block that a node's folders prove, and no other.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, num::NonZeroU8, path::Path, process::Command};
 
 use serde_json::Value;
 use tempfile::tempdir;
-use tollway_node::process::read_json;
+use tollway_node::{
+    Choice,
+    process::{Config, read_json},
+};
 use tollway_protocol::{Finality, Height, api::Hex, encode};
 use tollway_rig::{
     funding::Funding,
@@ -55,9 +58,20 @@ async fn stop_once_sealed(network: &mut LocalNetwork, height: Height) {
 }
 
 /// What the command prints of node 0, and the proof.
-fn export(root: &Path, out: &str, more: &str) -> (Value, Value) {
+pub fn export(root: &Path, out: &str, more: &str) -> (Value, Value) {
     let said = succeed(root, &format!("export-state --dir network/node-0 --out {out} {more}"));
     (said, read_json(&root.join(out).join("proof.json")).unwrap())
+}
+
+/// Gives node 0, which is stopped, the `choice` of its own block at this height.
+pub fn choose(root: &Path, height: u64) {
+    let (_, proof) = export(root, &format!("chosen-{height}"), &format!("--through {height}"));
+    let Hex::<Finality>(block) = serde_json::from_value(proof["block"].clone()).unwrap();
+    let (folder, hash) = (root.join("network/node-0"), block.header.hash());
+    let mut config = Config::read(&folder).unwrap();
+    config.choice =
+        Some(Choice { number: NonZeroU8::MIN, height: Height(height), hash, handover_view: None });
+    config.write(&folder).unwrap();
 }
 
 fn empty_data(network: &LocalNetwork) {
@@ -132,6 +146,68 @@ async fn an_export_chooses_neither_of_two_chains_that_are_only_in_shares() {
         (&0.into(), &true.into()),
         "{said}"
     );
+}
+
+#[tokio::test]
+async fn after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no_other() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    stop_once_sealed(&mut network, paid.plus(2 * SEGMENT_HEIGHTS)).await;
+    let (shares, abandoned) =
+        (network.folder().node_path(0).join("shares"), root.join("abandoned"));
+    copy(&shares, &abandoned);
+    network.erase(0).unwrap();
+    network.start(0).unwrap();
+    network.wait_for(0, |status| status.ordered_height.0 > SEGMENT_HEIGHTS).await.unwrap();
+    network.terminate(0).await.unwrap();
+    let chosen = export(root, "settled", "").0["committed_height"].as_u64().unwrap();
+    choose(root, chosen);
+    network.start(0).unwrap();
+    network.wait_for(0, |status| status.executed_height.0 > chosen + 2).await.unwrap();
+    let paid = traffic::send(network.folder(), &traffic::client(network.folder(), [0]), 3).await;
+    let paid = paid.into_keys().last().unwrap().height;
+    stop_once_sealed(&mut network, paid).await;
+    let through = format!("--through {paid}");
+    let (whole, _) = export(root, "whole", &through);
+
+    empty_data(&network);
+    fs::rename(&shares, root.join("chosen")).unwrap();
+    copy(&abandoned, &shares);
+    let (said, proof) = export(root, "other", "");
+    assert_eq!([&said["height"], &said["committed_height"]], [0, 0], "{said}");
+    assert_eq!(proof["leaves_out_transfers"], true);
+
+    copy(&root.join("chosen"), &shares);
+    assert_eq!(export(root, "both", &through).0["state_root"], whole["state_root"]);
+}
+
+#[tokio::test]
+async fn an_export_refuses_blocks_that_the_choice_gives_up() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, 1024).await;
+    network.terminate(0).await.unwrap();
+    choose(root, paid.0 - 1);
+    fail(root, "export-state --dir network/node-0 --out none", "`choice` in node.toml gives up");
+}
+
+#[tokio::test]
+async fn an_export_from_shares_takes_the_changes_that_it_lacks_from_epochs_json() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, _) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    for change in ["--opening-fee 50", "--block-transfers-max 300000"] {
+        succeed(root, &format!("change --dir network {change}"));
+    }
+    let paid = traffic::send(network.folder(), &traffic::client(network.folder(), [0]), 3).await;
+    let paid = paid.into_keys().last().unwrap().height;
+    stop_once_sealed(&mut network, paid).await;
+    let through = format!("--through {paid}");
+    let (whole, _) = export(root, "whole", &through);
+    empty_data(&network);
+    assert_eq!(export(root, "decoded", &through).0["state_root"], whole["state_root"]);
+    assert!(export(root, "settled", "").0["committed_height"].as_u64() > Some(paid.0));
 }
 
 #[tokio::test]

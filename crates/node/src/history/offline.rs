@@ -32,6 +32,8 @@ pub struct OfflineShares {
     names: BTreeMap<SegmentId, Vec<ShareName>>,
     /// Those whose sealing a crash has cut short.
     unfinished: BTreeSet<SegmentId>,
+    /// The operators', once the segments have been compared with it.
+    choice: Option<Choice>,
     /// The segment that was read last.
     opened: Option<Arc<Opened>>,
 }
@@ -67,7 +69,46 @@ impl OfflineShares {
                 unfinished.insert(name.segment);
             }
         }
-        Ok(Self { host, spec, disk, names, unfinished, opened: None })
+        Ok(Self { host, spec, disk, names, unfinished, choice: None, opened: None })
+    }
+
+    /// From that height up, forgets the segments that are not shown to be of the chosen chain. The other
+    /// chain's finalizations are as true, so below the chosen block only hashes that lead to it or to the log count.
+    pub async fn keep_chosen(&mut self, choice: Choice, store: &Store, from: Height) {
+        self.choice = Some(choice);
+        let mut linked = BTreeSet::from([(choice.height, choice.hash)]);
+        for segment in
+            Vec::from_iter(self.names.keys().rev().copied().take_while(|it| it.last >= from))
+        {
+            let end = (segment.last, segment.hash);
+            let is_logged = store.header(segment.last).await.is_some_and(|it| it.0.hash() == end.1)
+                || store.header(segment.last.next()).await.is_some_and(|it| it.0.parent == end.1);
+            let opened = self.open(segment).await;
+            let is_chosen = if segment.last <= choice.height {
+                linked.contains(&end)
+            } else {
+                !self.is_abandoned(&opened)
+                    || opened.header(choice.height).await.is_some_and(|it| it.hash() == choice.hash)
+            };
+            if !is_logged && !is_chosen {
+                self.names.remove(&segment);
+            } else if segment.first <= choice.height
+                && let Some(first) = opened.header(segment.first).await
+            {
+                linked.insert((segment.first.minus(1), first.parent));
+            }
+        }
+    }
+
+    /// Whether the choice gives up the segment's last block, as the view of a finalization shows.
+    fn is_abandoned(&self, opened: &Opened) -> bool {
+        let Some(choice) = self.choice.filter(|it| it.height < opened.segment.last) else {
+            return false;
+        };
+        opened.finalizations().any(|(height, finalization)| {
+            let decoded = self.spec.epoch_at(*height).decode_finalization(finalization);
+            *height > choice.height && decoded.is_ok_and(|it| it.view().get() < choice.view())
+        })
     }
 
     /// Goes through the segments from the log's last block up, and forgets those of another chain.
@@ -84,6 +125,9 @@ impl OfflineShares {
                 continue;
             }
             other_ends.insert(segment.last);
+            if self.is_abandoned(&opened) {
+                continue;
+            }
             if opened.files.is_empty() && !self.unfinished.contains(&segment) {
                 reach.unusable = self.names[&segment].first().copied();
             } else if self.finalized(&opened, |height| height >= segment.last).is_some() {
@@ -152,7 +196,8 @@ impl OfflineShares {
         for segment in Vec::from_iter(near.filter(|it| it.first <= height)) {
             let opened = self.open(segment).await;
             let header = opened.header(height).await?;
-            if (header.height, header.parent) == (height, parent.hash()) {
+            let is_abandoned = self.choice.is_some_and(|choice| choice.abandons(&header));
+            if (header.height, header.parent) == (height, parent.hash()) && !is_abandoned {
                 let hash = header.hash();
                 if found.get_or_insert((opened, header)).1.hash() != hash {
                     return None;

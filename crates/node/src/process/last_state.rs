@@ -17,14 +17,20 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use commonware_consensus::Viewable;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
-use tollway_core::{chain::unsigned, sync::Conflict};
+use tollway_core::{
+    chain::unsigned,
+    sync::{Choice, Conflict},
+};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_protocol::{
     Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash,
     Header, Height,
 };
 
-use super::{Config, Folder, backup::NodeFiles, data_files, os, share_folder, stopped_journal};
+use super::{
+    Config, EPOCHS_FILE, Folder, add_saved_epochs, backup::NodeFiles, data_files, os, share_folder,
+    stopped_journal,
+};
 use crate::{
     Host, Pools, Priority, Workers,
     epochs::{self, files::Files},
@@ -54,11 +60,17 @@ pub struct LastState {
 
 /// The state after the block `through`, or else the last settled one.
 pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
-    let folder = Folder::new(dir.join(Config::read(dir)?.network));
+    let Config { network, choice, .. } = Config::read(dir)?;
+    let (folder, epochs_file) =
+        (Folder::new(dir.join(&network)), dir.join(network).join(EPOCHS_FILE));
     let spec = Arc::new(folder.spec()?);
     let keys = folder.account_keys(spec.genesis())?;
     let data = dir.join("data");
-    ensure!(data.is_dir(), "{} is not there", data.display());
+    ensure!(
+        data.is_dir(),
+        "{} is not there. To export from shares alone, make it an empty folder",
+        data.display()
+    );
     let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
     ensure!(
         !NodeFiles::of(dir).has_arrivals(),
@@ -98,8 +110,15 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             }
             let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
             let mut shares = shares.await.context("cannot list the node's shares")?;
+            if let Some(choice) = choice {
+                ensure_chosen(choice, &store, start.1.as_ref()).await?;
+                shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
+            }
             let sealed = shares.compare_with(&store).await;
-            let sources = Sources { store: &store, proofs: &proofs, shares };
+            // One that cannot be used is like none, and the export says where it stops.
+            let checkpoint = spec.at_genesis();
+            let _ = add_saved_epochs(&epochs_file, &checkpoint);
+            let sources = Sources { store: &store, proofs: &proofs, shares, checkpoint };
             let mut last = replay(&host, spec, sources, start, through).await?;
             last.committed_height = last.committed_height.max(top).max(sealed.committed_height);
             // The log cannot show that its newest file is gone.
@@ -110,6 +129,7 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
                 }
             }
             last.lacks_later_block |= sealed.unverified_height > last.committed_height;
+            last.lacks_later_block |= choice.is_some_and(|it| it.height > last.committed_height);
             if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
                 bail!(
                     "shares/{name} is damaged, unreadable or another network's, and may prove a later \
@@ -227,6 +247,34 @@ struct Sources<'a> {
     store: &'a Store,
     proofs: &'a Proofs,
     shares: OfflineShares,
+    /// What `epochs.json` has. It may be of another chain.
+    checkpoint: ChainSpec,
+}
+
+/// Whether `spec` has the changes that the block has recorded, once it has taken the block's own from the checkpoint.
+fn learn_change(spec: &ChainSpec, checkpoint: &ChainSpec, block: &CompactBlock) -> bool {
+    if !spec.agrees_with(block)
+        && let Some(boundary) = checkpoint.boundaries().find(|it| Some(it.mark()) == block.mark())
+    {
+        // One that does not follow is left out.
+        let _ = spec.extend(boundary.clone());
+    }
+    spec.agrees_with(block)
+}
+
+/// The node itself refuses to start on such blocks.
+async fn ensure_chosen(choice: Choice, store: &Store, carrier: Option<&Finality>) -> Result<()> {
+    let top = store.history().map_or(Height::GENESIS, |kept| *kept.end());
+    let stored = store.header(top).await.map(|(header, _)| header);
+    let mut committed = stored.iter().chain(carrier.map(|proof| &proof.header));
+    if let Some(header) = committed.find(|header| choice.abandons(header)) {
+        bail!(
+            "`data` has block {}, which the `choice` in node.toml gives up. Use a node of the chosen \
+             chain. To export this one all the same, remove that line",
+            header.height
+        );
+    }
+    Ok(())
 }
 
 /// A snapshot's proof holds on any chain that the same validators have signed.
@@ -264,7 +312,7 @@ pub(super) fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> R
 async fn replay(
     host: &Host,
     spec: Arc<ChainSpec>,
-    Sources { store, proofs, mut shares }: Sources<'_>,
+    Sources { store, proofs, mut shares, checkpoint }: Sources<'_>,
     mut settled: (State, Option<Finality>),
     through: Option<Height>,
 ) -> Result<LastState> {
@@ -286,7 +334,7 @@ async fn replay(
             (block, finality)
         } else if let Some(parent) = &last
             && let Some((block, finality)) = shares.block_after(parent).await
-            && spec.agrees_with(block.compact())
+            && learn_change(&spec, &checkpoint, block.compact())
         {
             (block, finality)
         } else {
@@ -295,11 +343,12 @@ async fn replay(
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
         // A commit may be on disk before the change that its block records, as the proof of an earlier one.
-        if wanted.is_some() && !spec.agrees_with(block.compact()) {
+        let has_changes = learn_change(&spec, &checkpoint, block.compact());
+        if wanted.is_some() && !has_changes {
             break;
         }
         ensure!(
-            spec.agrees_with(block.compact()),
+            has_changes,
             "data/epochs lacks a change that block {height} has recorded. Try another node"
         );
         let rules = *spec.epoch_at(height).rules();
@@ -345,7 +394,7 @@ async fn replay(
     executed.retain(|&(height, _)| height > state.height());
     Ok(LastState {
         block: if through.is_some() { wanted_block_proof } else { settled_block_proof },
-        committed_height: committed_height.unwrap_or_default().max(proofs.height),
+        committed_height: committed_height.unwrap_or_default().max(proofs.height).max(last_height),
         lacks_later_block: proofs.lacking_view.is_some_and(|view| view > last_view),
         openings: store.block_at(state.height()).await.map(|block| openings_in(&block)),
         later_blocks: executed,
