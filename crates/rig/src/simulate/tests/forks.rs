@@ -377,6 +377,24 @@ fn known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice() {
     validators_without_journals_make_a_choice(Notes::Lost);
 }
 
+/// It ends with the same disks as the known bug above, two with journals and two without. Here they must wait.
+#[test]
+fn restored_validators_that_went_on_from_a_choice_wait_beside_one_on_an_old_disk() {
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        scene.grow(4).await;
+        let disks = scene.stop_and_choose().await;
+        scene.start_nodes(0..3, &disks);
+        assert!(scene.pays_within(LIMIT, 0).await);
+
+        scene.stop_nodes(0..3);
+        for (machine, disk) in world.machines.iter().zip(&disks).take(2) {
+            machine.start(world, disk.clone().without("votes"));
+        }
+        scene.start_nodes(2..4, &disks);
+        assert!(!scene.pays_within(LIMIT, 3).await);
+    });
+}
+
 #[test]
 fn validators_that_went_on_from_a_choice_and_lost_their_disks_do_not_go_on_from_it_again() {
     for (notes, has_backup) in [(Notes::Lost, false), (Notes::Old, false), (Notes::Lost, true)] {

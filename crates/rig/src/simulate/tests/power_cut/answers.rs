@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use commonware_runtime::Clock;
+use rand::RngExt;
 use tollway_protocol::{Finality, Height, Rules, encode};
 
 use super::{Scene, calm_network};
-use crate::simulate::{Plan, disk::Image, world::World};
+use crate::simulate::{Plan, disk::Image, tests::scene::Said, world::World};
 
 const FOLLOWER: usize = 4;
 
@@ -77,6 +78,67 @@ fn a_node_that_is_catching_up_shows_only_blocks_whose_proofs_are_durable() {
                 assert!(world.elapsed() < Duration::from_secs(90), "seed {seed}: it is stuck");
             }
             assert!(gateway.node.tip.get().is_some(), "seed {seed}: it never became current");
+        });
+    }
+}
+
+/// Each step slows the disks afresh, and may first leave the node behind. It comes back with no peer in reach.
+#[test]
+fn no_series_of_power_cuts_at_certificates_takes_one_back() {
+    const PATIENCE: Duration = Duration::from_secs(60);
+    for seed in 0..6 {
+        let rules = Rules { block_interval_ms: 100, k: seed % 2 * 3, ..Rules::default() };
+        let plan = Plan { has_follower: true, ..calm_network(seed, rules) };
+        Scene::play(plan, async |scene @ Scene(world)| {
+            let below = |end: u64| world.rng().random_range(0..end);
+            for step in 0..8 {
+                for machine in &world.machines {
+                    machine.ailments.lock().sync_delay =
+                        Duration::from_millis(below(3) * below(40));
+                }
+                let (node, is_left_behind) = (below(5) as usize, below(3) == 0);
+                let case = format!("seed {seed}, step {step}");
+                if is_left_behind {
+                    scene.deafen(node);
+                }
+                let deadline = world.elapsed() + PATIENCE;
+                // A node that is cut off, or behind for its slow disk, takes no payment.
+                let mut entry = node;
+                let fare = loop {
+                    let fare = scene.fare();
+                    if scene.submit(entry, fare).await == Said::Certified {
+                        break fare;
+                    }
+                    entry = (entry + 1) % 5;
+                    assert!(world.elapsed() < deadline, "{case}: nothing is paid");
+                    world.sleep(world.interval()).await;
+                };
+                let proves = async || {
+                    let deadline = world.elapsed() + PATIENCE;
+                    while world.machines[node].gateway().is_none()
+                        || scene.look_up(node, fare).await != Said::Certified
+                    {
+                        if world.elapsed() > deadline {
+                            return false;
+                        }
+                        world.sleep(Duration::from_millis(2)).await;
+                    }
+                    true
+                };
+                world.wires.clear(node);
+                if entry != node {
+                    assert!(proves().await, "{case}: it never catches up");
+                }
+                let disk = world.machines[node].stop(world, true);
+                scene.deafen(node);
+                world.machines[node].start(world, disk);
+                assert!(proves().await, "{case}: node {node} has lost what it certified");
+                world.wires.clear(node);
+                for machine in &world.machines {
+                    machine.ailments.lock().sync_delay = Duration::ZERO;
+                }
+                assert!(scene.pays_within(PATIENCE, node).await, "{case}");
+            }
         });
     }
 }
