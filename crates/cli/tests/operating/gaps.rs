@@ -195,7 +195,9 @@ async fn a_follower_fetches_what_lies_below_blocks_that_no_node_has() {
     trial.start(AWAY).await;
     trial.has_no_gap().await;
     reaches(&away, config.history.first_height).await;
-    let from_the_start = StatementQuery { height: Some(Height(1)), ..Default::default() };
+    // With no end, the answer would also need a round with a quorum, which crowded cores can miss.
+    let from_the_start =
+        StatementQuery { height: Some(Height(1)), ..until(config.history.first_height) };
     assert_eq!(code(away.block(lost).await), Some(Code::Pruned));
     assert_eq!(code(away.statement(ACCOUNT, from_the_start).await), Some(Code::Pruned));
     trial.shows(until(missed), &[&trial.early, &trial.missed]).await;
