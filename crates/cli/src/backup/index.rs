@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollway_node::process::backup::{Contents, Section};
 use tollway_protocol::{Hash, PublicKey};
 
@@ -68,10 +68,7 @@ impl Index {
             "the backup is in format {format}, and this program reads 1 to {FORMAT}"
         );
         let mut index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
-        let summed = bytes.strip_prefix(CHECKSUM_KEY).filter(|_| format > 1);
-        if let Some((sum, rest)) = summed.and_then(|it| it.split_at_checked(2 * size_of::<Hash>()))
-            && sum != checksum(rest)
-        {
+        if format > 1 && matches_checksum(bytes) == Some(false) {
             index.fails_checksum = true;
             let files = index.sections.values_mut().flat_map(|files| files.values_mut());
             files.for_each(|file| file.contents = None);
@@ -83,6 +80,14 @@ impl Index {
         };
         ensure!(index.files().all(is_well_formed), DAMAGED);
         Ok(index)
+    }
+
+    /// Whether the index with these bytes has rotted, as far as they show.
+    pub fn is_damaged(bytes: &[u8]) -> bool {
+        match matches_checksum(bytes) {
+            Some(matches) => !matches,
+            None => serde_json::from_slice::<IgnoredAny>(bytes).is_err(),
+        }
     }
 
     /// How many times the index with these bytes has been written. 0 if they do not say.
@@ -114,6 +119,12 @@ impl Index {
     pub fn section(&mut self, section: Section) -> &mut BTreeMap<String, Saved> {
         self.sections.entry(section).or_default()
     }
+}
+
+/// `None` if it has none.
+fn matches_checksum(bytes: &[u8]) -> Option<bool> {
+    let (sum, rest) = bytes.strip_prefix(CHECKSUM_KEY)?.split_at_checked(2 * size_of::<Hash>())?;
+    Some(sum == checksum(rest))
 }
 
 fn checksum(bytes: &[u8]) -> Vec<u8> {

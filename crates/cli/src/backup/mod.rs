@@ -86,12 +86,18 @@ impl Node {
 
     /// For a section in which the node has these files.
     fn release<'a>(&'a self, present: &'a BTreeSet<String>) -> Release<'a> {
-        let retention = self.config.history.retention.period();
-        Release { spec: &self.examiner.spec, node: self.identity, retention, present }
+        Release {
+            spec: &self.examiner.spec,
+            node: self.identity,
+            retention: self.config.history.retention.period(),
+            first_height: self.config.history.first_height,
+            kept_by_validators: self.files.kept_by_validators(),
+            present,
+        }
     }
 
     fn loss_in(&self, backup: &Inventory) -> Option<Loss> {
-        backup.loss(&self.release(&BTreeSet::new()), self.config.history.first_height)
+        backup.loss(&self.release(&BTreeSet::new()))
     }
 
     /// Waits for room to hold a file of this length. A longer one than all the room is held alone.

@@ -13,6 +13,7 @@ use tollway_node::process::{
     },
     durable::{self, NewFile, Readers},
 };
+use tollway_protocol::Height;
 
 use super::{
     FILES_AT_ONCE, Node, Options,
@@ -102,7 +103,10 @@ pub async fn restore(options: Options) -> Result<Restored> {
     }
 
     let (mut tally, mut two_chains) = (Tally::default(), None);
-    if let Some(saved) = &saved_headers {
+    let abandoned = run.first_abandoned(saved_headers.as_ref(), &own_headers).await?;
+    if abandoned.is_some() {
+        index.sections.retain(|section, _| *section == Section::Shares);
+    } else if let Some(saved) = &saved_headers {
         match run.fetch_headers(saved, &own_headers, header_bytes_max).await {
             Ok(outcome) => tally.add(&run, (Section::Headers, HeaderFile::NAME, saved), outcome),
             Err(error) => {
@@ -130,6 +134,12 @@ pub async fn restore(options: Options) -> Result<Restored> {
     let Tally { fetched, bytes, damaged, foreign, blocked } = tally;
     let needs_restart = !files.finish_restore(&fetched, examiner)?;
     let result = Restored { files: fetched.len(), bytes, needs_restart };
+    if let Some(height) = abandoned {
+        bail!(
+            "the backup has block {height}, which the `choice` in node.toml gives up, so the node takes \
+             only shares. To get the other chain back, restore into a node without that line. {result}"
+        );
+    }
     if let Some(two_chains) = two_chains {
         bail!(
             "{two_chains}, so the node takes only shares. If the backup's chain is the right one, \
@@ -168,6 +178,24 @@ impl Run {
     fn has_other_blocks(&self, index: &Index) -> Result<bool> {
         let own = self.node.files.names_with_records()?;
         Ok(own.iter().any(|name| index.file(Section::Blocks, name).is_none()))
+    }
+
+    /// A node that had such a block would refuse to start.
+    async fn first_abandoned(
+        &self,
+        saved: Option<&Saved>,
+        own: &HeaderFile,
+    ) -> Result<Option<Height>> {
+        let (Some(choice), Some(saved)) = (&self.node.config.choice, saved) else {
+            return Ok(None);
+        };
+        let slots = self.node.examiner.slots();
+        let wanted = slots.at_choice(choice);
+        if wanted.start >= saved.bytes {
+            return Ok(None);
+        }
+        let bytes = SavedHeaders::new(&self.store, Some(saved), own).read(&wanted).await?;
+        Ok(slots.first_abandoned(choice, &bytes))
     }
 
     /// Writes only the windows in which the node lacks something, and the first, which makes it a file of headers.

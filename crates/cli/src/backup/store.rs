@@ -16,9 +16,11 @@ use tokio::{fs, task::spawn_blocking};
 use tollway_node::process::durable::{self, NewFile, Readers};
 use tollway_protocol::Hash;
 
-use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, versions};
+use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, index::Index, versions};
 
 const INDEX: &str = "tollway-backup.json";
+/// In a folder, for when the index rots. A bucket has its [`versions`].
+const INDEX_COPY: &str = "tollway-backup-copy.json";
 const PARTS: &str = "tollway-parts";
 const LOCK: &str = "tollway-backup.lock";
 
@@ -76,6 +78,10 @@ impl Store {
             (Self::Bucket(bucket), Ok(Some(found))) => {
                 versions::newest(bucket, found).await.map(Some)
             }
+            (Self::Folder(_), Ok(Some(found))) if Index::is_damaged(&found) => {
+                let copy = self.get(INDEX_COPY, None).await.unwrap_or_default();
+                Ok(copy.filter(|copy| !Index::is_damaged(copy)).or(Some(found)))
+            }
             (_, found) => found,
         };
         index.context("cannot read the backup's index")
@@ -91,7 +97,13 @@ impl Store {
                 _ => return Err(error.context("cannot write to the backup")),
             }
         }
-        let Self::Bucket(bucket) = self else { return Ok(()) };
+        let bucket = match self {
+            Self::Bucket(bucket) => bucket,
+            Self::Folder(folder) => {
+                let written = replace(&folder.join(INDEX_COPY), new.clone()).await;
+                return written.context("cannot write to the backup");
+            }
+        };
         ensure!(versions::newest(bucket, new.clone()).await? == new, OVERTAKEN);
         versions::add(bucket, new).await.context("cannot write to the backup")
     }

@@ -84,8 +84,32 @@ impl<'a> Scan<'a> {
     /// What to append so that the catalogue lists only what is intact, if it lists more.
     pub fn corrected_seal(&self) -> Option<Append> {
         let (listed, usable) = (self.catalogue()?, self.usable_edits());
+        if usable == listed {
+            return None;
+        }
+        self.seal_with(&usable)
+    }
+
+    /// What to append so that a start finds all that is intact here and that these copies of the file list,
+    /// if it would find less. A catalogue may be all that is left of an edit.
+    pub fn completed_seal(&self, copies: &[Scan]) -> Option<Append> {
+        let listed = copies.iter().filter_map(Scan::catalogue).flatten().collect();
+        let mut edits = BTreeMap::from_iter(self.usable_edits().into_iter().map(by_address));
+        let own_count = edits.len();
+        // A start builds a missing table again.
+        let others = self.true_ones(listed).into_iter();
+        edits.extend(
+            others.filter(|it| !matches!(it.change, Change::Fingerprinted(_))).map(by_address),
+        );
+        if edits.len() == own_count {
+            return None;
+        }
+        self.seal_with(&Vec::from_iter(edits.into_values()))
+    }
+
+    fn seal_with(&self, edits: &[Edit]) -> Option<Append> {
         let end = i32::try_from(self.length).ok()?.cast_unsigned();
-        (usable != listed).then(|| sealing(Append::new(self.name, end), &usable))
+        Some(sealing(Append::new(self.name, end), edits))
     }
 
     fn catalogue(&self) -> Option<Vec<Edit>> {
@@ -116,6 +140,16 @@ impl<'a> Scan<'a> {
         });
         edits
     }
+}
+
+/// With the address of what it announces, which gives the order in which it was written.
+fn by_address(edit: Edit) -> (Address, Edit) {
+    let address = match &edit.change {
+        Change::Stored { contents, .. } => *contents,
+        Change::Committed { commit, .. } => *commit,
+        Change::Fingerprinted(table) => table.pages,
+    };
+    (address, edit)
 }
 
 /// The edits in `bytes`, a whole segment, that announce something intact.

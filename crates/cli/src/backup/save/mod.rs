@@ -11,7 +11,7 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tollway_node::process::backup::{
-    BlockId, Contents, Entry, HeaderFile, Inventory, Section, TwoChains,
+    BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains,
 };
 
 use self::copy::Copier;
@@ -74,9 +74,9 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
         unread = Copier { node: &run.node, parts: &run.parts }.copy_all(&mut run.index).await?;
         run.ensure_one_chain()?;
         let inventory = run.inventory();
-        (flaw, loss) = (inventory.flaw(earlier_tip), run.node.loss_in(&inventory));
+        (flaw, loss) = (inventory.flaw(earlier_tip), run.loss_in(&inventory)?);
         // A file that seems damaged at first may only have been half written.
-        if flaw.is_none() && (loss.is_none() || pass > 0) {
+        if flaw.is_none() && (loss.is_none() || pass > 1) {
             break;
         }
     }
@@ -229,6 +229,13 @@ impl Run {
 
     fn inventory(&self) -> Inventory {
         Inventory::of(self.index.files().map(|(_, name, file)| entry(&self.parts, name, file)))
+    }
+
+    /// Only the node's headers show that its newest blocks are lost.
+    fn loss_in(&self, inventory: &Inventory) -> Result<Option<Loss>> {
+        let loss = self.node.loss_in(inventory);
+        let (None, Some(next)) = (&loss, inventory.header_beyond_tip()) else { return Ok(loss) };
+        Ok(self.node.files.headers(&self.node.examiner)?.links(next)?.then_some(Loss::Block(next)))
     }
 
     fn forget_spent(&mut self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A backup only gains, and a restore gives back all that is sound, whatever befalls the node or the store.
 
+mod followers;
 mod past;
 mod restoring;
 mod rot;
@@ -26,6 +27,7 @@ use self::{
     server::{INDEX, Request, Server},
 };
 use crate::{
+    last_blocks,
     program::{fail, preload, running_network, succeed, tollway},
     traffic,
 };
@@ -296,6 +298,23 @@ async fn neither_a_backup_nor_a_restore_mixes_two_chains() {
     fail(past.root(), &format!("restore saved {DIR}"), "are of two chains");
     past.assert_proves(2).await;
     assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_restore_gives_a_node_no_block_that_its_choice_gives_up() {
+    let mut past = Past::of(2, "forever").await;
+    back_up(&past);
+    past.return_to(0);
+    let (settled, _) = last_blocks::export(past.root(), "settled", "");
+    last_blocks::choose(past.root(), settled["committed_height"].as_u64().unwrap());
+    let own = past.files("data/blocks");
+    fail(past.root(), &format!("restore saved {DIR}"), "which the `choice` in node.toml gives up");
+    assert_eq!(past.files("data/blocks"), own);
+    succeed(past.root(), &format!("backup chosen {DIR}"));
+    past.lose(&["data"]);
+    fail(past.root(), &format!("restore saved {DIR}"), "which the `choice` in node.toml gives up");
+    succeed(past.root(), &format!("restore chosen {DIR}"));
+    past.assert_proves(0).await;
 }
 
 #[tokio::test]

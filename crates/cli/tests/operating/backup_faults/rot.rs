@@ -10,7 +10,7 @@ use tollway_protocol::encode;
 
 use super::{
     INDEX, assert_restores, back_up,
-    past::{DIR, Past, flip},
+    past::{DIR, Past, cut, flip},
     restore,
 };
 use crate::{
@@ -58,11 +58,98 @@ async fn a_node_knows_which_blocks_a_restored_file_has_lost() {
     assert!(!past.network.log(0).contains("damaged on disk"), "only a read showed the gap");
 }
 
+/// The backup has the start of the file. Only the node's catalogue still lists the payment's block.
+#[tokio::test]
+async fn a_restore_that_mends_one_block_keeps_another_whose_edit_has_rotted() {
+    let mut past = Past::of(2, "forever").await;
+    let file = past.files("data/blocks").remove(0);
+    let (sound, height) = (fs::read(&file).unwrap(), past.paid[0].keys().next().unwrap().height);
+    past.start().await;
+    let client = traffic::client(past.network.folder(), [0]);
+    let hash = eventually("it has the block", async || client.nodes()[0].block(height).await.ok())
+        .await
+        .hash;
+    past.network.kill(0);
+    past.return_to(1);
+    let edit = offset_in(&file, &encode(&(height, hash, 0_u8))).unwrap();
+    cut(&file, edit);
+    tollway(past.root(), &format!("backup saved {DIR}")).output().unwrap();
+    fs::write(&file, sound).unwrap();
+    flip(&file, edit);
+    flip_payment(&past.path("data/blocks"), &past.paid[0]);
+    assert_eq!(restore(&past)["files"], 1);
+    assert_eq!(restore(&past)["files"], 0);
+    past.assert_proves(1).await;
+}
+
+#[tokio::test]
+async fn rot_anywhere_in_the_index_of_a_folder_costs_nothing() {
+    let mut past = Past::of(2, "forever").await;
+    back_up(&past);
+    let index = past.root().join("saved").join(INDEX);
+    let sound = fs::read(&index).unwrap();
+    let own = past.files("data/blocks");
+    for offset in (0..sound.len()).step_by(sound.len() / 20) {
+        let mut rotten = sound.clone();
+        rotten[offset] ^= 1;
+        fs::write(&index, rotten).unwrap();
+        past.lose(&["data"]);
+        restore(&past);
+        assert_eq!(past.files("data/blocks"), own, "at {offset}");
+    }
+    back_up(&past);
+    assert_restores(&mut past, 1).await;
+}
+
+#[tokio::test]
+async fn a_first_backup_fails_if_the_node_has_lost_its_oldest_or_its_newest_blocks() {
+    let mut past = Past::of(3, "forever").await;
+    // A file with no snapshot of its own.
+    let path = past.path("node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"200ms\"", "\"1h\"")).unwrap();
+    past.start().await;
+    let began = past.network.wait_for(0, |_| true).await.unwrap().ordered_height;
+    past.network.wait_for(0, |status| status.ordered_height > began.plus(20)).await.unwrap();
+    past.network.terminate(0).await.unwrap();
+    // A lone validator's share would stand for the blocks.
+    past.lose(&["shares"]);
+    let mut files = past.files("data/blocks");
+    files.retain(|file| file.file_name().unwrap().len() == 24);
+    let aside = past.root().join("aside");
+    for (place, file) in [&files[0], &files[files.len() - 1]].into_iter().enumerate() {
+        fs::rename(file, &aside).unwrap();
+        fail(past.root(), &format!("backup saved-{place} {DIR}"), "would need peers to restore");
+        fs::rename(&aside, file).unwrap();
+        succeed(past.root(), &format!("backup saved-{place} {DIR}"));
+    }
+}
+
+#[tokio::test]
+async fn a_first_backup_fails_if_a_validator_has_lost_the_share_of_pruned_blocks() {
+    let mut past = Past::of(1, "12s").await;
+    past.go_on_until_pruned().await;
+    succeed(past.root(), &format!("backup whole {DIR}"));
+    past.lose(&["shares"]);
+    fail(past.root(), &format!("backup saved {DIR}"), "block 1 is damaged or missing");
+}
+
+#[tokio::test]
+async fn a_first_backup_fails_if_the_node_has_lost_a_change_that_its_blocks_record() {
+    let mut past = Past::of(0, "forever").await;
+    past.start().await;
+    succeed(past.root(), "change --dir network --opening-fee 99");
+    past.network.terminate(0).await.unwrap();
+    succeed(past.root(), &format!("backup whole {DIR}"));
+    past.lose(&["data/epochs"]);
+    fail(past.root(), &format!("backup saved {DIR}"), "data/epochs lacks the change");
+}
+
 #[tokio::test]
 async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
     let index = past.root().join("saved").join(INDEX);
+    fs::remove_file(index.with_file_name("tollway-backup-copy.json")).unwrap();
     let name = past.files("data/blocks")[0].file_name().unwrap().to_str().unwrap().to_owned();
     let wrong = format!("{}{}", &name[..23], if name.ends_with('0') { 1 } else { 0 });
     let sound = fs::read_to_string(&index).unwrap();

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tollway_protocol::{Hash, Height, Timestamp, decode};
+use tollway_protocol::{EpochMark, Hash, Height, Timestamp, decode};
 
 use super::{
     BlockId, HEADER_BYTES,
@@ -36,6 +36,8 @@ pub struct Blocks {
     pub(super) needs: BTreeSet<u32>,
     /// `None` in an index that was written without it.
     pub(super) layout: Option<Layout>,
+    /// The last change that its committed blocks have recorded.
+    pub(super) mark: Option<EpochMark>,
 }
 
 /// What shows whether a block is whole that has batches in an earlier file.
@@ -71,6 +73,7 @@ impl Blocks {
             (blocks.last, blocks.time) = (blocks.last.max(Some(id)), blocks.time.max(header.time));
         }
         let (mut committed, mut stored, mut borrowed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut highest = None;
         for Edit { height, block, change } in scan.usable_edits() {
             let (contents, segments) = match change {
                 Change::Stored { contents, segments } => (contents, segments),
@@ -87,12 +90,19 @@ impl Blocks {
                 continue;
             }
             stored.push(height);
+            if hashes.contains_key(&height) {
+                highest = highest.max(Some((height, contents)));
+            }
             for &SegmentName { number, salt } in others {
                 let Contents { batches, .. } = decode(scan.records.get(&contents)?.body).ok()?;
                 let there = batches.into_iter().filter(|batch| batch.segment == number);
                 let runs = RangeSet::from_iter(there.map(Address::range));
                 borrowed.extend(runs.into_iter().map(|bytes| Borrowed { height, salt, bytes }));
             }
+        }
+        if let Some((_, contents)) = highest {
+            blocks.mark =
+                decode::<Contents>(scan.records.get(&contents)?.body).ok()?.compact.mark();
         }
         let layout = Some(Layout { salt: segment.salt, holes: holes(&scan, body), borrowed });
         Some(Self { committed: runs(committed), stored: runs(stored), layout, ..blocks })
@@ -128,8 +138,19 @@ pub(super) fn number_of(name: &str) -> Option<u32> {
     Some(SegmentName::from_bytes(&hex::decode(name).ok()?, Hash::ZERO)?.number)
 }
 
-/// A record never moves, so two copies of a file can differ only in which ones they have.
+/// A file in which a node finds all that it would in either. `None` if that is `kept`.
 pub(super) fn unite(segment: SegmentName, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
+    let united = unite_records(segment, kept, offered);
+    let file = united.as_deref().unwrap_or(kept);
+    let copies = [kept, offered].map(|copy| Scan::of(segment, body_of(copy)));
+    match Scan::of(segment, body_of(file)).completed_seal(&copies) {
+        Some(seal) => Some([file, &seal.into_parts().concat()].concat().into()),
+        None => united,
+    }
+}
+
+/// A record never moves, so two copies of a file can differ only in which ones they have.
+fn unite_records(segment: SegmentName, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
     let mut all = records(segment, body_of(kept));
     let offers = records(segment, body_of(offered));
     let (kept_count, offered_count) = (all.len(), offers.len());

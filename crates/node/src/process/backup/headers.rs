@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
 
 use super::{BlockId, Contents, HEADER_BYTES, contents::runtime_header, own_file::read_sectors};
-use crate::process::durable;
+use crate::{Choice, process::durable};
 
 const WINDOW_SLOTS: u64 = 1 << 14;
 
@@ -46,6 +46,17 @@ impl Slots {
     /// The most that a file of this length can hold.
     pub fn capacity(self, length: u64) -> Contents {
         Contents::Headers(Vec::from_iter(Some(1..self.count(length)).filter(|it| !it.is_empty())))
+    }
+
+    /// The slots of the chosen block and of the next, which show whether a choice gives up a chain.
+    pub fn at_choice(self, choice: &Choice) -> Range<u64> {
+        self.offset(choice.height.0)..self.offset(choice.height.0.saturating_add(2))
+    }
+
+    /// The first block in those slots that the choice gives up.
+    pub fn first_abandoned(self, choice: &Choice, bytes: &[u8]) -> Option<Height> {
+        let mut headers = bytes.chunks_exact(self.bytes as usize).filter_map(header_in);
+        headers.find(|header| choice.abandons(header)).map(|header| header.height)
     }
 
     fn count(self, length: u64) -> u64 {
@@ -214,6 +225,18 @@ impl HeaderFile {
         Ok(own.filter(|own| own.height == block.height).map(|own| own == block))
     }
 
+    /// Whether it has a header at this height, which follows the one below.
+    pub fn links(&self, height: Height) -> Result<bool> {
+        let bytes =
+            self.read(&(self.slots.offset(height.minus(1).0)..self.slots.offset(height.next().0)))?;
+        let (below, slot) = bytes.split_at(self.slots.bytes as usize);
+        let follows = |header: Header| {
+            height == Height(1)
+                || block_in(below).is_some_and(|parent| parent.hash == header.parent)
+        };
+        Ok(header_in(slot).is_some_and(follows))
+    }
+
     /// Whether these headers show that the contents are of another chain.
     pub fn rules_out(&self, contents: &Contents) -> Result<bool> {
         let Some(block) = contents.last_block() else { return Ok(false) };
@@ -224,4 +247,9 @@ impl HeaderFile {
 fn block_in(slot: &[u8]) -> Option<BlockId> {
     let (header, hash) = decode::<(Header, Hash)>(slot).ok()?;
     Some(BlockId::of(&header)).filter(|block| block.hash == hash)
+}
+
+fn header_in(slot: &[u8]) -> Option<Header> {
+    block_in(slot)?;
+    Some(decode::<(Header, Hash)>(slot).ok()?.0)
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rangemap::RangeSet;
-use tollway_protocol::{ChainSpec, Height, PublicKey, Timestamp, decode};
+use tollway_protocol::{ChainSpec, Hash, Height, PublicKey, Timestamp, decode};
 
 use super::{
     Contents, Section,
@@ -34,6 +34,8 @@ pub enum Loss {
     Header(Height),
     #[error("data/epochs/{0} is damaged")]
     Epoch(String),
+    #[error("data/epochs lacks the change that takes effect at block {0}")]
+    Change(Height),
     #[error("shares/{0} is damaged")]
     Share(String),
 }
@@ -63,6 +65,9 @@ pub struct Inventory {
     /// The names of the files that fail their check.
     unsound: Vec<String>,
     last_handover: Option<Height>,
+    /// The changes in its files of epochs, and those that its blocks have recorded, by their first height.
+    boundaries: BTreeSet<Hash>,
+    recorded: BTreeMap<Height, Hash>,
 }
 
 /// What tells a file that a node has given up from one that it has lost.
@@ -70,6 +75,10 @@ pub struct Release<'a> {
     pub spec: &'a ChainSpec,
     pub node: PublicKey,
     pub retention: Option<Duration>,
+    /// It has given up all below this block.
+    pub first_height: Height,
+    /// Where it keeps no share itself, it prunes only these heights.
+    pub kept_by_validators: RangeSet<u64>,
     /// The node's files in the section.
     pub present: &'a BTreeSet<String>,
 }
@@ -94,8 +103,12 @@ impl Inventory {
                 Contents::Unsound => all.unsound.push(name.into()),
                 Contents::Sound => {
                     all.shares.extend(ShareName::parse(name.as_bytes()));
-                    if let Some(EpochName::Handover(height)) = epoch_name(name) {
-                        all.last_handover = all.last_handover.max(Some(height));
+                    match epoch_name(name) {
+                        Some(EpochName::Handover(height)) => {
+                            all.last_handover = all.last_handover.max(Some(height));
+                        }
+                        Some(EpochName::Boundary(change)) => drop(all.boundaries.insert(change)),
+                        _ => {}
                     }
                 }
                 Contents::Snapshot { state, carrier } => {
@@ -126,6 +139,7 @@ impl Inventory {
             self.stored.extend(stored);
             self.committed.extend(blocks.committed.clone());
             self.time = self.time.max(blocks.time);
+            self.recorded.extend(blocks.mark.map(|mark| (mark.first_height, mark.change)));
             let first = blocks.heights().iter().map(|run| run.start).min();
             self.starts.extend(first.map(|first| (blocks.time, first)));
         }
@@ -153,8 +167,8 @@ impl Inventory {
         unlinked.map(Flaw::Header).or(unreached.map(Flaw::Block))
     }
 
-    /// What a node that is restored alone would lack of its past. It has given up all below `first_height`.
-    pub fn loss(&self, release: &Release, first_height: Height) -> Option<Loss> {
+    /// What a node that is restored alone would lack of its past.
+    pub fn loss(&self, release: &Release) -> Option<Loss> {
         let (whole, end) = (&self.committed & &self.stored, self.tip().next().0);
         let validators = release.spec.genesis().validators.len();
         for name in &self.unsound {
@@ -173,20 +187,45 @@ impl Inventory {
                 _ => {}
             }
         }
+        if let Some((&height, _)) = self.recorded.iter().find(|it| !self.boundaries.contains(it.1))
+        {
+            return Some(Loss::Change(height));
+        }
         let first_gap = |held: RangeSet<u64>, first: Option<u64>| {
-            held.gaps(&(first?.max(first_height.0).min(end)..end))
+            held.gaps(&(first?.max(release.first_height.0).min(end)..end))
                 .next()
                 .map(|gap| Height(gap.start))
         };
         let expiry = release.period().map(|period| self.time.minus(period));
         let unexpired = self.starts.iter().filter(|(time, _)| Some(*time) >= expiry);
         let first = unexpired.map(|&(_, first)| first.max(self.first_unexpired(release).0)).min();
+        let first = first.into_iter().chain([self.first_required(release)]).min();
         // A share stands for a block that was pruned, and not for one of which half is left.
         let mut pruned = self.shared.clone();
         (&self.committed | &self.stored).into_iter().for_each(|run| pruned.remove(run));
         let first_shared = self.shared.first().map(|run| run.start);
         let unlinked = first_gap(&self.headers | &self.committed, first_shared);
         first_gap(&whole | &pruned, first).map(Loss::Block).or(unlinked.map(Loss::Header))
+    }
+
+    /// The node has to keep every block from this one up, whole or as a share, whatever its files show.
+    fn first_required(&self, release: &Release) -> u64 {
+        let Release { spec, node, .. } = *release;
+        // A node counts blocks by the interval that held at its start.
+        let intervals = spec.epochs().map(|epoch| epoch.rules().block_interval());
+        let unexpired = release
+            .period()
+            .zip(intervals.max())
+            .map(|(period, interval)| self.tip().minus(period.div_duration_f64(interval) as u64));
+        let begun = Vec::from_iter(spec.committees().filter(|it| it.first_height() <= self.tip()));
+        let seated = begun.into_iter().rev().take_while(|it| it.index_of(&node).is_some()).last();
+        let first_shared = seated.map_or(self.tip(), |epoch| epoch.first_height());
+        unexpired.unwrap_or_default().min(first_shared).0.max(1)
+    }
+
+    /// The block after its last, if it has that one's header. A node writes a block before its header.
+    pub fn header_beyond_tip(&self) -> Option<Height> {
+        Some(self.tip().next()).filter(|next| self.headers.contains(&next.0))
     }
 
     /// The names of those of a section's `files` that a backup with no flaw can do without.
@@ -200,11 +239,13 @@ impl Inventory {
                 !newest.contains(&state)
             }
             (Section::Snapshots, _) => true,
-            // The node has made the share again, or it is a second share and the node has the first.
-            (Section::Shares, _) => {
-                let share = ShareName::parse(file.name.as_bytes());
-                is_gone(file)
-                    && share.is_some_and(|it| it.first_share(validators).is_among(&own_shares))
+            // The node has made the share again. Nothing tells a second share that it has lost from one
+            // that it has dropped, so the first share takes the place only of a damaged one.
+            (Section::Shares, contents) => {
+                let is_sound = file.is_whole && contents == Some(&Contents::Sound);
+                let successor = ShareName::parse(file.name.as_bytes())
+                    .map(|it| if is_sound { it } else { it.first_share(validators) });
+                is_gone(file) && successor.is_some_and(|it| it.is_among(&own_shares))
             }
             (_, Some(Contents::Blocks(blocks))) => {
                 is_gone(file)
@@ -239,7 +280,10 @@ impl Inventory {
         let first_seat = spec.committees().find(|epoch| epoch.index_of(&node).is_some());
         let seated = first_seat.filter(|_| spec.epoch_at(self.tip()).index_of(&node).is_some());
         let first_shared = seated.map_or(end, |epoch| epoch.first_height().0.clamp(1, end));
+        let elsewhere = &self.shared | &release.kept_by_validators;
+        let given_up = release.first_height.0.clamp(1, end);
         whole.gaps(&(unexpired..end)).next().is_none()
+            && (&whole | &elsewhere).gaps(&(given_up..end)).next().is_none()
             && (&whole | &self.shared).gaps(&(first_shared..end)).next().is_none()
     }
 
@@ -258,10 +302,15 @@ impl Inventory {
         let Some(last) = heights.iter().map(|run| Height(run.end - 1)).max() else { return true };
         let had_seat = spec.epoch_at(last).index_of(&node).is_some();
         let keeps_shares = had_seat && spec.epoch_at(self.tip()).index_of(&node).is_some();
+        let is_kept_elsewhere = if keeps_shares {
+            includes(&self.shared, &heights)
+        } else {
+            includes(&(&self.shared | &release.kept_by_validators), &blocks.stored)
+        };
         blocks.time < self.time.minus(period)
             && last < self.first_unexpired(release)
             && self.snapshots.keys().next_back().is_some_and(|&state| last < state)
             && includes(&self.headers, &blocks.committed)
-            && (!keeps_shares || includes(&self.shared, &heights))
+            && is_kept_elsewhere
     }
 }

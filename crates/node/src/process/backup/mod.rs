@@ -20,6 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rangemap::RangeSet;
 use rustix::{
     fs::{Access, access},
     io::Errno,
@@ -34,7 +35,7 @@ pub use self::{
     own_file::OwnFile,
 };
 use super::{data_files::HEADER_BYTES, share_folder};
-use crate::history::ShareName;
+use crate::{history::ShareName, sync::Custody};
 
 /// In the order of copying. The blocks that a running validator prunes meanwhile are in its shares by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,6 +97,12 @@ impl NodeFiles {
             names.retain(|name| ShareName::parse(name.as_bytes()).is_some_and(is_share));
         }
         Ok(names)
+    }
+
+    /// The heights that the node last saw the validators keep. None if its notes cannot be read.
+    pub fn kept_by_validators(&self) -> RangeSet<u64> {
+        let names = names_in(&self.data.join(Custody::PARTITION)).unwrap_or_default();
+        Custody::noted_in(names.iter().filter_map(|name| hex::decode(name).ok()))
     }
 
     pub fn headers(&self, examiner: &Examiner) -> Result<HeaderFile> {

@@ -202,6 +202,11 @@ fn share(first: u64, last: u64, rest: &str) -> String {
     format!("{first:012}-{last:012}-{}-{rest}", tollway_protocol::Hash::ZERO)
 }
 
+fn release<'a>(spec: &'a ChainSpec, node: PublicKey, present: &'a BTreeSet<String>) -> Release<'a> {
+    let (first_height, kept_by_validators) = (Height(1), RangeSet::new());
+    Release { spec, node, retention: None, first_height, kept_by_validators, present }
+}
+
 #[test]
 fn only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent() {
     let Examiner { spec, .. } = &examiner();
@@ -211,18 +216,20 @@ fn only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent() {
         (share(3, 3, "1.share-2"), Contents::Unsound),
     ];
     let present = &own.iter().map(|(name, _)| name.clone()).collect();
-    let release = Release { spec, node: PublicKey([0; 32]), retention: None, present };
-    for (first, rest, expected) in [
-        (1, "0.share-2", true),
-        (1, "1.share-6", true),
-        (1, "1.share-3", false),
-        (2, "0-among7.share-10", true),
-        (2, "0.share-2", false),
-        (3, "0.share-2", false),
-        (4, "0.share-2", false),
+    let release = release(spec, PublicKey([0; 32]), present);
+    for (first, rest, contents, expected) in [
+        (1, "0.share-2", Contents::Sound, true),
+        (1, "1.share-6", Contents::Sound, false),
+        (1, "1.share-6", Contents::Unsound, true),
+        (1, "1.share-3", Contents::Sound, false),
+        (2, "0-among7.share-10", Contents::Sound, false),
+        (2, "0-among7.share-10", Contents::Unsound, true),
+        (2, "0.share-2", Contents::Sound, false),
+        (3, "0.share-2", Contents::Sound, false),
+        (4, "0.share-2", Contents::Sound, false),
     ] {
         let name = share(first, first, rest);
-        let files = [&own[..], &[(name.clone(), Contents::Sound)]].concat();
+        let files = [&own[..], &[(name.clone(), contents)]].concat();
         let spent =
             Inventory::of(entries(&files)).spent(Section::Shares, &entries(&files), &release);
         assert_eq!(spent, BTreeSet::from_iter(expected.then_some(name)), "{rest}");
@@ -243,6 +250,7 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
             time,
             needs,
             layout: None,
+            mark: None,
         };
         (log_file(spec, number).0, Contents::Blocks(blocks))
     };
@@ -256,6 +264,7 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
     let with = |file| [whole.clone(), vec![file]].concat();
     for (case, node, retention, others, expected) in [
         ("expired", follower, Some(hour), whole.clone(), true),
+        ("not kept by the validators", follower, Some(hour), whole.clone(), false),
         ("kept for ever", follower, None, whole.clone(), false),
         ("unexpired", follower, Some(1000 * hour), whole.clone(), false),
         ("above the last state", follower, Some(hour), vec![headers, state(50)], false),
@@ -265,7 +274,10 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
         ("in a share", validator, Some(hour), with(shared), true),
     ] {
         let files = [others, vec![blocks(0, 1..100, &[]), blocks(2, top - 100..top, &[])]].concat();
-        let release = Release { spec, node, retention, present: &BTreeSet::new() };
+        let first_kept = if case == "not kept by the validators" { 2 } else { 1 };
+        let (kept_by_validators, present) =
+            (RangeSet::from_iter(Some(first_kept..top)), BTreeSet::new());
+        let release = Release { retention, kept_by_validators, ..release(spec, node, &present) };
         let spent =
             Inventory::of(entries(&files)).spent(Section::Blocks, &entries(&files), &release);
         assert_eq!(spent, BTreeSet::from_iter(expected.then(|| log_file(spec, 0).0)), "{case}");

@@ -1,0 +1,141 @@
+//! A follower with a `retention` gives up only what the validators keep, and so does its backup.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use tempfile::tempdir;
+use tollway_node::process::Config;
+use tollway_protocol::{Code, Height, api::Status};
+use tollway_rig::{
+    funding::Funding,
+    local::{self, LocalNetwork, Setup},
+};
+
+use super::INDEX;
+use crate::{
+    program::{BALANCE, eventually, succeed},
+    traffic,
+};
+
+const FOLLOWER: usize = 1;
+const DIR: &str = "--dir network/node-1";
+const EARLY: Height = Height(2);
+
+struct Pair {
+    network: LocalNetwork,
+    /// The follower's file that has [`EARLY`].
+    first_file: PathBuf,
+}
+
+impl Pair {
+    /// Without `--segment-heights`, the rig's validator deletes blocks by age and keeps no shares.
+    async fn begin(root: &Path, validator: &[&str], follower_retention: &str) -> Self {
+        let arguments = "--followers=1 --lifetime-ms=1000 --snapshot-interval=200ms --retention=8s";
+        let init_arguments = arguments.split(' ').map(String::from).collect();
+        let setup =
+            Setup { validators: 1, block_interval_ms: 50, init_arguments, ..Setup::default() };
+        let mut network = LocalNetwork::init(root, &setup, &Funding::uniform(8, BALANCE)).unwrap();
+        network.set_command(0, local::tollway().unwrap().with_file_name("tollway-rig"), validator);
+        // So that the follower gets the first blocks, however slowly it starts.
+        set_retention(&network, 0, "59s");
+        set_retention(&network, FOLLOWER, follower_retention);
+        network.start_all().unwrap();
+        follower_shows(&network, |it| it.settled_height > EARLY.plus(10) && it.gaps.is_empty())
+            .await;
+        network.terminate(FOLLOWER).await.unwrap();
+        let files = fs::read_dir(network.data_path(FOLLOWER).join("blocks")).unwrap();
+        let first_file = files.map(|entry| entry.unwrap().path()).min().unwrap();
+        network.terminate(0).await.unwrap();
+        set_retention(&network, 0, "8s");
+        network.start_all().unwrap();
+        Self { network, first_file }
+    }
+
+    async fn restart_with(&mut self, retention: &str) {
+        self.network.kill(FOLLOWER);
+        set_retention(&self.network, FOLLOWER, retention);
+        self.network.start(FOLLOWER).unwrap();
+        self.goes_on().await;
+    }
+
+    /// For long enough to poll the validator, and to prune.
+    async fn goes_on(&self) {
+        let polled = follower_shows(&self.network, |it| it.spare.is_some()).await;
+        let goal = polled.ordered_height.plus(20);
+        follower_shows(&self.network, |it| it.settled_height > goal).await;
+    }
+
+    async fn validator_prunes(&self) {
+        let client = traffic::client(self.network.folder(), [0]);
+        let code = async || client.nodes()[0].block(EARLY.plus(60)).await.err()?.code();
+        eventually("the validator prunes", async || code().await.filter(|it| *it == Code::Pruned))
+            .await;
+    }
+
+    async fn assert_follower_has_early_block(&self) {
+        self.network.wait_for(FOLLOWER, |_| true).await.unwrap();
+        assert!(self.first_file.exists());
+        let client = traffic::client(self.network.folder(), [FOLLOWER]);
+        let block = async || client.nodes()[0].block_transfers(EARLY).await.ok();
+        eventually("the follower serves the block", block).await;
+    }
+
+    /// Whether the backup then has the first file.
+    async fn back_up(&mut self, root: &Path) -> bool {
+        self.network.terminate(FOLLOWER).await.unwrap();
+        succeed(root, &format!("backup saved {DIR}"));
+        let index = fs::read_to_string(root.join("saved").join(INDEX)).unwrap();
+        index.contains(self.first_file.file_name().unwrap().to_str().unwrap())
+    }
+}
+
+async fn follower_shows(network: &LocalNetwork, holds: impl Fn(&Status) -> bool) -> Status {
+    let client = traffic::client(network.folder(), [FOLLOWER]);
+    let status = async || client.nodes()[0].status().await.ok().filter(&holds);
+    eventually("the follower has the awaited status", status).await
+}
+
+fn set_retention(network: &LocalNetwork, node: usize, retention: &str) {
+    let folder = network.folder().node_path(node);
+    let mut config = Config::read(&folder).unwrap();
+    config.history.retention = retention.parse().unwrap();
+    config.write(&folder).unwrap();
+}
+
+#[tokio::test]
+async fn a_follower_keeps_a_block_that_a_validator_claims_and_then_drops_unsealed() {
+    let root = tempdir().unwrap();
+    let pair = Pair::begin(root.path(), &["node"], "1s").await;
+    pair.validator_prunes().await;
+    pair.goes_on().await;
+    pair.assert_follower_has_early_block().await;
+}
+
+#[tokio::test]
+async fn a_backup_keeps_the_only_copy_of_expired_blocks_that_a_follower_has_lost() {
+    let root = tempdir().unwrap();
+    let mut pair = Pair::begin(root.path(), &["node"], "forever").await;
+    pair.validator_prunes().await;
+    pair.restart_with("1s").await;
+    assert!(pair.back_up(root.path()).await);
+    fs::remove_file(&pair.first_file).unwrap();
+    pair.restart_with("1s").await;
+    assert!(pair.back_up(root.path()).await);
+    succeed(root.path(), &format!("restore saved {DIR}"));
+    pair.restart_with("1s").await;
+    pair.assert_follower_has_early_block().await;
+}
+
+#[tokio::test]
+async fn blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup() {
+    let root = tempdir().unwrap();
+    let mut pair = Pair::begin(root.path(), &["node", "--segment-heights", "16"], "forever").await;
+    pair.goes_on().await;
+    assert!(pair.back_up(root.path()).await);
+    pair.restart_with("1s").await;
+    eventually("the follower prunes", async || (!pair.first_file.exists()).then_some(())).await;
+    pair.goes_on().await;
+    assert!(!pair.back_up(root.path()).await);
+}
