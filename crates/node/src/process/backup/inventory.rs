@@ -199,10 +199,11 @@ impl Inventory {
         let expiry = release.period().map(|period| self.time.minus(period));
         let unexpired = self.starts.iter().filter(|(time, _)| Some(*time) >= expiry);
         let first = unexpired.map(|&(_, first)| first.max(self.first_unexpired(release).0)).min();
+        // A share stands for a block that was pruned, and not for an unexpired one of which half is left.
+        let (mut logged, mut pruned) = (&self.committed | &self.stored, self.shared.clone());
+        logged.remove(0..first.unwrap_or(end).max(1));
+        logged.into_iter().for_each(|run| pruned.remove(run));
         let first = first.into_iter().chain([self.first_required(release)]).min();
-        // A share stands for a block that was pruned, and not for one of which half is left.
-        let mut pruned = self.shared.clone();
-        (&self.committed | &self.stored).into_iter().for_each(|run| pruned.remove(run));
         let first_shared = self.shared.first().map(|run| run.start);
         let unlinked = first_gap(&self.headers | &self.committed, first_shared);
         first_gap(&whole | &pruned, first).map(Loss::Block).or(unlinked.map(Loss::Header))

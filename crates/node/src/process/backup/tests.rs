@@ -283,3 +283,29 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
         assert_eq!(spent, BTreeSet::from_iter(expected.then(|| log_file(spec, 0).0)), "{case}");
     }
 }
+
+/// Pruning removes whole files, so a block's commit may outlast its contents.
+#[test]
+fn a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left() {
+    let Examiner { spec, .. } = &examiner();
+    let (validator, present, top) =
+        (spec.genesis().validators[0].identity, BTreeSet::new(), 1_000_000);
+    let blocks = Blocks {
+        committed: Vec::from_iter(Some(46..top)),
+        stored: Vec::from_iter(Some(47..top)),
+        ..Blocks::default()
+    };
+    let files = [
+        (log_file(spec, 1).0, Contents::Blocks(blocks)),
+        (String::new(), Contents::Headers(Vec::from_iter(Some(1..top)))),
+        (share(1, 1024, "0.share-0"), Contents::Sound),
+    ];
+    let hour = Some(Duration::from_secs(3600));
+    for (retention, files, lost) in
+        [(hour, &files[..], None), (hour, &files[..2], Some(1)), (None, &files[..], Some(46))]
+    {
+        let release = Release { retention, ..release(spec, validator, &present) };
+        let loss = Inventory::of(entries(files)).loss(&release);
+        assert_eq!(loss, lost.map(|height| Loss::Block(Height(height))));
+    }
+}
