@@ -6,7 +6,7 @@ Found by the independent tests of the clients and of large loads. It broke C12 a
 
 **Cause.** An attempt is signed only after the absence of the one before, and has half a lifetime. The client fetched the absences of a whole batch together, which took longer than that. With a short lifetime, the gateway's margin of expiry was longer than what is left of an attempt by then.
 
-**Fix.** At most 32,768 orders of a call catch up at once. The next begins when one ends or is declined, and orders that have missed nothing do not wait. Under eight intervals the gateway's margin shrinks to what an attempt has left.
+**Fix.** Only so many orders of a call catch up at once, in proportion to the longest lifetime. The next begins when one ends or is declined, and orders that have missed nothing do not wait. Under eight intervals the gateway's margin shrinks to what an attempt has left.
 
 **Cost.** A batch that is run again is looked up in such turns too. With a longest lifetime under four intervals no margin would do.
 

@@ -41,9 +41,9 @@ static CORES: LazyLock<usize> =
 /// Set in the tag of a version that names its payer's key.
 const NAMES_KEY: Tag = 1 << (Tag::BITS - 1);
 
-/// Orders of one call that are catching up at once. An attempt must be sent soon after the absence of the one
-/// before, so with all of a large batch at once, each would expire while the others' absences were fetched.
-const CATCHING_UP_MAX: usize = 1 << 15;
+/// Orders of one call that catch up at once, for each millisecond of the longest lifetime. An attempt has half of
+/// that, so with all of a large batch at once, each would expire while the others' absences were fetched.
+const CATCHING_UP_PER_MS: u64 = 6;
 
 pub enum Goal {
     Pay,
@@ -60,7 +60,7 @@ struct Open {
     cancelling: Cancelling,
     /// The caller has its outcome.
     is_reported: bool,
-    /// It counts towards [`CATCHING_UP_MAX`] until it ends or is declined.
+    /// It has one of the turns, until it ends or is declined.
     is_catching_up: bool,
 }
 
@@ -124,7 +124,8 @@ struct Payer {
     block_time: Timestamp,
     dating: Vec<usize>,
     waiting: VecDeque<usize>,
-    catching_up: usize,
+    /// How many more orders may catch up now.
+    free_turns: u64,
     reading_time: Fuse<BoxFuture<'static, Timestamp>>,
     /// Each gives its order's index.
     examinations: FuturesUnordered<BoxFuture<'static, (usize, Finding)>>,
@@ -168,7 +169,12 @@ pub async fn run(
         block_time: Timestamp(0),
         dating: Vec::new(),
         waiting: VecDeque::new(),
-        catching_up: 0,
+        free_turns: client
+            .spec()
+            .genesis()
+            .rules
+            .lifetime_max_ms
+            .saturating_mul(CATCHING_UP_PER_MS),
         reading_time: Fuse::terminated(),
         examinations: FuturesUnordered::new(),
         account_reads: Semaphore::new(BULK_READS_MAX).into(),
@@ -209,7 +215,7 @@ impl Payer {
                 Some(all) = self.key_forms.next() => all.into_iter().for_each(|news| self.hear(news)),
                 Some(report) = outcomes.next_report() => self.on_report(report),
             }
-            while self.catching_up < CATCHING_UP_MAX
+            while self.free_turns > 0
                 && let Some(index) = self.waiting.pop_front()
             {
                 self.take(index, Step::SignMore);
@@ -398,20 +404,20 @@ impl Payer {
         let has_missed = open.attempts.absent() > 0
             || open.attempts.expired_by(self.client.spec(), SystemTime::now().into()) > 0;
         if has_missed && !open.is_catching_up {
-            if self.catching_up == CATCHING_UP_MAX {
+            if self.free_turns == 0 {
                 open.phase = Phase::Waiting;
                 self.waiting.push_back(index);
                 return false;
             }
             open.is_catching_up = true;
-            self.catching_up += 1;
+            self.free_turns -= 1;
         }
         true
     }
 
     fn end_turn(&mut self, index: usize) {
         if std::mem::take(&mut self.orders[index].is_catching_up) {
-            self.catching_up -= 1;
+            self.free_turns += 1;
         }
     }
 

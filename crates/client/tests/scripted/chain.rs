@@ -38,6 +38,10 @@ pub struct Chain {
 
 impl Chain {
     pub fn new(validators: u16) -> Self {
+        Self::with_lifetime(validators, Rules::default().lifetime_max_ms)
+    }
+
+    pub fn with_lifetime(validators: u16, lifetime_max_ms: u64) -> Self {
         let secret = |number| ValidatorSecret::from_seed(SEED.node_seed(number));
         let secrets: Vec<_> = (0..validators).map(secret).collect();
         let keys = (0..ACCOUNTS).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
@@ -50,6 +54,7 @@ impl Chain {
             rules: Rules {
                 k: 1,
                 block_interval_ms: 100,
+                lifetime_max_ms,
                 version: Version::FIRST,
                 ..Rules::default()
             },

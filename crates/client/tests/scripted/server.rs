@@ -88,7 +88,10 @@ pub struct Stage {
 impl Stage {
     /// One validator for each script.
     pub async fn new(scripts: &[Script]) -> Self {
-        let mut chain = Chain::new(scripts.len() as u16);
+        Self::on(Chain::new(scripts.len() as u16), scripts).await
+    }
+
+    pub async fn on(mut chain: Chain, scripts: &[Script]) -> Self {
         chain.commit(now(), vec![]);
         let world = World {
             chain,
