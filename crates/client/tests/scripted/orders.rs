@@ -163,6 +163,9 @@ async fn the_late_orders_of_a_large_batch_catch_up_in_turns_and_hold_up_no_fresh
         world.submitted.iter().map(|(_, signed)| signed.transfer.id).collect()
     };
     stage.until(|world| submitted(world).contains(&fresh.transfer_id())).await;
+    stage.until(|world| submitted(world).len() > LATE / 2).await;
+    let later = stage.world().chain.tip().height.plus(20);
+    stage.until(|world| world.chain.tip().height > later).await;
     let at_once = submitted(&stage.world()).len();
     assert!(at_once < LATE * 3 / 4, "{at_once} went at once");
 
