@@ -50,6 +50,8 @@ struct Heard<T> {
     answers: Vec<T>,
     /// One is proved, or they are f + 1, or all that are listed.
     are_enough: bool,
+    /// Every other node has failed, so no answer is still to come.
+    are_all: bool,
 }
 
 impl Client {
@@ -93,8 +95,8 @@ impl Client {
     /// Learns all that `account` needs to sign with `key`: the fees, as [`Self::learn_epochs`] does, and what to
     /// give to [`Payee::with_key`](tollway_protocol::Payee::with_key). Orders do this by themselves.
     ///
-    /// A first key may be named too, which only makes the transfer longer. So the key is named unless f + 1
-    /// nodes, or all that are listed, say that it has replaced no other.
+    /// A first key may be named too, which only gives the transfer terms. So the key is named unless f + 1
+    /// nodes, or all that can be reached, say that it has replaced no other.
     pub async fn key_to_name(
         &self,
         account: AccountId,
@@ -150,7 +152,9 @@ impl Client {
         let are_few = self.nodes().len() <= 2 * self.spec().faults();
         let patience = if are_few { WITNESS_PATIENCE_AMONG_FEW } else { WITNESS_PATIENCE };
         let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), patience, must_name).await;
-        if heard.is_ok_and(|heard| heard.are_enough && !heard.answers.contains(&true)) {
+        if heard.is_ok_and(|heard| {
+            (heard.are_enough || heard.are_all) && !heard.answers.contains(&true)
+        }) {
             return None;
         }
         self.named_keys.insert(account, public);
@@ -220,7 +224,7 @@ impl Client {
         while answers.len() < enough {
             match timeout(limit.saturating_sub(began_at.elapsed()), asked.next()).await {
                 Ok(Some(Ok(Word::Proved(answer)))) => {
-                    return Ok(Heard { answers: vec![answer], are_enough: true });
+                    return Ok(Heard { answers: vec![answer], are_enough: true, are_all: false });
                 }
                 Ok(Some(Ok(Word::Bare(answer)))) => {
                     answers.push(answer);
@@ -233,6 +237,6 @@ impl Client {
         if answers.is_empty() {
             return Err(failure);
         }
-        Ok(Heard { are_enough: answers.len() == enough, answers })
+        Ok(Heard { are_enough: answers.len() == enough, are_all: asked.is_empty(), answers })
     }
 }

@@ -10,11 +10,11 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{sync::Semaphore, time::sleep};
-use tollway_protocol::{AccountId, Code, PublicKey, Version};
+use tollway_protocol::{AccountId, Code, PublicKey, Timestamp, Version};
 
 use super::payer::Unsigned;
 use crate::{
-    Client, Outcome, Tag, Update,
+    Answer, Client, Error, Node, Outcome, Tag, Update,
     limits::{KEY_INQUIRIES_MAX, READ_TIMEOUT},
 };
 
@@ -115,12 +115,38 @@ async fn inquire(client: &Client, mut attempt: Unsigned) -> Form {
     let (named, timeout) = (vec![attempt.sign(client.spec())], crate::Policy::default().timeout);
     let updates = client.as_sole_signer().deliver_each(named, timeout).next().await;
     match updates.as_deref() {
-        Some([(_, Update::Done(Outcome::Unknown { .. } | Outcome::Refused(_))), ..]) => {
-            Form::Unnamed
-        }
         // A node says `unknown_account` before it looks at the key.
-        Some([(_, Update::Declined(Code::UnknownAccount | Code::NotEnabled)), ..]) => Form::Unnamed,
-        Some([(_, update), ..]) if !blames_key(update) => Form::Named,
-        _ => Form::Unnamed,
+        Some([(_, Update::Declined(Code::UnknownAccount | Code::NotEnabled)), ..]) => {
+            return Form::Unnamed;
+        }
+        Some([(_, Update::Done(Outcome::Unknown { .. } | Outcome::Refused(_))), ..]) => {}
+        Some([(_, update), ..]) if !blames_key(update) => return Form::Named,
+        _ => {}
     }
+    // The key did not pay this order. It may have paid the payer's others.
+    if was_accounts_key(client, attempt).await {
+        return Form::Named;
+    }
+    Form::Unnamed
+}
+
+/// On one node's word. Of a transfer that has expired, a node says `unknown_account` only to a key that the
+/// account never had.
+async fn was_accounts_key(client: &Client, mut named: Unsigned) -> bool {
+    // No block can hold it, whatever this machine's clock says.
+    named.transfer.expires_at = Timestamp(0);
+    let probe = named.sign(client.spec());
+    let ask = |node: Node| async move {
+        let mut attempt = node.look_up(vec![probe], Duration::ZERO).await?;
+        while let Some(answer) = attempt.next().await? {
+            let Answer::Refused(refusals) = answer else { return Ok(true) };
+            match refusals.first().map(|refusal| refusal.code) {
+                None => {}
+                Some(Code::NotReady) => break,
+                Some(code) => return Ok(matches!(code, Code::WrongKey | Code::Pruned)),
+            }
+        }
+        Err(Error::TimedOut)
+    };
+    client.reader.any(READ_TIMEOUT, None, ask).await.unwrap_or(false)
 }

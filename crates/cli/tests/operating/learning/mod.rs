@@ -2,6 +2,7 @@
 
 mod errands;
 mod fees;
+mod keys;
 mod outages;
 
 use std::{fs, path::Path, sync::Arc};
