@@ -305,7 +305,9 @@ fn a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account() {
             Transfer { id, to: brief.to.with_key(stranger.public()), ..brief }
                 .sign(&served.spec, &stranger)
         });
-        let answer = served.look_up(&expiring).await;
+        let declines =
+            expiring.map(|it| it.decline(&served.spec).unwrap().sign(&served.spec, &payee));
+        let answer = served.look_up(&[expiring, declines].concat()).await;
         let is_unknown = |result| refusal(result) == Some(Code::UnknownAccount);
         assert!(answer.results.iter().all(is_unknown), "{answer:?}");
         assert_eq!(answer.certificates, []);
