@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tollway_node::process::backup::{Contents, HeaderFile, Merger, Section};
+use tokio::task::spawn_blocking;
+use tollway_node::process::backup::{Contents, HeaderFile, Merger, Section, read_sectors};
 
 use super::OTHER_CHAIN;
 use crate::{
@@ -42,7 +43,8 @@ enum Copied {
     New(Saved),
     /// The backup's entry stays, if it has one.
     Nothing,
-    Unread(Error),
+    /// With what could be read of it, if that is to be the backup's entry.
+    Unread(Error, Option<Saved>),
 }
 
 impl Copier<'_> {
@@ -62,7 +64,10 @@ impl Copier<'_> {
                 match copied {
                     Copied::New(saved) => drop(files.insert(name, saved)),
                     Copied::Nothing => {}
-                    Copied::Unread(error) => unread.push(error),
+                    Copied::Unread(error, saved) => {
+                        files.extend(saved.map(|saved| (name, saved)));
+                        unread.push(error);
+                    }
                 }
             }
         }
@@ -97,7 +102,6 @@ impl Copier<'_> {
     }
 
     async fn copy(&self, source: &Source, earlier: Option<&Saved>) -> Result<Copied> {
-        let is_unsound = |saved: &Saved| saved.contents == Some(Contents::Unsound);
         if let Some(earlier) = earlier
             && (earlier.bytes, earlier.modified) == (source.bytes, source.modified)
             && self.parts.hold(earlier)
@@ -106,16 +110,40 @@ impl Copier<'_> {
             return Ok(Copied::Nothing);
         }
         let _room = self.node.room_for(source.bytes).await?;
-        let (own, saved) = (source.clone(), earlier.cloned());
-        let read = self.node.check(move |examiner| {
-            let bytes = own.read()?;
-            let has_all = saved.is_none_or(|saved| saved.is_start_of(&bytes));
-            Ok((examiner.examine(own.section, &own.name, &bytes), bytes, has_all))
-        });
-        let (contents, bytes, has_all) = match read.await? {
-            Ok(read) => read,
-            Err(error) => return Ok(unread(source.path.clone(), error)),
+        let own = source.clone();
+        let error = match spawn_blocking(move || own.read()).await? {
+            Ok(bytes) => return self.offer(source, bytes, earlier).await,
+            Err(error) => error,
         };
+        // Any other file is of use only if it is whole.
+        let has_sound_parts = source.section == Section::Shares
+            || self.node.examiner.is_of_records(source.section, &source.name);
+        let (own, mut copied) = (source.clone(), unread(source.path.clone(), error));
+        if let Copied::Unread(_, entry) = &mut copied
+            && has_sound_parts
+            && let Some(bytes) = spawn_blocking(move || own.read_sound_sectors()).await?
+            && let Copied::New(saved) = self.offer(source, bytes, earlier).await?
+        {
+            // So that the next run reads it again.
+            *entry = Some(Saved { modified: SystemTime::UNIX_EPOCH, ..saved });
+        }
+        Ok(copied)
+    }
+
+    /// Decides whether these bytes of the node's file add to the backup.
+    async fn offer(
+        &self,
+        source: &Source,
+        bytes: Bytes,
+        earlier: Option<&Saved>,
+    ) -> Result<Copied> {
+        let is_unsound = |saved: &Saved| saved.contents == Some(Contents::Unsound);
+        let (own, saved) = (source.clone(), earlier.cloned());
+        let check = self.node.check(move |examiner| {
+            let has_all = saved.is_none_or(|saved| saved.is_start_of(&bytes));
+            (examiner.examine(own.section, &own.name, &bytes), bytes, has_all)
+        });
+        let (contents, bytes, has_all) = check.await?;
         if let Some(earlier) = earlier
             && !has_all
             && self.node.examiner.is_of_records(source.section, &source.name)
@@ -214,6 +242,15 @@ impl Source {
         File::open(&self.path)?.take(self.bytes).read_to_end(&mut bytes)?;
         Ok(bytes.into())
     }
+
+    /// With zeros for the others. `None` if that leaves nothing.
+    fn read_sound_sectors(&self) -> Option<Bytes> {
+        let (file, mut bytes) = (File::open(&self.path).ok()?, Vec::new());
+        bytes.try_reserve_exact(self.bytes as usize).ok()?;
+        bytes.resize(self.bytes as usize, 0);
+        read_sectors(&file, &mut bytes, 0);
+        bytes.iter().any(|&byte| byte != 0).then(|| bytes.into())
+    }
 }
 
 /// A running node removes files at any time.
@@ -221,5 +258,5 @@ fn unread(path: PathBuf, error: io::Error) -> Copied {
     if error.kind() == ErrorKind::NotFound && !path.is_symlink() {
         return Copied::Nothing;
     }
-    Copied::Unread(Error::new(error).context(format!("cannot read {}", path.display())))
+    Copied::Unread(Error::new(error).context(format!("cannot read {}", path.display())), None)
 }

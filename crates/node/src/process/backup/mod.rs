@@ -32,7 +32,7 @@ pub use self::{
     headers::{HeaderFile, Merger, TwoChains},
     install::ShareListing,
     inventory::{Entry, Flaw, Inventory, Loss, Release},
-    own_file::OwnFile,
+    own_file::{OwnFile, read_sectors},
 };
 use super::{data_files::HEADER_BYTES, share_folder};
 use crate::{history::ShareName, sync::Custody};

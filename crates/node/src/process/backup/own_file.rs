@@ -30,7 +30,7 @@ impl OwnFile {
 }
 
 /// Fills `bytes` from `start` on, a sector at a time. Returns the ranges that failed, which are left as zeros.
-pub(super) fn read_sectors(file: &File, bytes: &mut [u8], start: u64) -> Vec<Range<u64>> {
+pub fn read_sectors(file: &File, bytes: &mut [u8], start: u64) -> Vec<Range<u64>> {
     let unaligned = (start.next_multiple_of(SECTOR_BYTES as u64) - start) as usize;
     let (first, rest) = bytes.split_at_mut(unaligned.min(bytes.len()));
     let (mut offset, mut unread) = (start, Vec::new());
