@@ -131,7 +131,7 @@ fn run_until_stopped(
     let _lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
-    backup::NodeFiles::of(dir).install()?;
+    backup::NodeFiles::of(dir).install(|volume| os::room_wanted_bytes(volume) > 0)?;
     let beginning = begin::Beginning::prepare(&data, &config)?;
     setup.may_begin = beginning.needs_nothing();
     // Read under the lock, since a process that is still stopping may write it.

@@ -1,5 +1,6 @@
 //! A backup only gains, and a restore gives back all that is sound, whatever befalls the node or the store.
 
+mod disks;
 mod followers;
 mod past;
 mod restoring;

@@ -4,7 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Write},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -23,6 +23,7 @@ use crate::{
         data_folder,
         durable::{self, NewFile, Readers},
     },
+    sync::Custody,
 };
 
 /// In `data` and in `shares`, which may be different volumes. The first is renamed once it is whole.
@@ -102,16 +103,38 @@ impl NodeFiles {
         self.install_with(examiner).map(|()| true)
     }
 
-    /// Under the folder's lock. After a crash it goes on where it was.
-    pub(in crate::process) fn install(&self) -> Result<()> {
+    /// Under the folder's lock. After a crash, or a start on a full disk, it goes on where it was.
+    pub(in crate::process) fn install(&self, is_full: impl Fn(&Path) -> bool) -> Result<()> {
         for volume in [&self.data, &self.shares] {
-            // It only takes room.
+            // These only take room.
             let _ = remove_folder(&volume.join(SPENT));
+            if volume.join(ARRIVING).exists() && is_full(volume) {
+                let _ = self.remove_unfinished(volume);
+            }
         }
         if !self.has_arrivals() {
             return Ok(());
         }
-        self.install_with(&Examiner::of(&self.dir)?)
+        match self.install_with(&Examiner::of(&self.dir)?) {
+            // Only a node that starts can prune.
+            Err(error) if lacked_room(&error) => {
+                tracing::warn!(
+                    "the disk has no room for the restored files, which wait for the next start"
+                );
+                Ok(())
+            }
+            installed => installed,
+        }
+    }
+
+    /// What a restore that was cut short has fetched only spares the next one fetching it again.
+    fn remove_unfinished(&self, volume: &Path) -> io::Result<()> {
+        // A restore that is still running has this lock.
+        let lock = File::open(&self.dir)?;
+        lock.try_lock()?;
+        let folder = volume.join(ARRIVING);
+        tracing::warn!(folder = %folder.display(), "the disk is nearly full: removing what an unfinished restore left");
+        remove_folder(&folder).and(lock.unlock())
     }
 
     fn install_with(&self, examiner: &Examiner) -> Result<()> {
@@ -135,6 +158,10 @@ impl NodeFiles {
         if self.data.join(ARRIVED).join(HAS_RUN).try_exists()? {
             // A folder that was made afresh for a key that has voted may wrongly have this mark.
             remove_folder(&self.data.join(UnusedKey::PARTITION))?;
+        }
+        if self.arrived(Section::Blocks).try_exists()? {
+            // The validators may have lost these blocks since, so only a new answer lets them be pruned.
+            remove_folder(&self.data.join(Custody::PARTITION))?;
         }
         if self.install_headers(examiner)? {
             examiner.learn_epochs(self, readable_files(&self.arrived(Section::Epochs))?)?;
@@ -351,6 +378,11 @@ fn clear_arrivals(volume: &Path) -> io::Result<()> {
     remove_folder(&spent)?;
     fs::rename(volume.join(ARRIVED), &spent).and_then(|()| durable::sync_name(&spent))?;
     remove_folder(&spent)
+}
+
+fn lacked_room(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 fn is_sound_in(folder: &Path, share: ShareName, examiner: &Examiner) -> bool {

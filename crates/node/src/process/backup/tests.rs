@@ -8,6 +8,7 @@ use super::{blocks::Blocks, contents::runtime_header, *};
 use crate::{
     UnusedKey,
     history::format::Coder,
+    process::durable::{NewFile, Readers},
     store::{
         name::SegmentName,
         record::{Append, Kind},
@@ -146,7 +147,7 @@ fn restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_lose_i
         write(&arriving, lost, lost_bytes),
     ];
     files.note_key_has_run().unwrap();
-    files.install().unwrap();
+    files.install(|_| false).unwrap();
     let running = crate::process::os::lock_folder(&files.data).unwrap();
     assert!(!files.finish_restore(&fetched.into(), &examiner).unwrap());
     assert!(mark.exists() && !folder.join(lost).exists());
@@ -158,6 +159,71 @@ fn restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_lose_i
     let set_aside = files.data.join(format!("set-aside/blocks-{damaged}-0"));
     assert_eq!(fs::read(set_aside).unwrap(), without_record(damaged_bytes, 0));
     assert!(!mark.exists() && !files.data.join(install::ARRIVED).exists());
+}
+
+#[test]
+fn a_restored_share_waits_for_the_whole_restore_and_for_the_node_to_stop() {
+    let (dir, examiner) = (tempfile::tempdir().unwrap(), examiner());
+    let (files, (stem, [first, _])) = (NodeFiles::of(dir.path()), segment(&examiner.spec, 1));
+    let name = format!("{stem}0.share-2");
+    let fetched = write(&files.arriving(Section::Shares), &name, &first);
+    let running = crate::process::os::lock_folder(&files.data).unwrap();
+    files.install(|_| false).unwrap();
+    assert!(!files.finish_restore(&[fetched].into(), &examiner).unwrap());
+    assert!(!files.install_unless_running(&examiner).unwrap());
+    assert_eq!(files.names(Section::Shares).unwrap(), BTreeSet::new());
+    running.unlock().unwrap();
+    assert!(files.install_unless_running(&examiner).unwrap());
+    assert!(fs::read(files.shares.join(name)).unwrap() == first);
+}
+
+#[test]
+fn marks_and_drafts_of_shares_stay_out_of_a_backup() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = NodeFiles::of(dir.path());
+    let shares = ["0.share-2", "0.share-6", "1-among7.share-3"].map(|rest| share(1, 9, rest));
+    let marks = ["0.agreed", "0.damaged", "1-among7.unfinished"].map(|rest| share(1, 9, rest));
+    for name in shares.iter().chain(&marks) {
+        assert!(ShareName::parse(name.as_bytes()).is_some(), "{name}");
+        write(&files.shares, name, b"rows");
+    }
+    let path = files.shares.join(share(10, 19, "0.share-2"));
+    let _draft = NewFile::begin(&path, Readers::Anyone).unwrap();
+    write(&files.arriving(Section::Shares), &share(20, 29, "0.share-2"), b"rows");
+    assert_eq!(files.names(Section::Shares).unwrap(), BTreeSet::from(shares));
+}
+
+#[test]
+fn a_start_removes_what_an_unfinished_restore_left_only_from_a_full_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let files = NodeFiles::of(dir.path());
+    let left = [Section::Blocks, Section::Shares].map(|it| write(&files.arriving(it), "00", b"x"));
+    let after_start = |is_full: &dyn Fn(&Path) -> bool| {
+        files.install(is_full).unwrap();
+        left.each_ref().map(|file| file.exists())
+    };
+    assert_eq!(after_start(&|_| false), [true, true]);
+    let restoring = fs::File::open(dir.path()).unwrap();
+    restoring.lock().unwrap();
+    assert_eq!(after_start(&|_| true), [true, true]);
+    restoring.unlock().unwrap();
+    assert_eq!(after_start(&|volume| volume == files.data), [false, true]);
+    assert_eq!(after_start(&|_| true), [false, false]);
+}
+
+#[test]
+fn restored_blocks_end_the_notes_by_which_a_follower_would_prune_them_unasked() {
+    let (dir, examiner) = (tempfile::tempdir().unwrap(), examiner());
+    let files = NodeFiles::of(dir.path());
+    let notes = files.data.join(crate::sync::Custody::PARTITION);
+    let note = write(&notes, &hex::encode(encode(&(1_u64, 900_u64))), b"");
+    files.note_key_has_run().unwrap();
+    assert!(files.finish_restore(&BTreeSet::new(), &examiner).unwrap());
+    assert!(note.exists());
+    let (name, bytes) = log_file(&examiner.spec, 0);
+    let fetched = write(&files.arriving(Section::Blocks), &name, &bytes);
+    assert!(files.finish_restore(&[fetched].into(), &examiner).unwrap());
+    assert!(!note.exists() && files.folder(Section::Blocks).join(name).exists());
 }
 
 #[test]
