@@ -11,3 +11,5 @@ Found by the independent test of the operator's tools. It broke D10 and D13.
 **Cost.** One more synced file a run.
 
 **Test.** `rot_anywhere_in_the_index_of_a_folder_costs_nothing`.
+
+**The same mistake elsewhere.** The copy is read too when the index is lost or unreadable. An index that 0.2.0 wrote has no copy, and after a flip in a part's hash `backup` deleted that part as unused. Both commands now take a stored part whose hash shares a half with the rotten one. Rot that breaks the syntax of such an index still has to be mended by hand, until one `backup` has written the copy. The tests are `the_copy_stands_in_for_an_index_that_is_unreadable_or_lost` and `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part`.

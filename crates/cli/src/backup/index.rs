@@ -82,6 +82,24 @@ impl Index {
         Ok(index)
     }
 
+    /// Gives each hash that has rotted in the index its part again. No two parts' hashes have a half in common.
+    pub fn mend_hashes(&mut self, listed: &BTreeMap<Hash, u64>) {
+        let halves = |hash: &Hash| hash.0.as_chunks::<16>().0.to_vec();
+        let mut by_half = BTreeMap::new();
+        for hash in listed.keys() {
+            by_half.extend(halves(hash).into_iter().map(|half| (half, *hash)));
+        }
+        let files = self.sections.values_mut().flat_map(BTreeMap::values_mut);
+        for hash in files.flat_map(|file| &mut file.parts).filter(|it| !listed.contains_key(it)) {
+            *hash = *halves(hash).iter().find_map(|half| by_half.get(half)).unwrap_or(hash);
+        }
+    }
+
+    /// Whether a checksum shows that it is as it was written.
+    pub fn is_verified(&self) -> bool {
+        self.format > 1 && !self.fails_checksum
+    }
+
     /// Whether the index with these bytes has rotted, as far as they show.
     pub fn is_damaged(bytes: &[u8]) -> bool {
         match matches_checksum(bytes) {

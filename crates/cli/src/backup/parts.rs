@@ -114,7 +114,7 @@ pub struct Parts {
     pub store: Store,
     trust: Trust,
     /// With their lengths, as the run began.
-    listed: BTreeMap<Hash, u64>,
+    pub listed: BTreeMap<Hash, u64>,
     is_sound: RefCell<BTreeMap<Hash, bool>>,
     pub sent_bytes: Cell<u64>,
 }

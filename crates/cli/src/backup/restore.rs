@@ -70,6 +70,12 @@ pub async fn restore(options: Options) -> Result<Restored> {
     let index = store.get_index().await?.map(|it| Index::parse(&it, node.examiner.spec.id()));
     let index = index.transpose()?.filter(|index| !index.sections.is_empty());
     let mut index = index.with_context(|| format!("there is no backup at {}", options.location))?;
+    // Keys that may only read objects cannot list them.
+    if !index.is_verified()
+        && let Ok(listed) = store.parts().await
+    {
+        index.mend_hashes(&listed);
+    }
     node.files.ensure_owned_by(node.identity)?;
     ensure!(
         node.files.install_unless_running(&node.examiner)?,

@@ -19,7 +19,7 @@ use tollway_protocol::Hash;
 use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, index::Index, versions};
 
 const INDEX: &str = "tollway-backup.json";
-/// In a folder, for when the index rots. A bucket has its [`versions`].
+/// In a folder, for when the index rots or is lost. A bucket has its [`versions`].
 const INDEX_COPY: &str = "tollway-backup-copy.json";
 const PARTS: &str = "tollway-parts";
 const LOCK: &str = "tollway-backup.lock";
@@ -78,9 +78,10 @@ impl Store {
             (Self::Bucket(bucket), Ok(Some(found))) => {
                 versions::newest(bucket, found).await.map(Some)
             }
-            (Self::Folder(_), Ok(Some(found))) if Index::is_damaged(&found) => {
+            (Self::Folder(_), Ok(Some(found))) if !Index::is_damaged(&found) => Ok(Some(found)),
+            (Self::Folder(_), found) => {
                 let copy = self.get(INDEX_COPY, None).await.unwrap_or_default();
-                Ok(copy.filter(|copy| !Index::is_damaged(copy)).or(Some(found)))
+                copy.filter(|copy| !Index::is_damaged(copy)).map_or(found, |copy| Ok(Some(copy)))
             }
             (_, found) => found,
         };

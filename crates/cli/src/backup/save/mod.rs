@@ -148,6 +148,9 @@ impl Run {
             }
         };
         let mut index = Index::parse(&stored_index, network)?;
+        if !index.is_verified() {
+            index.mend_hashes(&parts.listed);
+        }
         if index.fails_checksum {
             note("warning: the backup's index is damaged, so every file is checked again");
             index.section(Section::Headers).retain(|name, _| name == HeaderFile::NAME);

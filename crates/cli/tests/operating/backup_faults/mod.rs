@@ -2,6 +2,7 @@
 
 mod disks;
 mod followers;
+mod indexes;
 mod past;
 mod restoring;
 mod rot;

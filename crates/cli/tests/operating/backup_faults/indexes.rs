@@ -1,0 +1,67 @@
+//! A folder's index that is lost or unreadable, and rot in one that has no copy.
+
+use std::{fs, os::unix::fs::MetadataExt};
+
+use serde_json::Value;
+
+use super::{
+    INDEX, assert_restores, back_up,
+    past::{DIR, Past},
+};
+use crate::program::{preload, tollway};
+
+const COPY: &str = "tollway-backup-copy.json";
+
+#[tokio::test]
+async fn the_copy_stands_in_for_an_index_that_is_unreadable_or_lost() {
+    let mut past = Past::of(1, "forever").await;
+    back_up(&past);
+    let (index, bad) = (past.root().join("saved").join(INDEX), past.root().join("bad"));
+    fs::create_dir(&bad).unwrap();
+    // The link keeps the inode from being given to a new file.
+    fs::hard_link(&index, bad.join(index.metadata().unwrap().ino().to_string())).unwrap();
+    past.lose(&["data", "shares"]);
+    for verb in ["restore", "backup"] {
+        let mut command = tollway(past.root(), &format!("{verb} saved {DIR}"));
+        command.env("LD_PRELOAD", preload(past.root(), "bad_reads")).env("BAD_INODES", &bad);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    fs::remove_file(&index).unwrap();
+    assert_restores(&mut past, 0).await;
+    back_up(&past);
+    assert!(index.exists());
+}
+
+#[tokio::test]
+async fn a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part() {
+    let mut past = Past::of(2, "forever").await;
+    let (saved, file) = (past.root().join("saved"), past.files("data/blocks").remove(0));
+    let (name, sound) = (file.file_name().unwrap().to_str().unwrap(), fs::read(&file).unwrap());
+    // Release 0.2.0 wrote no checksum.
+    for (digit, has_checksum) in [(3, true), (60, false)] {
+        past.return_to(1);
+        back_up(&past);
+        fs::remove_file(saved.join(COPY)).unwrap();
+        let mut text = fs::read_to_string(saved.join(INDEX)).unwrap();
+        let mut index: Value = serde_json::from_str(&text).unwrap();
+        if !has_checksum {
+            index.as_object_mut().unwrap().remove("checksum");
+            index["format"] = 1.into();
+            text = index.to_string();
+        }
+        let hash = index["sections"]["blocks"][name]["parts"][0].as_str().unwrap();
+        let mut rotten = hash.to_owned();
+        rotten.replace_range(digit..=digit, if &hash[digit..=digit] == "0" { "1" } else { "0" });
+        fs::write(saved.join(INDEX), text.replace(hash, &rotten)).unwrap();
+
+        fs::remove_file(&file).unwrap();
+        tollway(past.root(), &format!("restore saved {DIR}")).output().unwrap();
+        assert!(fs::read(&file).is_ok_and(|it| it == sound));
+        // The part is now the only copy.
+        fs::remove_file(&file).unwrap();
+        back_up(&past);
+        assert_restores(&mut past, 1).await;
+        fs::remove_dir_all(&saved).unwrap();
+    }
+}
