@@ -44,8 +44,46 @@ Not chosen: bounding every lane by the level to which a full block fills them, w
 - A validator whose lane waits after a start accepts a full queue, but full lanes take almost nothing from it. Old fares waited there for 2 to 6 s.
 - Below the floor the budget is the largest report, and after a start that is a guess of two to four times the truth. Liars' equal parts grow with it.
 
-No test shows the starving, since the simulation charges a check the same whatever its size.
+No test shows those three, since the simulation charges a check the same whatever its size.
 
 **Tests.** `junk_that_no_cut_can_reach_before_it_expires_is_not_verified`, `a_lane_whose_junk_is_refused_or_expires_is_verified_only_as_far_as_its_equal_part`,
 `under_a_small_budget_a_lane_is_checked_and_made_ready_no_faster_than_an_honest_one_sends`, `under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part`,
 `while_a_block_is_late_nothing_is_taken_back_and_no_lane_is_sent_a_copy`, `a_row_that_was_signed_again_and_then_certified_still_counts_as_expired`. The joint lies' tests now demand that nothing expires, and that these liars' lanes stay open.
+
+## Without liars: `starved`
+
+That run puts five nodes on one core, offers 6,500 fares a second that live 25 s, and kills every node twice. We sampled each node's threads and metrics every 2 s, and logged the client's lines, credit and windows at each tick.
+The nodes were release builds. The machine's other cores were crowded, so one core's speed changed by half from run to run.
+
+**What the core orders,** with no fault, in one run each: all of 6,500 a second at over 90% of the core, all of 9,100, and 7,650 when it was offered 11,900. While a backlog drained it ordered 5,500 to 9,500.
+The two outages stop the chain for 21 to 26 s in all, of which the nodes spend half in replaying their blocks.
+
+So the run's result follows the core's speed. The report's `fifo_worst_ms` is the worst wait if the same certificates had gone to the fares oldest first:
+
+| `fifo_worst_ms` | Expired before the fix | After |
+|---|---|---|
+| 12 to 15 s | 0; 0; 0 | 0; 0 |
+| 19 to 22 s | 12,766; 14,284; 30,413; 32,919 | 3,331 |
+| 24 to 31 s | 53,842; 82,957 | 37,593 |
+
+In the last row the core ordered too little for any order of service, since a fare needs 2 s of its life to be sent and ordered. In the middle row the order is at fault. So `starved` offers more than a slow core orders, but
+it also shows a real bug, and it was left as it is.
+
+**Cause 1, fixed: the client sent new fares, and kept the backlog.** Just after a restart, nodes on a full core take 1 to 3 s to acknowledge a request, so the client's windows are full. A steady flow of new fares passes the windows,
+and kept them full. In one trace the backlog had credit for 6,000 to 9,000 resends a second and used 200 to 1,500, for 13 s, while every new fare left and the gateways' queues were empty. A hot sender did not suffer, since its
+turns go to its own oldest. Now a new rider's fare changes places with the oldest in the backlog while that waits only for a window. The link carries the same rows a second as before.
+
+| Also tried | |
+|---|---|
+| Keeping unspent credit from tick to tick | No gain showed in two pairs of runs. The windows were the limit |
+| Putting all new fares behind the backlog | It cured the new test, and broke two of slow links and the one of fair shares: the client then sent too little |
+
+**Cause 2, open: equal shares.** The hot sender offers 30% of the load, and is owed half of what its caller gets while it has a backlog. The riders' backlog so grows for a while after the outage, and their worst wait is 1 to 6 s
+over the hot sender's. Sharing by age would go by expiries, which an attacker chooses, and P6 also promises the hot sender its share. No change was tried.
+
+**Also seen.** While a follower's forwarded transfers were being taken back, blocks refused up to 2,500 copies a second. That was not traced.
+
+**Cost.** While its client holds a backlog that the windows keep back, a new fare waits behind it, where it used to be paid first.
+
+**Tests.** `an_outages_backlog_goes_before_new_fares_while_the_nodes_take_little_more_than_those`, in which 11,901 fares expire without the fix. `known_bug_no_fare_expires_in_an_outages_backlog_beside_a_hot_senders` shows cause 2
+in simulation, and `no_fare_expires_in_an_outages_backlog_that_the_blocks_can_carry` is the same load without the hot sender. `bury` and seed 11019 were not run again.

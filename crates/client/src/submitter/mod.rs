@@ -73,6 +73,8 @@ pub struct Submitter<T> {
     credit: Credit,
     /// What is left of this tick's credit.
     resends: usize,
+    /// Whether what is left of the backlog has credit, and waits only for room in a window.
+    is_backlog_held: bool,
     /// The rows that have left while doubtful ones waited.
     sent_past_doubtful: usize,
     /// A window has gained room since the queue was last served.
@@ -107,6 +109,7 @@ impl<T: Ticket> Submitter<T> {
             hot: HotSenders::new(),
             credit: Credit::default(),
             resends: 0,
+            is_backlog_held: false,
             sent_past_doubtful: 0,
             has_new_room: false,
             is_gathering: false,

@@ -19,7 +19,7 @@ pub(super) enum Line {
     /// One gateway has failed them, and another is likely to take them.
     Urgent,
     New(Senders),
-    /// The whole network had no room for them. They leave only on credit.
+    /// The whole network had no room for them, or they gave their turns to such. They leave on credit.
     Backlog(Senders),
     /// They have been refused for their own sake, are about to expire, or may still be on the link.
     Doubtful,

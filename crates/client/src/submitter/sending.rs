@@ -31,6 +31,7 @@ impl<T: Ticket> Submitter<T> {
         }
         let urgent = self.serve(now, &[Line::Urgent], usize::MAX);
         let resent = self.serve(now, &BACKLOG, self.resends);
+        self.is_backlog_held = resent < self.resends;
         let new = if self.is_gathering { 0 } else { self.serve_new(now) };
         self.serve(now, &[Line::Doubtful], usize::MAX);
         self.serve(now, &[Line::LookUps], usize::MAX);
@@ -96,10 +97,29 @@ impl<T: Ticket> Submitter<T> {
             while taken.len() < (rows * number).div_ceil(lines.len())
                 && let Some((_, key)) = self.queue.first(line)
             {
+                let key = self.give_place_to_backlog(now, line, key);
                 taken.extend(self.take_turn(now, kind, key));
             }
         }
         taken
+    }
+
+    /// A steady flow of new fares passes the windows and can keep them full, so that the backlog expires
+    /// beside it. A new rider then changes places with the oldest. A hot sender's turns go to its own oldest
+    /// anyway. Returns the transfer that now has `key`'s place in `line`.
+    fn give_place_to_backlog(&mut self, now: Now, line: Line, key: Key) -> Key {
+        if line != Line::New(Senders::Riders) || !self.is_backlog_held {
+            return key;
+        }
+        let expires_at = self.pending[key].signed.transfer.expires_at;
+        let oldest = self.queue.first(Line::Backlog(Senders::Riders));
+        let Some((_, oldest)) = oldest.filter(|&(expiry, _)| expiry < expires_at) else {
+            return key;
+        };
+        let places = [key, oldest].map(|it| self.queue.remove(it).expect("it is in a line"));
+        self.enqueue(now, oldest, places[0]);
+        self.enqueue(now, key, places[1]);
+        oldest
     }
 
     /// Takes `key` from its line, and returns the transfer that has its turn.

@@ -1,4 +1,4 @@
-//! A submitter, its uplink, and honest nodes that may be paused, in simulated time.
+//! A submitter, its uplink, and honest nodes that may be paused or down, in simulated time.
 
 use std::{collections::VecDeque, mem::take, ops::Range};
 
@@ -35,6 +35,8 @@ pub struct Link {
 #[derive(Default)]
 pub struct Node {
     pub is_paused: bool,
+    /// Nothing listens at its address.
+    pub is_down: bool,
     /// From a request's arrival until the node reads it.
     pub delay_ms: u64,
     /// In order, each with the rows that have yet to cross. What is in a socket cannot be recalled.
@@ -80,6 +82,10 @@ impl Link {
             let expired = take(&mut self.client.expired).len();
             self.offer(expired + ((step + STEP_MS) * rate / 1000 - step * rate / 1000) as usize);
             for sent in self.client.step_by(STEP_MS) {
+                if self.nodes[sent.node].is_down {
+                    self.client.end(sent.id, End::Unreachable);
+                    continue;
+                }
                 let rows = sent.fares.len() as f64 + HEADER_ROWS;
                 self.nodes[sent.node].crossing.push_back((sent, rows));
             }

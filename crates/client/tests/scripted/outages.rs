@@ -40,6 +40,25 @@ fn a_slow_link_clears_what_a_long_outage_left_while_new_fares_are_paid() {
     }
 }
 
+/// Nodes on full cores read requests no faster than such a link carries them. Oldest first, no fare waits much
+/// longer than the outage lasted. `journal/bug-backlog-after-outage.md`
+#[test]
+fn an_outages_backlog_goes_before_new_fares_while_the_nodes_take_little_more_than_those() {
+    const RATE: u64 = 1000;
+
+    for seed in 0..3 {
+        let mut link = Link::new(ByHand::new(seed), 4, 1.2 * RATE as f64);
+        link.run(2000, RATE);
+        link.nodes.iter_mut().for_each(|node| node.is_down = true);
+        link.run(15_000, RATE);
+        link.nodes.iter_mut().for_each(|node| node.is_down = false);
+        link.run(30_000, RATE);
+        link.run(LIFE_MS, 0);
+        let unpaid = link.unpaid(0..link.client.ms);
+        assert!(unpaid == 0, "{unpaid} fares expired while newer ones were paid, with seed {seed}");
+    }
+}
+
 #[test]
 fn a_backlog_is_paid_through_the_only_one_of_three_known_nodes_that_answers() {
     for seed in 0..10 {
