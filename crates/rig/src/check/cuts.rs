@@ -131,8 +131,10 @@ fn admit(
     time: Timestamp,
 ) -> Ruling {
     let (parent, id) = (model.top(), (transfer.from, transfer.id));
-    let is_id_live = model.ids.get(&id).is_some_and(|&expires_at| expires_at >= time);
-    if is_id_live || model.flaw(transfer, parent.next(), time).is_some() {
+    // A holder that has expired still keeps out whatever could have been signed while it lived.
+    let signed_from = transfer.expires_at.minus(model.rules.lifetime_max());
+    let is_id_taken = model.ids.get(&id).is_some_and(|&expires_at| expires_at >= signed_from);
+    if is_id_taken || model.flaw(transfer, parent.next(), time).is_some() {
         return Ruling::Unfit;
     }
     let reading = Reading::of(transfer);
