@@ -19,3 +19,4 @@ of its own can waste up to half of its share without debt.
 
 **Tests.** In `mempool/tests/fares.rs`, above all `a_cards_holder_who_spends_ahead_of_a_tap_throttles_only_that_cards_taps_at_that_collector`,
 `neither_a_cards_holder_nor_a_payee_puts_anothers_address_in_debt`, `a_cards_taps_count_against_each_other_and_after_its_own_payments` and `a_payee_that_declines_a_payment_does_not_throttle_its_sender`.
+`known_bug_a_collector_keeps_its_turns_though_a_cards_holder_makes_all_its_taps_fail` shows the halved turns.

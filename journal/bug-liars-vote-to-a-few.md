@@ -132,3 +132,5 @@ Both now need junk in an eighth of the lanes. That has not been timed, and canno
 
 **Tests.** `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median`, `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, and
 `a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest`.
+Liars can still load a validator that commits wait for, which
+`known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody` and `known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow` show.

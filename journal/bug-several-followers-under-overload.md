@@ -1,6 +1,6 @@
 # With several followers, overload holds up light clients
 
-Found by the simulation. It broke P6 and C6, though every fare was still certified. Fixed for four followers. A rise in fees under overload is still open.
+Found by the simulation. It broke P6 and C6, though every fare was still certified. Fixed for four followers.
 
 **How it showed.** Two overloaded seeds failed once the simulation had handovers, so overload was taken out of those seeds, and the handovers were blamed.
 
@@ -34,13 +34,23 @@ block of what it was lately served (`Backlog::sure_part`).
 | That, by the last block alone and with no more room in an overfull queue | Not run | Up to 4.3 |
 | **The fix:** one block, and a whole turn | At most 3 | 1.1 to 3.0 for the client that had failed, and all 8 seeds pass |
 
-**What is left.** Overload with a rise in fees was not run again, and seeds with handovers still draw no overload.
-Light clients' waits grow with the number of followers, and more than four were not tried.
+**What is left.** Light clients' waits grow with the number of followers, and more than four were not tried.
 
 **Cost.** While blocks are full, a follower says `overloaded` sooner. A quiet one takes as little as an eighth of the burst that it did. Not measured on real processes.
 
 **A wrong guess.** A plan with handovers all through the overload made light clients wait 11 blocks. But its operators also raise fees at short notice, and with those changes alone the wait was 7 blocks.
-So what a handover itself costs under overload is not known.
+The rise in fees was then blamed.
+
+**A rise in fees is not the cause either.** The simulated operators raise the fee from 1 to 2 with a notice of one block, and a third of the riders' fares and all of the bulk clients' have a limit of 1. Those cannot be ordered until
+the fee falls again, and a real rise has a notice of two lifetimes for that reason. With the fee going between 0 and 1, which every limit covers, and nothing else changed:
+
+| 4 validators and a follower, under overload | Fee between 0 and 2 | Between 0 and 1 |
+|---|---|---|
+| A change in each block: a light client's worst wait, in blocks | 5.4 to 9.2 in 3 seeds of 4 | 1.6 to 1.8 in all 4 |
+| Also three joiners and handovers: seeds that break a verdict | 1 of 4, whose blocks were 88% full | 0 of 8, with waits of 2.0 to 2.5 |
+
+So nothing in the node changed. Seeds with handovers draw overload again, and their terms are judged too.
 
 **Tests.** `light_clients_are_served_promptly_under_overload_with_four_followers`, `a_new_flow_waits_for_one_turn_of_each_other`,
-`after_a_full_block_a_follower_queues_one_block_of_what_it_is_served` and `a_backlog_drains_oldest_first_with_four_followers`.
+`after_a_full_block_a_follower_queues_one_block_of_what_it_is_served` and `a_backlog_drains_oldest_first_with_four_followers`. For changes: `clients_are_served_fairly_under_overload_while_fees_rise_and_fall`,
+`clients_are_served_fairly_under_overload_while_validators_come_and_go` and `every_promise_is_kept_in_the_seeds_that_have_both_overload_and_joiners`.

@@ -28,3 +28,20 @@ The tester's script allows 55 s, so with 600 ms it still fails. By reading, what
 The same goes for a recovering node, which waits for no commit but saves only four blocks at once.
 
 **Tests.** In simulation: `a_validator_whose_syncs_outlast_a_block_falls_no_further_behind`, and `commits_that_a_slow_node_publishes_together_outlive_a_power_cut` for what the sync protects.
+
+## A later attempt
+
+The lag is now shorter than above. On real processes with syncs of 600 ms, the validator stayed 5 to 11 blocks behind, and nothing committed for 12 s after another was killed (one run, with no load).
+In simulation with syncs of 2 s it stays up to 31 behind, and the chain stops for 41 s. A trace of that stop:
+
+| Seconds | |
+|---|---|
+| About 8 | Its engine has yet to hear of the last finalization. It votes to nullify each view that it is still in, and each vote is a sync |
+| About 14 | It saves and commits the last blocks. Under five behind, each has two syncs of its own |
+| About 19 | It is level, and terms fail until the bound allows for a view of four syncs |
+
+**Tried, and not kept:** whenever a commit's sync outlasts an interval, the node waits for all the blocks that it lacks and commits them as one group. With syncs of 600 ms the lag went from 11 blocks to 8 in simulation, and the stop from 12 s to 7
+on real processes. With 2 s the lag stayed at 31, and the stop went from 41 s to 39. That cures nothing, and would put the store ahead of the chain on a node that says `voting`. Reading finalizations beside the engine could save
+the first 8 s at most, which leaves about a fare's life. The last part is [the backoff](one-backoff.md#one-factor), which a validator with no lag would need too.
+
+`known_bug_payments_go_on_soon_when_a_validator_with_a_slow_disk_is_needed` shows it.

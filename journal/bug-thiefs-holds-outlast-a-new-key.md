@@ -15,3 +15,5 @@ an honest gate's may be among them. An account's own replacement marks none, or 
 them. `init --protocol-version 2` makes the old kind. The largest profile grows from 510 to 6,335 bytes.
 
 **Tests.** `from_version_4_a_key_that_the_controller_sets_has_holds_of_its_own`, and the two in `operating/versions.rs`.
+What remains shows in
+`known_bug_below_version_4_a_card_taps_in_with_a_new_key_after_a_theft` and `known_bug_a_card_taps_in_with_a_new_key_after_a_fifteenth_theft`.

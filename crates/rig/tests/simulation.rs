@@ -73,6 +73,15 @@ fn no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies() {
     assert!(vacancies.into_inner() > 50);
 }
 
+/// Seeds 219 and 299 once failed: `journal/bug-several-followers-under-overload.md`.
+#[test]
+fn every_promise_is_kept_in_the_seeds_that_have_both_overload_and_joiners() {
+    let plans = [19, 39, 59, 219, 299].map(Plan::with_handovers);
+    assert!(plans.iter().all(|plan| plan.overload.is_some()));
+    let tally = simulate(plans.into_iter(), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 /// Each plan sets up a situation that once went wrong. That it still does is shown by a rare path,
 /// or by a planted bug that undoes the fix and that the plan has to catch.
 #[test]
@@ -147,9 +156,13 @@ fn a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
-fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
+fn known_bug_plan(name: &str) -> Plan {
     let path = format!("{}/tests/known-bugs/{name}.ron", env!("CARGO_MANIFEST_DIR"));
-    let plan = Plan::read(Path::new(&path)).unwrap();
+    Plan::read(Path::new(&path)).unwrap()
+}
+
+fn run_known_bug(name: &str, seeds: impl Iterator<Item = u64> + Send) {
+    let plan = known_bug_plan(name);
     let tally = simulate(seeds.map(|seed| Plan { seed, ..plan.clone() }), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
@@ -186,6 +199,43 @@ fn light_clients_are_served_promptly_under_overload_with_four_followers() {
 #[test]
 fn a_backlog_drains_oldest_first_with_four_followers() {
     run_known_bug("backlog-among-followers", 0..8);
+}
+
+/// The same plan as in the next, but the riders send all of the load.
+#[test]
+fn no_fare_expires_in_an_outages_backlog_that_the_blocks_can_carry() {
+    let mut plan = known_bug_plan("backlog-beside-a-hot-sender");
+    let clients = &mut plan.overload.as_mut().unwrap().clients;
+    let hot_sender = clients.remove(0);
+    clients[0].rate += hot_sender.rate;
+    let tally = simulate(std::iter::once(plan), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
+#[test]
+#[should_panic(expected = "P6 a funded sender is not starved")]
+fn known_bug_no_fare_expires_in_an_outages_backlog_beside_a_hot_senders() {
+    run_known_bug("backlog-beside-a-hot-sender", std::iter::once(0));
+}
+
+/// Every verdict must hold, and each run must have so many of this event.
+fn run_among_changes(plan: &Plan, event: &str, least: u64) {
+    simulate((0..4).map(|seed| Plan { seed, ..plan.clone() }), None, |outcome| {
+        let Outcome { seed, events, failures, .. } = outcome;
+        assert!(failures.is_empty(), "seed {seed}: {failures:#?}");
+        assert!(events.get(event) >= Some(&least), "seed {seed}: {events:?}");
+    });
+}
+
+#[test]
+fn clients_are_served_fairly_under_overload_while_fees_rise_and_fall() {
+    run_among_changes(&known_bug_plan("overload-among-changes"), "epoch_recorded", 20);
+}
+
+#[test]
+fn clients_are_served_fairly_under_overload_while_validators_come_and_go() {
+    let plan = Plan { joiners: 3, notice_max: Some(2), ..known_bug_plan("overload-among-changes") };
+    run_among_changes(&plan, "handed_over", 3 * 8);
 }
 
 #[test]

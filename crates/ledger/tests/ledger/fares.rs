@@ -199,6 +199,32 @@ fn from_version_4_a_key_that_the_controller_sets_has_holds_of_its_own() {
     assert_eq!(chain.tip().profile(CARD).unwrap().held(), Amount(239));
 }
 
+/// The card's holds are used up so many times, and each time its controller gives it a new key.
+fn assert_a_card_taps_in_after_thefts(version: Version, thefts: u32) {
+    let mut chain = Chain::new(1, &[10_000; 4]);
+    chain.rules.version = version;
+    chain.push(&[(); HOLDS_MAX].map(|()| hold(1, 1000)));
+    chain.push(&[by(CARD, Action::SetController { account: CARD, controller: ISSUER }, 0)]);
+    for theft in 1..thefts {
+        assert_eq!(holds_after_new_key(&mut chain, (ISSUER, None), theft), HOLDS_MAX);
+    }
+    let holds = holds_after_new_key(&mut chain, (ISSUER, None), thefts);
+    assert!(holds > 0, "a thief's holds keep the new key from tapping in");
+}
+
+/// `journal/bug-thiefs-holds-outlast-a-new-key.md`, as is the next.
+#[test]
+#[should_panic(expected = "a thief's holds keep the new key from tapping in")]
+fn known_bug_below_version_4_a_card_taps_in_with_a_new_key_after_a_theft() {
+    assert_a_card_taps_in_after_thefts(Version::SALTED, 1);
+}
+
+#[test]
+#[should_panic(expected = "a thief's holds keep the new key from tapping in")]
+fn known_bug_a_card_taps_in_with_a_new_key_after_a_fifteenth_theft() {
+    assert_a_card_taps_in_after_thefts(Version::GUARDED_KEYS, 15);
+}
+
 #[test]
 fn from_version_4_a_first_key_that_is_put_back_need_not_be_named() {
     let mut chain = Chain::new(1, &[100; 4]);

@@ -326,14 +326,9 @@ impl Plan {
         self.validators + usize::from(self.has_follower) + self.joiners
     }
 
-    /// The seed's usual plan, but with validators that come and go, and no bounds on waits under overload.
+    /// The seed's usual plan, but with validators that come and go.
     pub fn with_handovers(seed: u64) -> Self {
-        Self {
-            overload: None,
-            joiners: 3,
-            notice_max: Some(1 + (seed % 6) as u32),
-            ..Self::draw(seed)
-        }
+        Self { joiners: 3, notice_max: Some(1 + (seed % 6) as u32), ..Self::draw(seed) }
     }
 
     pub fn bulk_clients(&self) -> &[Bulk] {

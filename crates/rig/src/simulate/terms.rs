@@ -1,8 +1,10 @@
 //! Who led in a run, and the verdict that liars cannot have an honest leader evicted.
 
+use std::sync::Arc;
+
 use tollway_core::term::Term;
 use tollway_node::{Leaders, p2p::PeerId};
-use tollway_protocol::ChainSpec;
+use tollway_protocol::{ChainSpec, Epoch};
 
 use super::{plan::Plan, world::Record};
 use crate::lies::first_term;
@@ -20,20 +22,32 @@ struct Served {
 
 impl Terms {
     pub fn of(plan: &Plan, spec: &ChainSpec, record: &Record) -> Self {
-        if plan.joiners > 0 {
-            // Each handover skips half a million terms, and shuffles the leaders.
-            return Self(Vec::new());
-        }
-        let (leaders, last) = (Leaders::new(spec), Term::of(record.view));
-        let views = Vec::from_iter(record.history.ledger.iter().map(|block| block.header.view));
+        let of_committee = |epoch: &Arc<Epoch>| Self::of_committee(plan, spec, record, epoch);
+        Self(spec.committees().flat_map(of_committee).collect())
+    }
+
+    /// Each handover skips half a million terms, and shuffles the leaders.
+    fn of_committee(plan: &Plan, spec: &ChainSpec, record: &Record, epoch: &Epoch) -> Vec<Served> {
+        let headers = record.history.ledger.iter().map(|block| &block.header);
+        let headers =
+            headers.filter(|it| spec.epoch_at(it.height).committee() == epoch.committee());
+        let last_header = headers.clone().find(|it| spec.successors_of(it.height).is_some());
+        let views = Vec::from_iter(headers.map(|header| header.view));
+        let first = match views.first() {
+            _ if epoch.committee() == 0 => first_term(),
+            Some(&view) => Term::of(view),
+            None => return Vec::new(),
+        };
+        let last = Term::of(last_header.map_or(record.view, |header| header.view));
+        let leaders = Leaders::of_epoch(spec, epoch);
         let served = |term: Term| {
-            let (leader, last_view) =
-                (PeerId(leaders.of_term(term).0), term.next().first_view() - 1);
+            let leader = PeerId(epoch.number_of(leaders.of_term(term)));
+            let last_view = term.next().first_view() - 1;
             let has_begun = views.first().is_some_and(|&first| first <= last_view);
             let was_cut_short = has_begun && term < last && !views.contains(&last_view);
             Served { term, leader, is_honest: plan.is_honest(leader), was_cut_short }
         };
-        Self((first_term().0..=last.0).map(Term).map(served).collect())
+        (first.0..=last.0).map(Term).map(served).collect()
     }
 
     /// With no faults the network is healthy, and nothing that liars do may end an honest leader's term.

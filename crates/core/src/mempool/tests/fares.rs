@@ -120,6 +120,19 @@ fn failed_taps_leave_their_address_in_debt_only_if_they_outnumber_its_ordered_tr
     }
 }
 
+/// `journal/bug-card-throttles-its-collector.md`
+#[test]
+#[should_panic(expected = "a card's holder has shortened its collector's turns")]
+fn known_bug_a_collector_keeps_its_turns_though_a_cards_holder_makes_all_its_taps_fail() {
+    let mut network = Network::with_fares();
+    let turn = |network: &Network| network.gateways[0].backlog.waste.quantum(TILL.source());
+    let whole_turn = turn(&network);
+    let taps = (1..=20).map(|number| network.tap((DEPOT, number), CARD, number.into(), 1));
+    assert_eq!(network.offer(0, TILL, &Vec::from_iter(taps)), []);
+    assert_eq!(network.name_all(&[network.payment(CARD, 1, 100)]).header().transfers, 1);
+    assert_eq!(turn(&network), whole_turn, "a card's holder has shortened its collector's turns");
+}
+
 #[test]
 fn one_tap_whose_fee_its_collector_has_spent_puts_its_address_in_debt() {
     let mut network = Network::with_fares();

@@ -4,13 +4,16 @@ use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use futures::future::join;
 use tollway_node::{Choice, p2p::Channel};
-use tollway_protocol::{ChainSpec, Rules, Transfer, stream::Event};
+use tollway_protocol::{ChainSpec, Height, Rules, Transfer, stream::Event};
 
 use super::{
     calm_network,
     scene::{Said, Scene},
 };
-use crate::simulate::{Plan, disk::Image, run::run, wires::Traffic};
+use crate::{
+    lies::Lie,
+    simulate::{Plan, disk::Image, run::run, wires::Traffic},
+};
 
 const LIMIT: Duration = Duration::from_secs(40);
 
@@ -98,6 +101,29 @@ fn with_a_validator_down_no_fare_is_refused_or_waits_over_three_blocks_as_anothe
             assert_eq!(scene.status(4).validator, Some(4));
         });
     }
+}
+
+/// The liar casts no votes, so every block needs a validator whose disk is slow. Blocks still keep their
+/// interval until the handover: `journal/bug-handover-beside-liars.md`.
+#[test]
+#[should_panic(expected = "a handover stops the chain")]
+fn known_bug_a_handover_beside_a_liar_stops_the_chain_for_under_a_second() {
+    let plan = Plan { liars: [3].into(), lies: vec![Lie::NoVotes], ..with_joiners(1) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        world.machines[2].ailments.lock().sync_delay = Duration::from_millis(150);
+        world.sleep(Duration::from_secs(30)).await;
+        scene.replace(0, 1).await;
+        let last = world.spec.newest_epoch().first_height().0 - 1;
+        assert!(scene.within(LIMIT, || scene.height(0) > last + 6).await);
+        let (node, mut times) = (scene.gateway(0).node, Vec::new());
+        for height in (last - 6..=last + 6).map(Height) {
+            times.push(node.store.header(height).await.expect("it is committed").0.time);
+        }
+        let gaps = Vec::from_iter(times.array_windows().map(|[one, next]| next.since(*one)));
+        let is_short = |gaps: &[Duration]| gaps.iter().all(|&gap| gap < Duration::from_secs(1));
+        assert!(is_short(&gaps[..6]), "the chain is slow anyway: {gaps:?}");
+        assert!(is_short(&gaps[6..]), "a handover stops the chain: {gaps:?}");
+    });
 }
 
 #[test]

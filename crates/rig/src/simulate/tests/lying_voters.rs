@@ -93,6 +93,14 @@ impl Attack<'_> {
         }
     }
 
+    /// Liars must either make up for validators that are so slow, or stop loading them.
+    async fn assert_relieved_or_spared(&self, slow_ms: u128) {
+        // The median, since a new leader cuts before its block's time.
+        let is_needed = self.commits(16).await[8].as_millis() >= slow_ms;
+        let is_loaded = self.liars_transfers() > 0;
+        assert!(!(is_needed && is_loaded), "liars load a validator that commits wait for");
+    }
+
     fn told(&self, lie: Lie) -> u64 {
         let events = self.liars.iter().flat_map(|&liar| events(&self.scene.gateway(liar)));
         events.filter(|(name, _)| *name == format!("lie: {lie}")).map(|(_, times)| times).sum()
@@ -205,6 +213,26 @@ fn liars_that_vote_to_a_few_cost_no_honest_lane_its_part() {
             attack.assert_honest_lanes_have_their_parts();
         });
     }
+}
+
+/// The same entry.
+#[test]
+#[should_panic(expected = "liars load a validator that commits wait for")]
+fn known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody() {
+    attack(7, &[PaidFlood, NarrowVotes], async |attack| {
+        attack.slow_down(1, Traffic::All, 120);
+        attack.assert_relieved_or_spared(120).await;
+    });
+}
+
+/// The same entry. Each commit needs one of two slow validators, and the budget is that of the others.
+#[test]
+#[should_panic(expected = "liars load a validator that commits wait for")]
+fn known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow() {
+    attack(7, &[PaidFlood, SparseVotes], async |attack| {
+        attack.slow_down(2, Traffic::All, 120);
+        attack.assert_relieved_or_spared(120).await;
+    });
 }
 
 #[test]
