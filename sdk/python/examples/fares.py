@@ -284,13 +284,17 @@ class Totals:
             row = next(csv.reader([line.decode(errors="replace")], delimiter=header.separator))
             cells = dict(zip(header.columns, map(str.strip, row), strict=False))
         rider = summand(cells["rider"]) if cells.get("rider") else None
-        amount, group = summand(cells.get("amount", "")), self.rows.group
-        if amount:
+        amount, tap = summand(cells.get("amount", "")), cells.get("tap", "")
+        # The amount of a single fare is as likely to be the next fare's.
+        is_label = not tap or reads_as_label(tap, self.last_tap)
+        if amount and (is_label or self.sure_fares.whole.count > 1):
             self.judge_doubtful(amount)
         self.fares.group, self.sure_fares.group = Sums(), Sums()
         if any(
-            amount == sums.amounts and rider in (None, sums.riders, sums.count)
-            for sums in (group, self.rows.whole)
+            amount == sums.amounts
+            and rider in (None, sums.riders, sums.count)
+            and (is_label or sums.count != 1)
+            for sums in (self.rows.group, self.rows.whole)
         ):
             self.rows.group = Sums()
         else:

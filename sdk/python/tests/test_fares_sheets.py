@@ -99,6 +99,8 @@ def test_a_total_is_known_though_it_counts_a_row_that_is_not_charged(
         ("a,20,250 b,21,400 D1,41,650 c,22,300 D2,22,300", "a b c"),
         ("a,20,250 b,20,250 c,21,300 D1,61,800 d,22,5 e,22,5 D2,44,10", "a b c d e"),
         ("a,20,250 b,20,250 c,21,300 Total,,800", "a b c"),
+        ("a,20,250 b,20,250 c,,250", "a b"),
+        ("a,20,250 b,,250 Gesamt,20,500", "a"),
     ],
 )
 def test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat(

@@ -25,7 +25,7 @@ use super::{
     order,
     record::{self, Record, are_versions},
     signing,
-    unfinished::Claim,
+    unfinished::{Claim, Turn},
 };
 use crate::{
     audit::Dated,
@@ -189,10 +189,10 @@ pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) ->
         let order = Order::new(order_id, placed_at, options.from, to, amount)?;
         return output.print_done(&Described::from(order::pay(&order, &options).await?));
     }
-    let mut claim = None;
+    let (mut claim, mut turn) = (None, None);
     let outcome = match &options.save {
         Some(file) => in_doubt_if_saved(file, send(to, amount, file, &options, &mut claim)).await,
-        None => send_unnamed(to, amount, &options, &mut claim).await,
+        None => send_unnamed(to, amount, &options, &mut claim, &mut turn).await,
     };
     report(outcome, claim, output)
 }
@@ -257,11 +257,13 @@ async fn send_unnamed(
     amount: Amount,
     options: &Options,
     claim: &mut Option<Claim>,
+    turn: &mut Option<Turn>,
 ) -> Result<Paid> {
     let (client, trust) =
         (options.connection.client()?.as_sole_signer(), &options.connection.trust);
-    let (mut learnt, mut has_asked) = (None, false);
-    // It comes round again once it has asked the nodes, and after it has removed a claim that another run left.
+    *turn = Some(Turn::take(trust, client.spec(), &sign(&client, (to, amount), None, options)?)?);
+    let learnt = options.learn_soon(&client, to).await?;
+    // It comes round again only after it has removed a claim that another run left.
     loop {
         let new = sign(&client, (to, amount), learnt, options)?;
         let new_id = new.signed().transfer.id;
@@ -269,12 +271,6 @@ async fn send_unnamed(
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
         let file = options.default_file(id);
         let resumed = id != new_id;
-        if !resumed && !has_asked {
-            // This claim is never sent. It keeps an equal run from paying during the wait.
-            (learnt, has_asked) = (options.learn_soon(&client, to).await?, true);
-            taken.release()?;
-            continue;
-        }
         if resumed {
             note(format_args!(
                 "The same payment was left unfinished, as {} shows. This run finishes that one, \
@@ -545,6 +541,8 @@ async fn finish(
             } if record.is_intact(client.spec())
                 && expired_in_no_block(client, &record, timeout).await =>
             {
+                // A node also says `unknown_account` of a named key that the sender never had.
+                let code = if code == Code::UnknownAccount { Code::WrongKey } else { code };
                 let why = because(Some(code));
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }

@@ -6,6 +6,9 @@
 //!
 //! Without the network's folder a claim has two copies, since the next run may reach only one. A run that finishes
 //! another's payment may therefore miss a copy, or find it locked. So it leaves a *mark*, which voids them all.
+//!
+//! A run has no transfer until it has asked for the fees. So it first takes a *turn*, which shuts out an equal run
+//! for as long as it lives, and means nothing once it has ended.
 
 use std::{
     collections::HashSet,
@@ -28,6 +31,43 @@ use crate::{exit::Exit, output::note};
 
 const CLAIMS: &str = "unfinished";
 const MARKS: &str = "finished";
+const TURNS: &str = "running";
+
+/// Empty files, each with its lock.
+pub struct Turn(Vec<(PathBuf, File)>);
+
+impl Turn {
+    /// Only the terms of `record` count. A folder that cannot be written is left to [`Claim::take`].
+    pub fn take(trust: &Trust, spec: &ChainSpec, record: &Record) -> Result<Self> {
+        let (mut turn, mut seen) = (Self(Vec::new()), HashSet::new());
+        for folder in state_folders::meant(trust, TURNS) {
+            let path = folder.join(name(spec, record)).with_extension("lock");
+            let made = durable::create_folder(&folder)
+                .and_then(|()| File::options().append(true).create(true).open(&path))
+                .and_then(|_| fs::canonicalize(&folder));
+            if !made.is_ok_and(|real| seen.insert(real)) {
+                continue;
+            }
+            let Ok(Some(lock)) = record::lock(&path, Duration::ZERO) else {
+                let claim = existing(trust, spec, record).into_iter().next();
+                let place = claim.map(|path| format!(" in {}", path.display())).unwrap_or_default();
+                let why = format!(
+                    "this run sent nothing, since another run has the same payment unfinished{place}. \
+                     To make another as well, give --save with a new file"
+                );
+                return Err(anyhow!(why).context(Exit::Unknown));
+            };
+            turn.0.push((path, lock));
+        }
+        Ok(turn)
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|(path, _)| _ = fs::remove_file(path));
+    }
+}
 
 #[derive(Default)]
 pub struct Claim {

@@ -176,3 +176,17 @@ async fn known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_pai
         format!("pay --genesis network/genesis.json --node {nodes} --key 1.key --batch orders.csv");
     assert!(!tollway(root, &batch).output().unwrap().status.success(), "the order was paid again");
 }
+
+#[tokio::test]
+async fn long_ids_that_follow_one_another_are_paid_in_several_batches() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let now = Timestamp::from(SystemTime::now());
+    for first in [0, 5, 10].map(|offset| 2_027_010_900_000_000_u64 + offset) {
+        let rows = String::from_iter((first..first + 5).map(|id| format!("{id},{now},1,2,5\n")));
+        fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
+            .unwrap();
+        let report = succeed(root, "pay --dir network --batch orders.csv");
+        assert_eq!(report["counts"], json!({ "paid": 5 }));
+    }
+}

@@ -204,6 +204,9 @@ async fn a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment() {
         let waiting = format!("{PAY} {save} --node {paused} --timeout 1h");
         let mut waiting = tollway(root, &waiting).stdout(Stdio::null()).spawn().unwrap();
         is_asked.clone().wait_for(|&it| it).await.unwrap();
+        // A claim would now be on another transfer than the one that is sent, and both could be paid.
+        let claims = fs::read_dir(root.join("network/payments/unfinished"));
+        assert_eq!(claims.into_iter().flatten().count(), 0);
         let second = tollway(root, &format!("{PAY} {save}")).output().unwrap().status;
         _ = fs::rename(root.join("fare.json"), root.join("done.json"));
         open.send_replace(true);

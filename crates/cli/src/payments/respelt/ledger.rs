@@ -15,7 +15,7 @@ use tollway_protocol::{
     AccountId, Amount, ChainSpec, Order, Payee, Position, SignedTransfer, Transfer, TransferId,
 };
 
-use super::{SHEET_DIGITS, respellings};
+use super::{is_in_series, lookalikes, respellings};
 use crate::{audit::last_before, output::note};
 
 /// The orders age meanwhile.
@@ -25,9 +25,6 @@ const SEARCH_TIME_MAX: Duration = Duration::from_secs(15);
 const PADDED_LENGTH_MAX: usize = 40;
 
 const TRAILING_ZEROS_MAX: usize = 6;
-
-/// Each digit more makes ten times as many ids to try.
-const LOST_DIGITS_MAX: usize = 4;
 
 type Terms = (AccountId, Payee, Amount);
 
@@ -71,7 +68,12 @@ pub async fn find(
         };
         let becomes_id = |written: &String| respellings(written).iter().any(|it| it == id);
         let original = originals(id).into_iter().filter(is_paid).find(becomes_id);
-        original.or_else(|| respellings(id).into_iter().find(is_paid)).map(|other| (index, other))
+        let original = original.filter(|_| !is_in_series(id, order, present));
+        let is_respelt =
+            |spelling: &String| is_paid(spelling) && !is_in_series(spelling, order, paid);
+        original
+            .or_else(|| respellings(id).into_iter().find(is_respelt))
+            .map(|other| (index, other))
     })
 }
 
@@ -117,13 +119,5 @@ fn originals(id: &str) -> Vec<String> {
     let point = if id.contains('.') { "" } else { "." };
     let decimals =
         (1..=TRAILING_ZEROS_MAX).map(|zeros| format!("{id}{point}{}", "0".repeat(zeros)));
-    let mut all = Vec::from_iter(padded.chain(decimals).chain([format!("+{id}")]));
-    let lost = id.len().saturating_sub(SHEET_DIGITS);
-    if let (Ok(whole), 1..=LOST_DIGITS_MAX) = (id.parse::<u128>(), lost) {
-        let unit = 10_u128.pow(lost as u32);
-        if whole.is_multiple_of(unit) {
-            all.extend((whole - unit / 2..whole + unit).map(|number| number.to_string()));
-        }
-    }
-    all
+    padded.chain(decimals).chain([format!("+{id}")]).chain(lookalikes(id)).collect()
 }

@@ -29,6 +29,9 @@ const FOLDER: &str = "respelt";
 /// A spreadsheet keeps so many digits of a number.
 const SHEET_DIGITS: usize = 15;
 
+/// Each digit more makes ten times as many ids to try.
+const LOST_DIGITS_MAX: u32 = 4;
+
 /// Each id as it was written, by the [`fingerprint`] of an order that it may turn into.
 type Note = BTreeMap<Hash, String>;
 
@@ -54,6 +57,7 @@ pub async fn guard(
         for &(row, (id, order)) in &numbered {
             if let Some(written) = earlier.get(&fingerprint(spec, order))
                 && !present.contains(&order.with_id(written)?.transfer_id())
+                && !is_in_series(id, order, &present)
             {
                 return Err(refusal(row, id, written));
             }
@@ -100,6 +104,25 @@ fn respellings(id: &str) -> Vec<String> {
     };
     spellings.retain(|spelling| spelling != id);
     spellings
+}
+
+/// The other long numbers that a spreadsheet may cut or round to `id`.
+fn lookalikes(id: &str) -> Vec<String> {
+    let lost = id.len().saturating_sub(SHEET_DIGITS) as u32;
+    let (Ok(whole), 1..=LOST_DIGITS_MAX) = (id.parse::<u128>(), lost) else { return Vec::new() };
+    let unit = 10_u128.pow(lost);
+    if !whole.is_multiple_of(unit) {
+        return Vec::new();
+    }
+    let others = (whole.saturating_sub(unit / 2)..whole + unit).filter(|&number| number != whole);
+    others.map(|number| number.to_string()).collect()
+}
+
+/// Whether a long id has a neighbour among `transfers` that kept its last digits. Its zeros are then its own.
+fn is_in_series(id: &str, order: &Order, transfers: &HashSet<TransferId>) -> bool {
+    let is_among =
+        |id: &String| order.with_id(id).is_ok_and(|it| transfers.contains(&it.transfer_id()));
+    lookalikes(id).iter().any(is_among)
 }
 
 /// The terms count, since long ids that follow one another differ only in the digits that a spreadsheet drops.
