@@ -58,9 +58,18 @@ async fn stop_once_sealed(network: &mut LocalNetwork, height: Height) {
 }
 
 /// What the command prints of node 0, and the proof.
-pub fn export(root: &Path, out: &str, more: &str) -> (Value, Value) {
+fn export(root: &Path, out: &str, more: &str) -> (Value, Value) {
     let said = succeed(root, &format!("export-state --dir network/node-0 --out {out} {more}"));
     (said, read_json(&root.join(out).join("proof.json")).unwrap())
+}
+
+/// The last block in the log of node 0, which is stopped. Its vote journal may prove one more.
+pub fn last_logged(root: &Path) -> u64 {
+    let (votes, aside) = (root.join("network/node-0/data/votes"), root.join("votes"));
+    fs::rename(&votes, &aside).unwrap();
+    let (said, _) = export(root, "logged", "");
+    fs::rename(aside, votes).unwrap();
+    said["committed_height"].as_u64().unwrap()
 }
 
 /// Gives node 0, which is stopped, the `choice` of its own block at this height.
@@ -161,7 +170,7 @@ async fn after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no
     network.start(0).unwrap();
     network.wait_for(0, |status| status.ordered_height.0 > SEGMENT_HEIGHTS).await.unwrap();
     network.terminate(0).await.unwrap();
-    let chosen = export(root, "settled", "").0["committed_height"].as_u64().unwrap();
+    let chosen = last_logged(root);
     choose(root, chosen);
     network.start(0).unwrap();
     network.wait_for(0, |status| status.executed_height.0 > chosen + 2).await.unwrap();

@@ -40,7 +40,6 @@ impl Pair {
         network.set_command(0, local::tollway().unwrap().with_file_name("tollway-rig"), validator);
         // So that the follower gets the first blocks, however slowly it starts.
         set_retention(&network, 0, "59s");
-        set_retention(&network, FOLLOWER, follower_retention);
         network.start_all().unwrap();
         follower_shows(&network, |it| it.settled_height > EARLY.plus(10) && it.gaps.is_empty())
             .await;
@@ -49,6 +48,7 @@ impl Pair {
         let first_file = files.map(|entry| entry.unwrap().path()).min().unwrap();
         network.terminate(0).await.unwrap();
         set_retention(&network, 0, "8s");
+        set_retention(&network, FOLLOWER, follower_retention);
         network.start_all().unwrap();
         Self { network, first_file }
     }
@@ -64,7 +64,7 @@ impl Pair {
     async fn goes_on(&self) {
         let polled = follower_shows(&self.network, |it| it.spare.is_some()).await;
         let goal = polled.ordered_height.plus(20);
-        follower_shows(&self.network, |it| it.settled_height > goal).await;
+        follower_shows(&self.network, |it| it.settled_height > goal && it.gaps.is_empty()).await;
     }
 
     async fn validator_prunes(&self) {

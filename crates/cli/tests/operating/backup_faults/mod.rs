@@ -307,8 +307,7 @@ async fn a_restore_gives_a_node_no_block_that_its_choice_gives_up() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
     past.return_to(0);
-    let (settled, _) = last_blocks::export(past.root(), "settled", "");
-    last_blocks::choose(past.root(), settled["committed_height"].as_u64().unwrap());
+    last_blocks::choose(past.root(), last_blocks::last_logged(past.root()));
     let own = past.files("data/blocks");
     fail(past.root(), &format!("restore saved {DIR}"), "which the `choice` in node.toml gives up");
     assert_eq!(past.files("data/blocks"), own);

@@ -137,6 +137,7 @@ async fn a_first_backup_fails_if_a_validator_has_lost_the_share_of_pruned_blocks
 async fn a_first_backup_fails_if_the_node_has_lost_a_change_that_its_blocks_record() {
     let mut past = Past::of(0, "forever").await;
     past.start().await;
+    eventually("it is ready", async || past.network.probe(0).get("/v1/ready").await.ok()).await;
     succeed(past.root(), "change --dir network --opening-fee 99");
     past.network.terminate(0).await.unwrap();
     succeed(past.root(), &format!("backup whole {DIR}"));
