@@ -161,7 +161,17 @@ impl LiveIds {
         (from, id): (AccountId, TransferId),
         below: Height,
     ) -> Option<Ordered> {
-        let found = shard.find(tag).filter_map(|slot| self.blocks.read().confirm(slot, from, id));
+        let confirm = |slot| {
+            let (entry, ordered) = self.blocks.read().entry(slot)?;
+            let is_it = match (entry.from == from, entry.id == id) {
+                (true, true) => true,
+                (false, false) => false,
+                // An entry that no longer has its slot's tag was damaged in memory. The tag shows what it was.
+                _ => self.locate(entry.from, entry.id).1 != tag,
+            };
+            is_it.then_some(ordered)
+        };
+        let found = shard.find(tag).filter_map(confirm);
         found.filter(|found| found.position.height < below).max_by_key(|found| found.position)
     }
 
@@ -217,11 +227,45 @@ impl Blocks {
         self.first + self.kept.len() as u64 - 1
     }
 
-    fn confirm(&self, slot: Slot, from: AccountId, id: TransferId) -> Option<Ordered> {
+    fn entry(&self, slot: Slot) -> Option<(LiveId, Ordered)> {
         let block = self.kept.get(slot.blocks_after(self.first))?;
         let live_id = *block.ids.get(slot.index() as usize)?;
         let position = Position { height: block.height, index: slot.index() };
-        (live_id.from == from && live_id.id == id)
-            .then_some(Ordered { position, expires_at: live_id.expires_at })
+        Some((live_id, Ordered { position, expires_at: live_id.expires_at }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{Amount, Payee};
+
+    use super::*;
+
+    /// Commits one transfer, changes its entry in memory, and looks it up.
+    fn is_found_after(damage: impl FnOnce(&mut LiveId)) -> bool {
+        let (from, id, expires_at) = (AccountId(5), TransferId([7; 16]), Timestamp(60_000));
+        let (to, amount) = (Payee::Account(AccountId(6)), Amount(1));
+        let transfer = Transfer { from, to, amount, fee_limit: amount, id, expires_at };
+        let live = LiveIds::default();
+        live.commit(&Summary::of(Height(1), &[&transfer]), Timestamp(0));
+        damage(&mut Arc::make_mut(&mut live.blocks.write().kept[0].ids)[0]);
+        live.find_expiring(from, id, expires_at).is_some()
+    }
+
+    #[test]
+    fn an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips() {
+        for bit in 0..128 {
+            assert!(is_found_after(|it| it.id.0[bit / 8] ^= 1 << (bit % 8)), "bit {bit}");
+        }
+        for bit in 0..32 {
+            assert!(is_found_after(|it| it.from.0 ^= 1 << bit), "bit {bit} of the sender");
+        }
+    }
+
+    /// `journal/bug-damaged-live-id.md`.
+    #[test]
+    #[should_panic(expected = "a paid transfer is not found")]
+    fn known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips() {
+        assert!(is_found_after(|it| it.expires_at.0 ^= 1 << 40), "a paid transfer is not found");
     }
 }
