@@ -61,7 +61,7 @@ impl Client {
     /// otherwise go by the fees of genesis.
     ///
     /// It fails without a fresh block, and one node's proof that no change up to that block is left out. Nodes
-    /// of 0.2.0 give no such proof, so it hears f + 1 of those, or all that are listed.
+    /// of 0.2.0 give no such proof, so below protocol version 4 it hears f + 1 of those, or as many as answer soon.
     pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
         self.catch_up(timeout).await.map(drop)
     }
@@ -83,12 +83,7 @@ impl Client {
                 _ => Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into())),
             }
         };
-        let left = timeout.saturating_sub(began_at.elapsed());
-        if !self.hear_several(left, left, ask).await?.are_enough {
-            let detail = "too few nodes answered to show which fees are in force".to_owned();
-            let problem = api::Problem::new(Code::NotReady, 0);
-            return Err(Error::Refused(api::Problem { detail: Some(detail), ..problem }.into()));
-        }
+        self.hear_several(timeout.saturating_sub(began_at.elapsed()), ask).await?;
         Ok(latest)
     }
 
@@ -149,9 +144,7 @@ impl Client {
                 Err(error) => Err(error),
             }
         };
-        let are_few = self.nodes().len() <= 2 * self.spec().faults();
-        let patience = if are_few { WITNESS_PATIENCE_AMONG_FEW } else { WITNESS_PATIENCE };
-        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), patience, must_name).await;
+        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), must_name).await;
         if heard.is_ok_and(|heard| {
             (heard.are_enough || heard.are_all) && !heard.answers.contains(&true)
         }) {
@@ -188,11 +181,10 @@ impl Client {
         self.reader.any(timeout, None, read).await
     }
 
-    /// Asks until enough nodes have answered, the rest have failed, or they are `patience` after the first.
+    /// Asks until enough nodes have answered, the rest have failed, or they are long after the first.
     async fn hear_several<T, Asking>(
         &self,
         mut limit: Duration,
-        patience: Duration,
         ask: impl Fn(Node) -> Asking,
     ) -> Result<Heard<T>, Error>
     where
@@ -203,6 +195,8 @@ impl Client {
         let (mut nodes, ask) = (self.nodes().to_vec(), &ask);
         nodes.shuffle(&mut rand::rng());
         let enough = nodes.len().min(faults + 1);
+        let patience =
+            if nodes.len() > 2 * faults { WITNESS_PATIENCE } else { WITNESS_PATIENCE_AMONG_FEW };
         // A lone address may be a balancer, which deals the next request to another node.
         let is_alone = nodes.len() == 1;
         let ask_in_turn = |(number, node): (usize, Node)| async move {

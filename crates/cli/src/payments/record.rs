@@ -245,7 +245,7 @@ impl Record {
         if certificate.inclusion.finality.may_be_by_unknown_validators(spec) {
             let advice = anyhow!(
                 "{UNKNOWN_VALIDATORS}. Put the network's latest epochs.json beside genesis, or \
-                 `resolve` the file"
+                 `resolve` the file, which saves it there"
             );
             return Err(advice.context(Exit::Unknown));
         }
