@@ -66,9 +66,9 @@ impl Choice {
         header.height >= self.height && !self.trusts(header.view, header.hash())
     }
 
-    /// Whether a block of this view may have followed the `chosen` one before the choice was made.
-    pub fn leaves_out(&self, chosen: &Header, view: u64) -> bool {
-        chosen.view < view && view < self.view()
+    /// Whether a block of this view may have followed `earlier` before the choice was made.
+    pub fn leaves_out(&self, earlier: &Header, view: u64) -> bool {
+        earlier.view < view && view < self.view()
     }
 
     /// Whether a block that the choice [gives up](Self::abandons) recorded this change.

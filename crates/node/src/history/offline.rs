@@ -161,24 +161,23 @@ impl OfflineShares {
         None
     }
 
-    /// A file of the highest segment that may follow `chosen`, the log's last block, and that the choice gives up.
+    /// A file of the highest segment that may follow `last`, the log's last block, and that the choice gives up.
     /// One seat's share cannot be decoded, so only a finalization can show that it is of another chain.
     pub async fn undone_by(
         &mut self,
         choice: Choice,
-        chosen: &Header,
+        last: &Header,
         store: &Store,
     ) -> Option<ShareName> {
         self.compare_with(store).await;
-        let later = self.names.keys().rev().take_while(|it| it.last > chosen.height);
+        let later = self.names.keys().rev().take_while(|it| it.last > choice.height);
         for segment in Vec::from_iter(later.copied()) {
             let opened = self.open(segment).await;
             // A backup from before a handover does not know the validators that signed.
-            let may_follow = |(height, finalization): &(Height, Finalization)| {
-                let view = self.spec.epoch_at(*height).decode_finalization(finalization).ok();
-                view.is_none_or(|it| choice.leaves_out(chosen, it.view().get()))
+            let may_follow = |(_, finalization): &(Height, Finalization)| {
+                finalization.claimed_view().is_some_and(|view| choice.leaves_out(last, view))
             };
-            if opened.finalizations().filter(|it| it.0 > chosen.height).any(may_follow) {
+            if opened.finalizations().filter(|it| it.0 > choice.height).any(may_follow) {
                 return self.names[&segment].first().copied();
             }
         }

@@ -107,12 +107,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         let folder = |name| disk::partition(context.child("choice"), name);
         let handover = setup.epochs.handover.get().map(|last| last.header);
         stop_if_abandoned(choice, &host, &spec, &store, &snapshots, handover, folder).await;
-        if store.history().is_none_or(|kept| *kept.end() < choice.height) {
-            Journal::note_behind(choice, &context, &host).await;
-        } else if let Some(shares) = shelves.disk()
+        if let Some(shares) = shelves.disk()
             && !Journal::was_behind(choice.view(), &context, &host).await
         {
             stop_if_sealed_further(choice, &host, &spec, &store, shares).await;
+        }
+        if store.history().is_none_or(|kept| *kept.end() < choice.height) {
+            Journal::note_behind(choice, &context, &host).await;
         }
         let aside = epoch_files.set_aside(&setup.epochs.undone, context.child("undone"));
         if let Err(error) = aside.await {

@@ -26,7 +26,7 @@ use tollway_core::{
     chain::Chain,
     sync::{Choice, limits::FENCE_ROUND},
 };
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, VoteScheme};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Height, VoteScheme};
 
 use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
 use crate::{
@@ -96,7 +96,7 @@ pub async fn stop_if_abandoned(
 /// Never returns if the shares have blocks after the chosen one. They outlast a `data` that was put back,
 /// and a new genesis can keep their payments.
 ///
-/// It is for a node whose own chain was chosen. Any other keeps the abandoned chain's shares.
+/// A node with no blocks is let through. It may be of the other chain, whose shares it keeps.
 pub async fn stop_if_sealed_further(
     choice: Choice,
     host: &Host,
@@ -104,13 +104,16 @@ pub async fn stop_if_sealed_further(
     store: &Store,
     shares: Arc<dyn Disk>,
 ) {
-    let is_last = store.history().is_some_and(|kept| *kept.end() == choice.height);
-    let Some((chosen, _)) = store.header(choice.height).await.filter(|_| is_last) else { return };
+    let top = store.history().map(|kept| *kept.end()).unwrap_or_default();
+    if top == Height::GENESIS || top > choice.height {
+        return;
+    }
+    let Some((last, _)) = store.header(top).await else { return };
     let mut shares = match OfflineShares::list(host.clone(), spec.clone(), shares).await {
         Ok(shares) => shares,
         Err(error) => disk::stop(host, "list the shares", error).await,
     };
-    if let Some(name) = shares.undone_by(choice, &chosen, store).await {
+    if let Some(name) = shares.undone_by(choice, &last, store).await {
         host.fail(format_args!(
             "`choice` gives up blocks as far as {}, which shares/{name} still has. To keep their payments, \
              take the last resort in docs/operating.md. If they are of the other chain, or are to be \

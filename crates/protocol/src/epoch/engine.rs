@@ -1,8 +1,8 @@
 //! An epoch in the consensus engine's own types. Only nodes need these.
 
-use commonware_codec::{Decode, Encode};
+use commonware_codec::{Decode, Encode, ReadExt};
 use commonware_consensus::{
-    simplex::{self, scheme::bls12381_multisig},
+    simplex::{self, scheme::bls12381_multisig, types::Proposal},
     types::{self, Round, View},
 };
 use commonware_cryptography::{
@@ -65,6 +65,14 @@ impl Finality {
     /// The finalization as the engine has it. Its signature is not checked.
     pub fn decode_finalization(&self, spec: &ChainSpec) -> Result<EngineFinalization, ProofError> {
         spec.epoch_at(self.finalized_header().height).decode_finalization(&self.finalization)
+    }
+}
+
+impl Finalization {
+    /// Unchecked, and so known even if its committee is not.
+    pub fn claimed_view(&self) -> Option<u64> {
+        let proposal = Proposal::<sha256::Digest>::read(&mut self.0.clone()).ok()?;
+        Some(proposal.round.view().get())
     }
 }
 

@@ -597,8 +597,12 @@ async fn too_low_a_choice_is_refused_while_shares_have_the_later_blocks() -> Res
         nodes.network.terminate(node).await?;
         nodes.configure(node, choice)?;
     }
-    let said = nodes.refusal(0).await?;
-    ensure!(said.contains("which shares/") && said.contains("last resort"), "{said}");
+    let not_yet_fetched = Choice { height: choice.height.next(), ..choice };
+    for choice in [not_yet_fetched, choice] {
+        nodes.configure(0, choice)?;
+        let said = nodes.refusal(0).await?;
+        ensure!(said.contains("which shares/") && said.contains("last resort"), "{said}");
+    }
 
     VALIDATORS.into_iter().try_for_each(|node| fs::remove_dir_all(shares(&nodes, node)))?;
     nodes.network.start_all()?;
@@ -876,6 +880,7 @@ impl Nodes {
 
     async fn refusal(&self, node: usize) -> Result<String> {
         let log = self.root.path().join("refusal.log");
+        fs::write(&log, "")?;
         let process = Process::spawn(self.network.command(node), &log)?;
         let has_ended = async || process.exit().is_ok_and(|exit| exit.is_some());
         self.network.until("the node refuses to start", has_ended).await?;

@@ -336,6 +336,22 @@ fn wiped_validators_that_wait_to_begin_do_not_go_on_from_a_handover_that_another
     }
 }
 
+#[test]
+fn a_validator_on_a_disk_from_before_a_choice_and_a_handover_starts_beside_its_later_shares() {
+    Scene::play(shares::plan(0), async |scene @ Scene(world)| {
+        scene.change(0, Vec::new()).await;
+        scene.grow(4).await;
+        let disks = scene.stop_and_choose().await;
+        scene.start_nodes(0..4, &disks);
+        scene.grow(2).await;
+        scene.hand_over(Handover::Limits).await;
+        scene.prune_all_so_far().await;
+        let shares = scene.stop_nodes(3..4).remove(0).only("shares");
+        world.machines[3].start(world, disks[3].clone().without("shares").with(shares));
+        assert!(scene.votes_within(LIMIT, 3).await);
+    });
+}
+
 /// A backup has no journal.
 fn validators_without_journals_make_a_choice(notes: Notes) {
     let keeps_notes = notes == Notes::Kept;
