@@ -1,6 +1,6 @@
 //! What ordering, spreading and execution count. `docs/operating.md` says what to make of each.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use prometheus_client::metrics::{
     counter::Counter,
@@ -38,7 +38,9 @@ pub struct Metrics {
     commit_path: Watch<CommitPath>,
     pub stages: Stages,
     ordered_transfers: Counter,
-    pub refused_transfers: Counter,
+    refused_transfers: Counter,
+    /// For each view whose block was derived, until a commit.
+    refused_by_view: Watch<BTreeMap<u64, usize>>,
     pub verified_signatures: Counter,
     pub executed_transfers: Counter,
     pub adopted_blocks: Counter,
@@ -79,8 +81,9 @@ impl Metrics {
             ordered_transfers: counter("ordered_transfers", "Transfers in committed blocks"),
             refused_transfers: counter(
                 "refused_transfers",
-                "Transfers that cuts named and blocks left out",
+                "Transfers that cuts named and committed blocks left out",
             ),
+            refused_by_view: Watch::default(),
             verified_signatures: counter(
                 "verified_signatures",
                 "Transfers in other lanes whose signatures this node verified itself",
@@ -136,6 +139,18 @@ impl Metrics {
         self.commit_path.update(|path| path.note_end(view, step, self.host.clock()));
     }
 
+    /// They count only if this view's block is committed. If not, the next cut names them again.
+    pub fn note_refused(&self, view: u64, refused: usize) {
+        self.refused_by_view.update(|by_view| by_view.insert(view, refused));
+    }
+
+    fn count_refused(&self, committed_view: u64) {
+        self.refused_by_view.update(|by_view| {
+            self.refused_transfers.inc_by(by_view.remove(&committed_view).unwrap_or(0) as u64);
+            by_view.retain(|&view, _| view > committed_view);
+        });
+    }
+
     /// Notes what one event changed.
     pub fn record_chain(&self, old: &Chain, new: &Chain, update: Option<&Update>, now: Timestamp) {
         let (Some(ordered), Some(executed), Some(settled)) =
@@ -153,6 +168,7 @@ impl Metrics {
         }
         if let Some(Update { commit: Some(Commit { block, .. }), tip, .. }) = update {
             self.ordered_transfers.inc_by(block.header().transfers.into());
+            self.count_refused(block.header().view);
             if tip.is_some() {
                 let (view, age) = (block.header().view, now.since(block.header().time));
                 self.stages.observe("block_time_to_commit", age);

@@ -132,7 +132,7 @@ impl Deriver {
                     let (deriver, time) = (self.clone(), cut.time);
                     let work = move || {
                         let body = deriver.derive(&reserve, &parent, time, &named)?;
-                        deriver.metrics.refused_transfers.inc_by(body.refused as u64);
+                        deriver.metrics.note_refused(view, body.refused);
                         Ok(body.seal(parent.compact(), &cut))
                     };
                     ballot.derived = Some(host.compute_on_all_cores(work).await);
