@@ -398,7 +398,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` | Expected to fail | Must pass, without its prefix | The bug is fixed | Accepted. Only the name and the mark changed |
 | `an_id_is_free_again_a_millisecond_after_its_expiry`, `an_id_may_be_used_again_only_once_it_has_expired`, the ledger's model and `known_bug_a_copy_that_outlives…` | An id was free once its transfer had expired | Renamed. It is free only for an expiry over one longest lifetime later | [The rule changed](paying-twice.md#a-copy-that-outlives-the-holder) | Accepted as stricter. Both sides of the new boundary are tested to the millisecond |
 | The tests in `core/attendance`; `a_majority_takes_away_the_lanes_of_at_most_f_validators_and_the_worst_first`, `a_lane_becomes_ready_for_one_more_block_and_then_not_until_its_validator_votes_again`, `a_validator_that_most_find_unreliable_stops_writing_its_lane`, `a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it`, `the_budget_of_a_validator_that_does_not_vote_relieves_no_slower_one`, `false_arrears_suspend_a_lane_only_if_they_complete_a_majority`; the lie `false-arrears`; the test of the alert `LaneSuspended` | Tested suspension | Deleted. `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median` is new | [No lane is suspended any more](bug-liars-vote-to-a-few.md), and frames have no arrears to lie about | Accepted as obsolete. What they tested is deleted |
-| `known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody`, `known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow`, `known_bug_liars_that_vote_to_only_a_third_cost_prompt_validators_their_lanes` | The first two demanded that liars either speed commits up or have nothing ordered. The third, that prompt validators keep their lanes | `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, with the same delays and `no-capacity` too: every honest lane is open and has its part | The third is fixed. **The demand of the first two is given up,** since liars can meet any test of attendance and then desert. A paying liar is a customer | Accepted for the third. **Rejected** for the first two as a fix: liars can still load a validator that commits wait for. The new test bounds no wait, so it is not as strict. Adoption eases that, and no test puts the two together |
+| `known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody`, `known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow`, `known_bug_liars_that_vote_to_only_a_third_cost_prompt_validators_their_lanes` | The first two demanded that liars either speed commits up or have nothing ordered. The third, that prompt validators keep their lanes | `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, with the same delays and `no-capacity` too: every honest lane is open and has its part | The third is fixed. **The demand of the first two is given up,** since liars can meet any test of attendance and then desert. A paying liar is a customer | Accepted for the third. **Rejected** for the first two as a fix: liars can still load a validator that commits wait for. The new test bounds no wait, so it is not as strict. Adoption eases that, and no test puts the two together. **Put back:** the first two are `known_bug_` tests again, with the same lies, delays and demand |
 | `a_paid_flood_is_ordered_only_from_the_liars_that_cast_every_kind_of_vote`, `a_deserter_keeps_its_lane_until_it_falls_silent`, `early_votes_cost_slower_validators_their_lanes`, `reports_of_no_capacity_count_only_while_an_honest_validator_is_late`, `late_votes_keep_a_lane_and_add_less_than_the_grace_to_each_of_three_steps`, `a_validator_whose_votes_are_late_serves_its_clients_through_other_lanes_until_they_are_not` | Counted suspended lanes | Renamed. The same lies and delays must cost no honest lane anything, and `desert` is shown by the delay of commits. The tests of `skip-votes` and `forged-votes` no longer count suspensions | The same | Accepted, as a changed rule. The delays and the bound of 38 to 75 ms are the same. Liars that never vote now have their flood ordered |
 | `no_liar_can_make_an_honest_leaders_block_look_too_large` | With one high report, the largest honest block is the floor | n / (n - f) floors | An honest leader's equal parts can now rest on one honest report and f boasts | Accepted, as a changed rule. A lying leader may now send a third more among four before it is blamed |
 | `a_liar_can_neither_lower_nor_raise_the_budget_but_a_slow_validator_that_is_needed_lowers_it` | Its four figures were of the size that lanes share equally | The same figures are of the size that bounds a surplus | A slow validator no longer lowers the equal parts, which have a test of their own | Accepted. The four figures are the same |
@@ -408,7 +408,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round` | `--remove 3` is refused as impossible | `--remove 4` is refused, as no validator | Validators can now be removed | Accepted. A removal that is impossible is still refused |
 | The checker's rules on a block's time, its lanes, admissions and convergence | Went by the validators of genesis | Go by each height's. A committee's first block must be empty, and only later than its parent. A leaver need not vote again | [Handovers](handovers.md). Nothing changes for a run that has none | Accepted. With no handover each rule is as it was, and an exempt block must be empty |
 | Python's `test_links.py`, for payments: all of `test_a_backlog_…`, `test_…liar(s)_that_refuse(s)_rows_unread_…`, `test_a_steady_flow_is_paid`, `test_fares_that_cannot_be_paid_…`, `test_false_refusals_…`, `test_a_long_resolve_…`, `test_a_resolve_is_answered_…`, `test_under_lasting_overload_…`, `test_a_bad_node_does_not_cost_…`, `test_a_flood_from_…`, and the four `test_known_bug_` among them | Python's scheduler, with a connection and 300 bytes for each request | `far_links.rs` in the client's tests, by the same names, with the same cases and bounds. The known bugs must pass. A node has one connection, and a request costs 100 bytes | [The scheduler is deleted](one-engine.md), and the Rust client speaks HTTP/2. With the old model of connections it failed at 0.1 to 0.5 Mbit/s, which was not tried again after the fixes | Accepted in part. Every case and bound was compared, and is the same. But the link is easier, so these do not show that the four bugs are fixed over HTTP/1.1, which the client falls back to. The old model should be run on the new code |
-| `test_a_fare_is_paid_after_a_router_has_forgotten_the_idle_connections` | In that model | `an_idle_connection_is_pinged_and_dropped_if_a_router_has_forgotten_it`, on a real socket. It pays no fare | The same | **Rejected** as a replacement. The old test had a fare paid within its life among up to 100 nodes, even just after the router forgot. The new one pays none and bounds no time |
+| `test_a_fare_is_paid_after_a_router_has_forgotten_the_idle_connections` | In that model | `an_idle_connection_is_pinged_and_dropped_if_a_router_has_forgotten_it`, on a real socket. It pays no fare | The same | **Rejected** as a replacement. The old test had a fare paid within its life among up to 100 nodes, even just after the router forgot. The new one pays none and bounds no time. **Put back** in `scripted/router.rs`, on real sockets: among 4, 31 and 100 nodes, after 0 and 6 s, a fare must be paid within its life |
 | `test_known_bug_copies_do_not_crowd_out_a_page_that_is_arriving`, `test_a_slow_page_arrives_from_a_lone_node`, `test_known_bug_liars_that_trickle_time_out_no_page`, `test_liars_that_trickle_time_out_no_short_read`, `test_liars_that_trickle_seldom_time_out_a_page`, `test_a_page_gets_more_time_for_as_long_as_it_is_arriving` | Python's reader, with random orders of nodes | The two tests in `reader/race.rs`, with every liar first, and `a_page_may_take_longer_to_arrive_than_a_node_has_to_begin_its_answer` | The same | Accepted. The same 30 s hold with every liar first. It now tests the rule and not the reader, and no longer that a page which stops arriving is given up |
 | All three in `test_uplink.py`, `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything`, `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | Python's window | Deleted. See `a_backlog_that_the_link_can_carry_is_paid`, and `uplink.rs` | The same | Accepted. The same three pasts are cases of `a_backlog_that_the_link_can_carry_is_paid` |
 | `test_riders_without_funds_hold_up_no_other_fare`, `test_calls_share_requests_once_all_are_in_use`, `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time`, `test_silent_nodes_side_by_side_are_passed_in_any_list`, `test_the_wait_for_a_node_grows_only_once_more_than_f_were_slow`, `test_what_has_expired_waits_for_what_can_still_be_paid`, `test_what_is_about_to_expire_waits_for_what_a_node_would_accept` | Python's scheduler | Deleted. In order: `a_transfer_short_of_reserve_waits_for_funds_…`, `new_fares_share_a_request_for_a_tick_…`, `a_backlog_drains_oldest_first_…`, `a_client_with_no_history_is_served_…`, `a_stalled_chain_does_not_multiply_the_traffic`, `a_slow_link_carries_new_fares_again_after_an_outage_…`, `under_lasting_overload_the_client_gets_a_fair_share` | The same | Accepted for the first six, whose code is deleted. The test named for the last does not assert that a fare which is about to expire goes after others |
@@ -423,14 +423,14 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Accepted, since the plans and bounds are the same. Twelve seeds would miss the first bug about one time in four, so its guard is the unit test. The last 96 and 120 seeds were never run on the fix |
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Accepted. The attack must still have 200 ordered from each liar in four blocks |
 | `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Accepted. `blackbox/privacy.py` makes the same guess, and fails. On versions 1 and 2 the guess still works |
-| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. [The cause](bug-several-followers-under-overload.md) now has two `known_bug_` tests, but no seed has both a handover and overload |
+| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. [The cause](bug-several-followers-under-overload.md) now has two `known_bug_` tests, but no seed has both a handover and overload. **Put back:** they draw overload, and terms are judged for each committee. Five seeds that have both must pass, with 219 and 299 among them |
 | `tollway-rig load` | Stopped offering fares while it awaited proof of a refusal | Goes on offering them | Found in review. [`handover` failed P6](outside-checks.md#the-run-at-043eaac) | Accepted. P6 is owed to a fare that is offered, and the check, its faults and its bounds are the same |
 | Every liar | There were no sealed votes | Always sends false shares with them | Found in review | Accepted as a new attack. No liar reveals true shares to only some, so that rests on `fence_model` alone |
 | `tollway-rig model` | Took 40% or 28% of a slow validator's core | 42% or 30%, and two harder scenes | Found in review | Accepted as stricter |
 | The simulation's usual seeds, and three planted bugs | One protocol version, and no slow burn | A fifth have version 3, and a quarter a slow burn. The patches follow the code | Found in review | Accepted as stricter |
 | `test_signing_gives_the_same_bytes`, and three tests of reads in `test_load.py` | Compared a submission's bytes. Called Python's internals | Does not. Read a statement | Found in review | Accepted. The reads' bounds are the same, and `blackbox/vectors.py` compares the submission |
-| `sealed` and `sealed-liar` in `blackbox/` | Waited 45 s for whole blocks to go | 73 s | Nodes now keep three lifetimes of blocks, so the run said that it had tested no shares | The checker's own change, which nobody else has read. It still demands that the blocks have gone |
-| `journeys` and `committees` in `blackbox/`, which are new | Demanded an outcome for a payment by a key that the account never had | Send it to every node, and it must not be ordered | [It is a forgery](outside-checks.md#new-kinds-and-committees) | The checker's own change, which nobody else has read. A key that was once the account's is still owed an outcome |
+| `sealed` and `sealed-liar` in `blackbox/` | Waited 45 s for whole blocks to go | 73 s | Nodes now keep three lifetimes of blocks, so the run said that it had tested no shares | Accepted by a model that did not write it. The wait is three lifetimes and a second, which is what D17 lets a node keep. It bounds no promise, and the run still fails unless every validator has dropped whole blocks |
+| `journeys` and `committees` in `blackbox/`, which are new | Demanded an outcome for a payment by a key that the account never had | Send it to every node, and it must not be ordered | [It is a forgery](outside-checks.md#new-kinds-and-committees) | **Accepted in part,** by a model that did not write it. A forgery is owed no outcome, and a tap by the card's replaced key is still owed one. But the thief's payment is excused in every round, also when the thief's key had been set and it is no forgery |
 | `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence`, `steps_are_skipped_only_after_two_terms_in_a_row_were_slow_to_end`, `liars_late_terms_do_not_add_up_to_a_long_bound_while_honest_leaders_are_quick` | Bounds of 4,784 and 38,272 ms; 43 strikes; exactly nine strikes at the end | 4,784 and 37,800 ms; the first bound over 6.8 s; never over nine, with time passing | The steps beyond the ninth are of another size | Accepted. The first bound is the old one, and the second is lower |
 | `the_bound_comes_to_fit_a_slow_view_within_eight_such_views`, `among_a_hundred_ten_liars_in_a_row_get_three_seconds_and_all_of_them_minutes`, `only_late_terms_raise_the_bound_beyond_a_few_seconds` | Among 100: views of 8 and 25 s; rows get 3 and 147 s; a ceiling of 2.8 s | Views of 1 and 2 s, with 8 s as a `known_bug_`; 7 and 107 s, renamed; 2.6 s | The slow first steps failed among 100, and were withdrawn | Accepted. These tests were never released, and a case that fails is kept as a known bug, with its row |
 | `a_node_rests_only_if_it_is_slow_and_others_are_not` | A node rested at 700 ms against others' 600, and always waited 500 ms for a write set | It rests at 950 against 600 and not at 520 against 450, and waits as long as executing would take | [Both rules were replaced](adoption.md#what-the-full-network-corrected) | Accepted, as a changed rule that was never released. Cases on both sides remain |
@@ -441,9 +441,9 @@ Every change since ef43ed04 was read by someone who wrote none of them. Nothing 
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `only_sound_shares_are_copied_and_only_those_that_the_node_has_replaced_are_spent` | Marks, and shares marked damaged or unfinished, are not copied. Six cases of what is spent | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` has the six cases and a seventh. The first half is gone | [A backup goes by a share's content](bug-backup-takes-damage.md), and not by its marks | **Accepted in part.** The second half is stricter, and a mark of damage can be false. But marks and drafts must still stay out of a backup, and no test checks that now |
-| `restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_replace_nothing` | Restored blocks and shares wait until the node stops, and replace no file | `…_and_lose_it_nothing`, on real blocks. A sound file stays, and a damaged one is mended and set aside. Shares have a test of their own, with no node running | A restore must mend a damaged file | **Accepted in part.** The old rule kept damage, and the new checks of content are stricter. But no test now checks that a restored share waits until the node stops |
-| `a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account` | Six live guesses, three of them declines, get `unknown_account` from `/v1/certificates` | All six are `pending`, with no certificate. Two more, with a paid id and a free one, get `unknown_account` on expiry | [Such a transfer may yet be paid](bug-live-transfer-called-unknown-account.md) | **Accepted in part.** The old answer was wrong, and right and wrong guesses still look alike. But the last answer to a decline is no longer checked. Declines should be among those that expire |
+| `only_sound_shares_are_copied_and_only_those_that_the_node_has_replaced_are_spent` | Marks, and shares marked damaged or unfinished, are not copied. Six cases of what is spent | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` has the six cases and a seventh. The first half is gone | [A backup goes by a share's content](bug-backup-takes-damage.md), and not by its marks | **Accepted in part.** The second half is stricter, and a mark of damage can be false. But marks and drafts must still stay out of a backup, and no test checks that now. **Closed** by `marks_and_drafts_of_shares_stay_out_of_a_backup` |
+| `restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_replace_nothing` | Restored blocks and shares wait until the node stops, and replace no file | `…_and_lose_it_nothing`, on real blocks. A sound file stays, and a damaged one is mended and set aside. Shares have a test of their own, with no node running | A restore must mend a damaged file | **Accepted in part.** The old rule kept damage, and the new checks of content are stricter. But no test now checks that a restored share waits until the node stops. **Closed** by `a_restored_share_waits_for_the_whole_restore_and_for_the_node_to_stop` |
+| `a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account` | Six live guesses, three of them declines, get `unknown_account` from `/v1/certificates` | All six are `pending`, with no certificate. Two more, with a paid id and a free one, get `unknown_account` on expiry | [Such a transfer may yet be paid](bug-live-transfer-called-unknown-account.md) | **Accepted in part.** The old answer was wrong, and right and wrong guesses still look alike. But the last answer to a decline is no longer checked. Declines should be among those that expire. **Closed:** two declines are among them |
 | `a_small_file_on_a_bad_sector_is_done_without` | The file reads as empty, and is removed | It reads as empty, and stays | [A failed read is no proof of damage](bug-headers-deleted-after-failed-reads.md) | Accepted. The old test demanded the bug. Both callers remove the file when they have a new one to write |
 | `a_file_saved_another_way_has_the_same_orders` | A space before the id is ignored | The space is before the payee | [A trimmed id was paid twice](bug-batch-respells-an-id.md) | Accepted. The old test demanded the bug. `an_id_is_taken_as_written_or_refused` demands that the old id is refused |
 | `known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links` | Expected to fail | Must pass, without its prefix | [Fixed](bug-long-bound-after-slow-links.md) | Accepted. The plan, seed and bounds are the same. The seed no longer reaches the bug, so the guard is `strikes_do_not_multiply_a_long_round_trip` |
@@ -464,13 +464,13 @@ Every change since 6f2c083a was read by a model that wrote none of them. Nothing
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| The rig's clients: the simulation's, the recorded riders, the load, the rush, and the traffic of `recovery` and `fairness` | The default client | A sole signer, which stops at f + 1 absences | [The default now waits for a vacancy](bug-second-signer-told-expired.md) | **Accepted in part.** They ask what they asked before, within the same bounds. But that is no longer the default. No simulation, lie of the rig, planted bug or check in `blackbox/` has a vacancy, so nothing judges one while nodes fail |
+| The rig's clients: the simulation's, the recorded riders, the load, the rush, and the traffic of `recovery` and `fairness` | The default client | A sole signer, which stops at f + 1 absences | [The default now waits for a vacancy](bug-second-signer-told-expired.md) | **Accepted in part.** They ask what they asked before, within the same bounds. But that is no longer the default. No simulation, lie of the rig, planted bug or check in `blackbox/` has a vacancy, so nothing judges one while nodes fail. **Closed for the simulation** by `no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies`, with lifetimes of 8 s at most. The runs on real processes still have no vacancy |
 | `a_client_is_told_when_its_lifetime_was_too_short`, and the scripted tests that drive a `Submitter` | There was one question | They name `Question::Absence` | The same | **Accepted in part.** Their checks are the same. But those in `scripted/expiry.rs`, on whose word ends a transfer, do not run for a vacancy |
 | The scripted server, and the nodes of `test_liars.py` | Signed absences | Sign what they are asked for. The server waits until a vacancy is due | The same | Accepted. The checks are the same, and reach the new default |
 | Three tests in `test_examples.py`, with a saved transfer that has expired | It expired 1 s ago | 61 s ago | The same. `Expired` comes a lifetime later | **Accepted in part.** The checks are the same. But the old input was sound, and only slower. None of the three now has `fares.py` restart while a vacancy is not yet due |
 | `test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder` | Every unpaid copy is `Expired` | One within a lifetime of the payment must be a `Duplicate` that names it | The same | Accepted. The old test demanded the bug, and each copy still has one right answer |
 | Every test whose network comes from `init` or `genesis` | Began at version 2, or at 3 if private | Begins at 4 | [The default changed](bug-keys-root-names-new-accounts.md) | Accepted. They follow the default. Most simulations, and `journeys`, stay at version 2 |
-| A simulation with `is_salted`, which is every fifth seed | Version 3 | Version 4 | The same | **Accepted in part.** The faults and verdicts are the same. But no simulation now runs version 3, where private networks of 0.2.0 stay until they are raised. `journeys` still has it under faults |
+| A simulation with `is_salted`, which is every fifth seed | Version 3 | Version 4 | The same | **Accepted in part.** The faults and verdicts are the same. But no simulation now runs version 3, where private networks of 0.2.0 stay until they are raised. `journeys` still has it under faults. **Closed:** nine of the 19 seeds of `no_second_signer_is_told_…` run version 3 |
 | `journeys` in `blackbox/`, and `a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version` | Began at version 2 by default | Ask for version 2 | The same | Accepted. They run as before |
 | The rig's model, deeds and audit, and the ledger in `blackbox/` | Knew versions 1 to 3 | From version 4, `keys_root` is salted and inherited holds do not count. In the rig, a first key that is put back need not be named | [Version 4's rules](bug-thiefs-holds-outlast-a-new-key.md) | Accepted. Earlier versions are judged as before. Neither checker bounds the inherited holds. A test of the ledger does |
 | `a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_not_made_twice` | The new genesis has the proof's root of balances | It has that root without its salt | New networks are salted | Accepted. The bare root is checked against the proved state |
@@ -484,9 +484,36 @@ Every change since 6f2c083a was read by a model that wrote none of them. Nothing
 | The tests of `Keeper`, `missing_voters`, the file of headers and spent files of blocks, and shared code such as `unpack` and `Machine` | The old fields and signatures | The new ones, with the same values. `unpack` reads the ports from the archive | The code changed | Accepted. The checks are the same |
 | The tests of periods, statements, `Forwarded`, restored shares, misread files and `DiskFilling`, and the samples for fuzzing peers' messages | Their cases | Those and more | Each guards a fix | Accepted as stricter |
 | 41 scripts in `known-bugs/`, and the parts of the harness that only they used | Each had to show its bug, on the real programs | Deleted. Each bug's entry names a test that must pass, and each of those exists | Fixed | **Accepted in part.** Every script has a test in its place. But those for second chains, choices, a return at a handover and the full disk are simulations, and none has nginx, HAProxy or Chromium. No test has the late joiner after `tollway restore`, a divergence with its repair before the damaged transfer is read, or the peak of memory for a long string |
-| `known-bugs/follower_prunes_the_only_copy.py` | Showed a follower that prunes what no validator has | The same steps, described as the part that is open | [Fixed in part](bug-follower-prunes-the-only-copy.md) | Accepted. It must still show the loss |
+| `known-bugs/follower_prunes_the_only_copy.py` | Showed a follower that prunes what no validator has | The same steps, described as the part that is open | [Fixed in part](bug-follower-prunes-the-only-copy.md) | Accepted. It must still show the loss. It has since been fixed in full, and the script is deleted |
 | `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss`, itself new since 6f2c083a | Had to pass with `progress/` kept, and with it lost | The second case is `known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice` | [Letting them go on certified a second spend](bug-empty-disks-sign-an-old-choice.md) | Accepted as an open bug. The steps and bounds are the same, and the bug that the fix caused was worse |
-| `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`, also new | Had to pass | Deleted with its fix | The smaller margin changes seeded simulations, which had not been run with it | Accepted as an open bug. `known-bugs/order_misses_every_attempt.py` must still show it |
+| `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`, also new | Had to pass | Deleted with its fix | The smaller margin changes seeded simulations, which had not been run with it | Accepted as an open bug. `known-bugs/order_misses_every_attempt.py` must still show it. **Put back** with [its fix](bug-late-orders-miss-every-attempt.md), and the script is deleted |
 | `a_certificate_of_later_validators_is_called_false_only_if_it_is` | The saved payment had no epochs | They are removed for the old checks of the forgery and of one node. `verify` is tried with and without them | [Saved payments now carry them](bug-proofs-need-epochs.md) | Accepted as stricter |
 | The liar in `operating/misbehaviour.rs`, and the sample in the tests of `payments/record.rs` | Lied only in the first committee. The old fields | Lies after a handover too. Two more fields, both empty | The same | Accepted. The checks are the same |
 | 12 more scripts in `known-bugs/`, of the clients' bugs, with the harness's liar and proxies | Each had to show its bug | Deleted, each for a test that must pass | Fixed | **Accepted in part.** The paused node behind a balancer is now scripted, with no process. The batch has 500 payers, not 200,000, and counts reads with no bound on time. A dozen or so commands run beside a liar, where the scripts paid 64 and 128 times. Python's test of the fee in force raises `_ENTERING_TIMEOUT` to 120 s |
+
+## Since e72b008e
+
+Every change since e72b008e was read by a model that wrote none of them. Nothing was run for this check. The first row is older, and had no verdict.
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `known_bug_light_clients_are_served_promptly_under_overload_with_four_followers`, `known_bug_a_backlog_drains_oldest_first_with_four_followers` | Expected to fail | Must pass, without their prefixes | [Fixed](bug-several-followers-under-overload.md) | Accepted as stricter. The plans, seeds and bounds are the same |
+| `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes` | A run from another, empty home makes its own payment | It finishes the unfinished one, and both homes then pay anew. Also with a home that is deleted | [That paid twice](bug-empty-home-pays-twice.md) | Accepted, as a changed rule. The old test demanded the bug, and the new one has more cases, each exact. A second user with the same key and genesis.json now finishes the first one's payment and makes none. The run says so, and so does the guide |
+| The checker's rule for duplicates, in `check/cuts.rs` | An id was free once its holder had expired | It is taken for whatever expires within a lifetime of the holder | A seed with two signers failed for a copy that a block rightly left out | Accepted. The checker was wrong: [the format](../docs/wire.md), `check/blocks.rs` and `blackbox/` already had this rule, with the same boundary. The comparison with the block is still exact in both directions |
+| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` (b947b691) | A statement from height 1 with no end is `pruned` | The query has an end | It got `not_ready` once, on crowded cores | **Accepted in part.** A query with no end does need a round with a quorum, so `not_ready` is a right answer. But that cause was inferred and not shown, and the question was changed where the test could have waited through `not_ready`. Only the table in `statements/covered.rs` now has `pruned` for a query with no end |
+| `no_setting_and_no_series_of_wipes_loses_a_block` | The follower that prunes was the real program | It is the rig's, which prunes by age | [A real one now waits for sealing](bug-follower-prunes-the-only-copy.md) | Accepted. That follower is only the test's clock. The validators, the wipes and the assertions are the same. `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` has a follower that prunes by the new rule |
+| `Plan::with_handovers`, and the verdict on terms | No overload, and terms were not judged | Both are back | Their removal was rejected above | Accepted as stricter. Seeds 0 to 15 draw no overload, so five that do have a test of their own |
+| `overload-among-changes.ron`, for two new tests of fairness | In its first form the fee went between 0 and 2, and it failed | Between 0 and 1 | [Many fares have a limit of 1](bug-several-followers-under-overload.md), and rightly wait | **Accepted in part.** The verdict was wrong to time a fare whose limit is under the fee. But the workload was changed, and not the verdict. So this plan no longer shows whether such fares hold up the others under overload, or leave blocks with room. One failing seed had blocks 88% full. The fee should reach 2 again, with only those fares excused |
+| `the_late_orders_of_a_large_batch_catch_up_in_turns_and_hold_up_no_fresh_one`, which is new (d402ecee) | Counted as soon as the fresh order was sent | Counts 20 blocks after half of the late ones were sent | It passed without the fix | Accepted as stricter. The bound is the same, and the count can only grow |
+| The ledger in `blackbox/check.py` | Crashed on a transfer of an account that does not exist | Fails a verdict, and skips that transfer | A doctored record lacked an opening | Accepted. It skips only after it has failed |
+| The stories of `blackbox/journeys.py` | A cancel and a decline only raced their payment | Every 3 s one also goes first | A decline could lose every race, and the run then failed its own check of coverage | Accepted. The old race and every verdict remain. That check no longer shows that a decline won a race |
+| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` | Two sound second shares leave the backup | They stay. Two damaged ones leave | [The node may have lost them](bug-backup-drops-a-second-share.md) | Accepted. The old test demanded the bug |
+| `a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do`, now `a_height_is_kept_only_if_…`, and `a_file_of_blocks_is_spent_once_…` | Claims were enough, and so was a follower's expiry | The validators must also have sealed that height or a later one | [A follower pruned the only copy](bug-follower-prunes-the-only-copy.md) | Accepted as stricter |
+| `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it` | The index had no copy | Its copy is removed first | [It now has one](bug-index-has-no-copy.md) | Accepted. The scene and the checks are the same, and new tests keep the copy |
+| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, which is new (96054ebc) | On version 3 too, a liar that poses as 0.2.0 beside a paused node gives no fee | Only on version 4. On version 3 one old node must be enough | [Demanding every node stopped `pay` in a rolling upgrade](bug-fee-on-one-word.md) | Accepted only as an open bug. A client cannot tell that liar from an honest old node. `known_bug_a_liar_that_poses_as_0_2_0_…` shows it, with the liar alone |
+| `no_series_of_power_cuts_at_certificates_takes_one_back`, which is new | In a draft, a node with syncs of 78 ms, at blocks of 100 ms and k = 0, had to take payments | The fare may go through another node, and the delays are lifted between steps | [That node stays behind](bug-slow-validator-falls-ever-further-behind.md) | **Accepted in part.** The node must still prove each fare before and after its power cut. But a demand that failed was dropped, and the `known_bug_` test of slow disks shows another symptom: a stop of the chain |
+| New tests in `backup_faults/` and `last_blocks.rs` (dbcd9778) | Raced a node's start or stop | Wait for it, set the follower's retention later, and choose the last block of the log | They depended on timing | Accepted. Only the setting up changed |
+| `no_node_is_given_the_means_to_submit_a_change_that_is_refused` | A private node saw one approval | It sees none | [It is shown a proof](bug-liar-submits-refused-change.md) | Accepted as stricter |
+| The tests of statements from another network, proofs of misbehaviour, a payment of 0.1.0, respelt ids and false answers, and `bad_sector.c` | Their cases | Those and more. The sector also fails `read` | Each guards a fix | Accepted as stricter |
+| Shared code such as `Said`, `Machine`, `Stage`, `Link` and TypeScript's `devnet`, the samples for fuzzing, and the summary of `AbandonedChain` | The old fields, signatures and words | The new ones, with the old values as defaults | The code changed | Accepted. No old test runs differently. A simulated client waits a lifetime longer only in the new plans with second signers |
+| The last six scripts in `known-bugs/`, and `harness/forks.py` | Each had to show its bug, on the real programs. `run` refused an empty list | Deleted. Five have tests that must pass. The [second chain with new keys](bug-second-chain-after-new-keys.md) has a `known_bug_` test. An empty list passes | Five are fixed | **Accepted in part.** Every script has a test in its place. But the halted node and the second chain, which is still open, are now simulations. Late orders with a short lifetime have a unit test of the margin, where the script paid 40 through real nodes |
