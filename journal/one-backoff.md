@@ -64,3 +64,15 @@ Now only strikes beyond the ninth have the small factor. By the same arithmetic,
 **A leader was evicted long after a network had slowed.** With syncs of 250 ms, the ninth leader lost its term after 11 to 16 s, in every seed. A term's first block needs about five syncs. A batch that just misses a cut
 needs eight or nine, since it also waits for the next view, and the deadline allowed only an interval for that wait. So some bounds fitted nearly every block. The deadline now allows a raised bound twice.
 We also thought of letting slow commits raise the bound, but a lying leader can make its own commits slow.
+
+## A bound that follows the pause
+
+To end the pause beside a very slow disk sooner, the bound could be at least some part of the time since the last commit. We worked that out for 100 validators, as above, and did not build it:
+
+| The bound is at least | Until it is 8 s | 10 liars in a row | 20 | All 33 |
+|---|---|---|---|---|
+| As it is | 137 s | 8 s | 40 s | 108 s |
+| A seventh of the pause | 57 s | 8 s | 44 s | 249 s |
+| A third | 25 s | 8 s | 141 s | 99 minutes |
+
+A seventh would pass `known_bug_among_a_hundred_liars_beside_a_very_slow_disk_pause_payments_for_minutes`, but every fare would still expire, and a row of liars could pause payments for over twice as long. Only a third is within a fare's life.
