@@ -70,6 +70,15 @@ pub(super) struct Room {
     late: Timestamp,
 }
 
+/// What left the queues between two blocks. A follower has only the clients' queue.
+#[derive(Clone, Copy, Default)]
+struct Outflow {
+    transfers: u64,
+    /// With both of these, more would have left if the queue had been deeper.
+    has_refused: bool,
+    ran_dry: bool,
+}
+
 pub(super) struct Backlog<R> {
     pub pending: Pending<R>,
     pub waste: Waste,
@@ -91,6 +100,9 @@ pub(super) struct Backlog<R> {
     ordered_elsewhere: u64,
     /// The time of each of the last blocks, and how many transfers it ordered for this gateway.
     ordered_here: VecDeque<(Timestamp, u64)>,
+    /// Since the last block, and between the last two.
+    outflow: Outflow,
+    last_outflow: Outflow,
     pub accepted: u64,
     pub resubmitted: u64,
 }
@@ -110,6 +122,8 @@ impl<R> Backlog<R> {
             overtaken: Overtaken::default(),
             ordered_elsewhere: 0,
             ordered_here: VecDeque::new(),
+            outflow: Outflow::default(),
+            last_outflow: Outflow::default(),
             accepted: 0,
             resubmitted: 0,
         }
@@ -152,8 +166,11 @@ impl<R> Backlog<R> {
         // Its queue is to be one block deep, since what leaves it waits again in a validator's.
         let blocks = self.ordered_here.iter().take(QUEUE_BLOCKS as usize);
         let ordered = blocks.map(|&(_, count)| count / QUEUE_BLOCKS);
+        // A client that refills it once a block is served no more than its depth, so then that doubles.
+        let Outflow { transfers, has_refused, ran_dry } = self.last_outflow;
+        let drained = (has_refused && ran_dry).then_some(transfers);
         let least = equal_part.div_ceil(FOLLOWER_PART_DIVISOR_MAX);
-        ordered.fold(unused, u64::max).clamp(least, equal_part)
+        ordered.chain(drained).fold(unused, u64::max).clamp(least, equal_part)
     }
 
     /// The most that one block has lately ordered for this gateway. An outage leaves nothing of it.
@@ -223,6 +240,7 @@ impl<R> Backlog<R> {
 
     /// Call it for each transfer that is refused for want of room.
     pub fn note_refusal(&mut self, room: &Room, caller: Caller, signed: &SignedTransfer) {
+        self.outflow.has_refused = true;
         if self.is_overtaken(room, caller, signed) {
             self.overtaken.insert(key_of(signed));
         }
@@ -312,6 +330,7 @@ impl<R> Backlog<R> {
         self.ordered_elsewhere = u64::from(block.transfers) - here;
         self.ordered_here.push_front((block.time, here));
         self.ordered_here.truncate(CARRIED_BLOCKS as usize);
+        self.last_outflow = std::mem::take(&mut self.outflow);
     }
 
     /// Call it once for each committed block that is followed.
@@ -356,6 +375,8 @@ impl<R> Backlog<R> {
             {
                 self.park(key_of(&signed), stage);
             } else {
+                self.outflow.transfers += 1;
+                self.outflow.ran_dry |= self.queue(class).size() == 0;
                 return Some((serial, Outgoing { signed, caller }));
             }
         }

@@ -516,6 +516,43 @@ fn after_a_full_block_a_follower_queues_one_block_of_what_it_is_served() {
     }
 }
 
+/// What each block of 400 orders for a client that refills a follower's queue once a block. Another client floods
+/// every validator, so it is owed 160. `journal/bug-follower-queue-stays-shallow.md`
+fn served_through_a_follower() -> Vec<u64> {
+    let mut network = Network::new(4);
+    network.budget = 400;
+    let bulk = Caller::new(Source::from_key(2), TILL.connection());
+    let (mut riders, mut ordered) = (10.., Vec::new());
+    for block in 0..13 {
+        let mut offer = |gateway, caller, count| {
+            let riders = riders.by_ref().take(count);
+            let fares = Vec::from_iter(riders.map(|rider| network.payment(rider, 0, 2)));
+            network.offer(gateway, caller, &fares);
+        };
+        (0..4).for_each(|gateway| offer(gateway, bulk, 200));
+        if block >= 3 {
+            offer(4, TILL, 300);
+        }
+        let before = network.gateways[4].counts().pending;
+        network.run();
+        ordered.push(before - network.gateways[4].counts().pending);
+    }
+    ordered.split_off(3)
+}
+
+#[test]
+fn a_client_that_refills_a_followers_queue_once_a_block_soon_has_its_share() {
+    let served = served_through_a_follower();
+    assert!(served[4..].iter().all(|&count| count >= 160), "{served:?}");
+}
+
+#[test]
+#[should_panic(expected = "it starts slowly")]
+fn known_bug_a_client_that_refills_a_followers_queue_once_a_block_has_its_share_from_the_third() {
+    let served = served_through_a_follower();
+    assert!(served[2..].iter().all(|&count| count >= 160), "it starts slowly: {served:?}");
+}
+
 /// When the cores are full, batches take so long to be checked that each misses a block or two.
 #[test]
 fn while_every_lane_is_slow_a_forwarder_sends_no_copies_and_still_takes_back_what_was_dropped() {
