@@ -20,6 +20,7 @@ use crate::{
 };
 
 const SEGMENT_HEIGHTS: u64 = 16;
+const UNLINKED: &str = "nothing here links it to the `choice`";
 
 /// Validators that save no snapshot, and the height of a payment that they have certified.
 async fn after_a_payment(
@@ -183,12 +184,36 @@ async fn after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no
     empty_data(&network);
     fs::rename(&shares, root.join("chosen")).unwrap();
     copy(&abandoned, &shares);
-    let (said, proof) = export(root, "other", "");
-    assert_eq!([&said["height"], &said["committed_height"]], [0, 0], "{said}");
-    assert_eq!(proof["leaves_out_transfers"], true);
+    fail(root, "export-state --dir network/node-0 --out other", UNLINKED);
 
     copy(&root.join("chosen"), &shares);
     assert_eq!(export(root, "both", &through).0["state_root"], whole["state_root"]);
+}
+
+#[tokio::test]
+async fn an_export_passes_over_no_later_shares_for_a_choice_that_they_do_not_bear_out() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, paid) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    stop_once_sealed(&mut network, paid).await;
+    let (last, node) = (last_logged(root), network.folder().node_path(0));
+    let settings = fs::read(node.join("node.toml")).unwrap();
+    copy(&network.data_path(0), &root.join("kept"));
+    // The shares go on from the first of these blocks, and end before the second.
+    for (height, last_shared) in [(paid.0 - 1, last), (last, SEGMENT_HEIGHTS)] {
+        choose(root, height);
+        empty_data(&network);
+        for file in fs::read_dir(node.join("shares")).unwrap().flatten() {
+            if file.file_name().to_str().unwrap()[13..25].parse::<u64>().unwrap() > last_shared {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+        fail(root, "export-state --dir network/node-0 --out none", UNLINKED);
+        fs::write(node.join("node.toml"), &settings).unwrap();
+        let (said, _) = export(root, &format!("without-{height}"), "");
+        assert!(said["committed_height"].as_u64() >= Some(paid.0.min(last_shared)), "{said}");
+        copy(&root.join("kept"), &network.data_path(0));
+    }
 }
 
 #[tokio::test]

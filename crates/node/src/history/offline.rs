@@ -74,8 +74,19 @@ impl OfflineShares {
 
     /// From that height up, forgets the segments that are not shown to be of the chosen chain. The other
     /// chain's finalizations are as true, so below the chosen block only hashes that lead to it or to the log count.
-    pub async fn keep_chosen(&mut self, choice: Choice, store: &Store, from: Height) {
+    ///
+    /// Returns a file of the highest segment that it passes over on the choice's word alone: one below the chosen
+    /// block that nothing links, or one above it while nothing shows that the chain went on from that block.
+    pub async fn keep_chosen(
+        &mut self,
+        choice: Choice,
+        store: &Store,
+        from: Height,
+    ) -> Option<ShareName> {
         self.choice = Some(choice);
+        let top = store.history().map_or(Height::GENESIS, |kept| *kept.end());
+        let mut has_gone_on = store.header(top).await.is_some_and(|it| it.0.view >= choice.view());
+        let (mut unlinked, mut given_up) = (None, None);
         let mut linked = BTreeSet::from([(choice.height, choice.hash)]);
         for segment in
             Vec::from_iter(self.names.keys().rev().copied().take_while(|it| it.last >= from))
@@ -90,6 +101,14 @@ impl OfflineShares {
                 !self.is_abandoned(&opened)
                     || opened.header(choice.height).await.is_some_and(|it| it.hash() == choice.hash)
             };
+            let file = self.names[&segment].first().copied();
+            if self.is_abandoned(&opened) {
+                given_up = given_up.or(file);
+            } else if segment.last > choice.height {
+                has_gone_on |= self.finalized(&opened, |height| height > choice.height).is_some();
+            } else if !is_logged && !is_chosen {
+                unlinked = unlinked.or(file);
+            }
             if !is_logged && !is_chosen {
                 self.names.remove(&segment);
             } else if segment.first <= choice.height
@@ -98,6 +117,7 @@ impl OfflineShares {
                 linked.insert((segment.first.minus(1), first.parent));
             }
         }
+        given_up.filter(|_| !has_gone_on).or(unlinked)
     }
 
     /// Whether the choice gives up the segment's last block, as the view of a finalization shows.

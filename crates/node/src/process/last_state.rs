@@ -110,9 +110,10 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             }
             let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
             let mut shares = shares.await.context("cannot list the node's shares")?;
+            let mut passed_over = None;
             if let Some(choice) = choice {
                 ensure_chosen(choice, &store, start.1.as_ref()).await?;
-                shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
+                passed_over = shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
             }
             let sealed = shares.compare_with(&store).await;
             // One that cannot be used is like none, and the export says where it stops.
@@ -130,6 +131,15 @@ pub fn read(dir: &Path, through: Option<Height>) -> Result<LastState> {
             }
             last.lacks_later_block |= sealed.unverified_height > last.committed_height;
             last.lacks_later_block |= choice.is_some_and(|it| it.height > last.committed_height);
+            if let Some(name) = passed_over.filter(|it| it.segment.last > last.committed_height) {
+                bail!(
+                    "shares/{name} goes beyond block {0}, and nothing here links it to the `choice` in \
+                     node.toml. If there was only one chain, or the validators refused that choice, remove \
+                     the line to include those payments. If they are an abandoned chain's, move aside the \
+                     files of shares/ that end above block {0}",
+                    last.committed_height
+                );
+            }
             if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
                 bail!(
                     "shares/{name} is damaged, unreadable or another network's, and may prove a later \

@@ -15,7 +15,7 @@ use tollway_rig::{
 
 use super::INDEX;
 use crate::{
-    program::{BALANCE, eventually, succeed},
+    program::{BALANCE, eventually, fail, succeed},
     traffic,
 };
 
@@ -138,4 +138,24 @@ async fn blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_ba
     eventually("the follower prunes", async || (!pair.first_file.exists()).then_some(())).await;
     pair.goes_on().await;
     assert!(!pair.back_up(root.path()).await);
+}
+
+#[tokio::test]
+async fn a_first_backup_fails_if_a_joiner_has_lost_its_shares_from_before_it_joined() {
+    const SEALING: [&str; 3] = ["node", "--segment-heights", "16"];
+    let root = tempdir().unwrap();
+    let mut pair = Pair::begin(root.path(), &SEALING, "forever").await;
+    let rig = local::tollway().unwrap().with_file_name("tollway-rig");
+    pair.network.set_command(FOLLOWER, rig, &SEALING);
+    pair.restart_with("forever").await;
+    succeed(root.path(), "change --dir network --add-node 1");
+    follower_shows(&pair.network, |it| it.voting).await;
+    pair.goes_on().await;
+    pair.network.terminate(FOLLOWER).await.unwrap();
+
+    set_retention(&pair.network, FOLLOWER, "1s");
+    fs::remove_file(&pair.first_file).unwrap();
+    let shares = pair.network.folder().node_path(FOLLOWER).join("shares");
+    fs::remove_dir_all(shares).unwrap();
+    fail(root.path(), &format!("backup saved {DIR}"), "block 1 is damaged or missing");
 }

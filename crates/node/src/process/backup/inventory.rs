@@ -6,6 +6,7 @@ use std::{
 };
 
 use rangemap::RangeSet;
+use tollway_core::history::{SEGMENT_HEIGHTS, Seating};
 use tollway_protocol::{ChainSpec, Hash, Height, PublicKey, Timestamp, decode};
 
 use super::{
@@ -218,9 +219,10 @@ impl Inventory {
             .period()
             .zip(intervals.max())
             .map(|(period, interval)| self.tip().minus(period.div_duration_f64(interval) as u64));
-        let begun = Vec::from_iter(spec.committees().filter(|it| it.first_height() <= self.tip()));
-        let seated = begun.into_iter().rev().take_while(|it| it.index_of(&node).is_some()).last();
-        let first_shared = seated.map_or(self.tip(), |epoch| epoch.first_height());
+        let seating = Seating::of(spec, spec.epoch_at(self.tip()), SEGMENT_HEIGHTS);
+        let runs = Vec::from_iter(seating.runs()).into_iter().rev();
+        let seated = runs.take_while(|(_, code)| seating.seat(*code, &node).is_some()).last();
+        let first_shared = seated.map_or(self.tip(), |(heights, _)| *heights.start());
         unexpired.unwrap_or_default().min(first_shared).0.max(1)
     }
 
