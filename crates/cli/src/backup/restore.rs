@@ -161,6 +161,9 @@ pub async fn restore(options: Options) -> Result<Restored> {
         );
     }
     if let Some(first) = damaged.first() {
+        if index.fails_checksum {
+            note("warning: the backup's index is damaged, so it may name a sound file wrongly");
+        }
         bail!(
             "{} file(s) are damaged in the backup, such as {first}, and what is lost of them is left to the node's peers. {result}",
             damaged.len()
@@ -262,7 +265,8 @@ impl Run {
             None => fetch(store, saved).await?,
         };
         let is_of_records = node.examiner.is_of_records(section, name);
-        let name = name.to_owned();
+        // Otherwise the index has a checksum, and says whether the file was sound.
+        let (name, may_be_misnamed) = (name.to_owned(), saved.contents.is_none());
         let check = node.check(move |examiner| {
             // A share never takes another file's name.
             let is_absent = section == Section::Shares || !own.exists();
@@ -277,7 +281,11 @@ impl Run {
                 mended.ok_or(Outcome { is_whole, ..NEEDLESS })?
             };
             let gain = examiner.corrected(section, &name, gain);
-            Ok((examiner.examine(section, &name, &gain), gain))
+            let contents = examiner.examine(section, &name, &gain);
+            if may_be_misnamed && examiner.is_misnamed(section, &name, &gain, &contents) {
+                return Err(Outcome { is_whole: false, ..NEEDLESS });
+            }
+            Ok((contents, gain))
         });
         let (contents, gain) = match check.await? {
             Ok(found) => found,

@@ -7,8 +7,9 @@ use serde_json::Value;
 use super::{
     INDEX, assert_restores, back_up,
     past::{DIR, Past},
+    restore,
 };
-use crate::program::{preload, tollway};
+use crate::program::{fail, preload, succeed, tollway};
 
 const COPY: &str = "tollway-backup-copy.json";
 
@@ -64,4 +65,47 @@ async fn a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part() {
         assert_restores(&mut past, 1).await;
         fs::remove_dir_all(&saved).unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore() {
+    let mut past = Past::of(0, "forever").await;
+    past.start().await;
+    succeed(past.root(), "change --dir network --opening-fee 99");
+    past.network.terminate(0).await.unwrap();
+    let is_finished = |share: &std::path::PathBuf| !share.with_extension("unfinished").exists();
+    past.go_on(|past| past.files("shares").first().is_some_and(is_finished)).await;
+    back_up(&past);
+    let path = past.root().join("saved").join(INDEX);
+    fs::remove_file(path.with_file_name(COPY)).unwrap();
+    let mut index: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    index.as_object_mut().unwrap().remove("checksum");
+    index["format"] = 1.into();
+    for files in index["sections"].as_object_mut().unwrap().values_mut() {
+        files.as_object_mut().unwrap().values_mut().for_each(|it| it["contents"] = Value::Null);
+    }
+    // A flip that leaves a digit, and one that does not.
+    for (section, start) in [("blocks", "0"), ("snapshots", "0"), ("epochs", "01"), ("shares", "0")]
+    {
+        for bit in [1, 64] {
+            let mut rotten = index.clone();
+            let files = rotten["sections"][section].as_object_mut().unwrap();
+            let names = files.keys().rev().filter(|name| name.starts_with(start));
+            let name = names.max_by_key(|name| files[*name]["bytes"].as_u64()).unwrap().clone();
+            let mut wrong = name.clone().into_bytes();
+            wrong[1] ^= bit;
+            let (wrong, file) = (String::from_utf8(wrong).unwrap(), files.remove(&name).unwrap());
+            files.insert(wrong.clone(), file);
+            fs::write(&path, rotten.to_string()).unwrap();
+            past.lose(&["data", "shares"]);
+            fail(
+                past.root(),
+                &format!("restore saved {DIR}"),
+                &format!("such as {section}/{wrong}"),
+            );
+        }
+    }
+    fs::write(&path, index.to_string()).unwrap();
+    restore(&past);
+    past.assert_proves(0).await;
 }

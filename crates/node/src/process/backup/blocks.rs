@@ -133,6 +133,17 @@ pub(super) fn correct(segment: SegmentName, file: &[u8]) -> Option<Bytes> {
     Some([&header[..], body, &seal.unwrap_or_default()].concat().into())
 }
 
+/// Whether its edits give the file another number than its name does. Records are checked by the salt alone.
+pub(super) fn is_misnumbered(segment: SegmentName, body: &[u8]) -> bool {
+    let edits = record::scan(segment, body).filter(|found| found.kind == Kind::Edit as u8);
+    edits.filter_map(|found| decode::<Edit>(found.body).ok()).any(|edit| match edit.change {
+        Change::Stored { contents: own, .. } | Change::Committed { commit: own, .. } => {
+            own.segment != segment.number
+        }
+        Change::Fingerprinted(_) => false,
+    })
+}
+
 /// The number of the file with this name. `None` for the label.
 pub(super) fn number_of(name: &str) -> Option<u32> {
     Some(SegmentName::from_bytes(&hex::decode(name).ok()?, Hash::ZERO)?.number)

@@ -16,6 +16,7 @@ use super::{
     names_in,
 };
 use crate::{
+    epochs::files::Name as EpochName,
     history::{ShareName, is_sound_share},
     process::{Config, Folder},
     store::{name::SegmentName, open::Label},
@@ -139,6 +140,30 @@ impl Examiner {
             (Section::Headers, _) => None,
         };
         contents.unwrap_or(Contents::Unsound)
+    }
+
+    /// Whether a node could use the file, but not by this name, as when a bit of that has flipped.
+    pub fn is_misnamed(&self, section: Section, name: &str, file: &[u8], found: &Contents) -> bool {
+        let is_possible = |name: &str| match (section, hex::decode(name)) {
+            (Section::Shares, _) => true,
+            (Section::Epochs, Ok(bytes)) if hex::encode(&bytes) == name => match decode(&bytes) {
+                Ok(EpochName::Change(_)) => decode::<SignedChange>(body_of(file)).is_ok(),
+                Ok(EpochName::Boundary(_)) => decode::<Boundary>(body_of(file)).is_ok(),
+                Ok(EpochName::Handover(_)) => decode::<Finality>(body_of(file)).is_ok(),
+                Err(_) => false,
+            },
+            (_, bytes) => bytes.is_ok_and(|bytes| hex::encode(bytes) == name),
+        };
+        if *found != Contents::Unsound {
+            let is_misnumbered = |segment| blocks::is_misnumbered(segment, body_of(file));
+            return !is_possible(name) || self.segment(section, name).is_some_and(is_misnumbered);
+        }
+        let mut others = (0..8 * name.len()).filter_map(|bit| {
+            let mut other = name.as_bytes().to_vec();
+            other[bit / 8] ^= 1 << (bit % 8);
+            String::from_utf8(other).ok()
+        });
+        others.any(|it| is_possible(&it) && self.examine(section, &it, file) != Contents::Unsound)
     }
 
     /// Whether it is a file of the block log, of which two copies can be [united](Self::unite).
