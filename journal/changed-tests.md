@@ -500,7 +500,7 @@ Every change since e72b008e was read by a model that wrote none of them. Nothing
 | `known_bug_light_clients_are_served_promptly_under_overload_with_four_followers`, `known_bug_a_backlog_drains_oldest_first_with_four_followers` | Expected to fail | Must pass, without their prefixes | [Fixed](bug-several-followers-under-overload.md) | Accepted as stricter. The plans, seeds and bounds are the same |
 | `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes` | A run from another, empty home makes its own payment | It finishes the unfinished one, and both homes then pay anew. Also with a home that is deleted | [That paid twice](bug-empty-home-pays-twice.md) | Accepted, as a changed rule. The old test demanded the bug, and the new one has more cases, each exact. A second user with the same key and genesis.json now finishes the first one's payment and makes none. The run says so, and so does the guide |
 | The checker's rule for duplicates, in `check/cuts.rs` | An id was free once its holder had expired | It is taken for whatever expires within a lifetime of the holder | A seed with two signers failed for a copy that a block rightly left out | Accepted. The checker was wrong: [the format](../docs/wire.md), `check/blocks.rs` and `blackbox/` already had this rule, with the same boundary. The comparison with the block is still exact in both directions |
-| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` (b947b691) | A statement from height 1 with no end is `pruned` | The query has an end | It got `not_ready` once, on crowded cores | **Accepted in part.** A query with no end does need a round with a quorum, so `not_ready` is a right answer. But that cause was inferred and not shown, and the question was changed where the test could have waited through `not_ready`. Only the table in `statements/covered.rs` now has `pruned` for a query with no end |
+| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` (b947b691) | A statement from height 1 with no end is `pruned` | The query has an end | It got `not_ready` once, on crowded cores | **Accepted in part.** A query with no end does need a round with a quorum, so `not_ready` is a right answer. But that cause was inferred and not shown, and the question was changed where the test could have waited through `not_ready`. Only the table in `statements/covered.rs` had `pruned` for a query with no end. **Since then** the old query is back, and waits through `not_ready` alone, as this verdict proposed |
 | `no_setting_and_no_series_of_wipes_loses_a_block` | The follower that prunes was the real program | It is the rig's, which prunes by age | [A real one now waits for sealing](bug-follower-prunes-the-only-copy.md) | Accepted. That follower is only the test's clock. The validators, the wipes and the assertions are the same. `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` has a follower that prunes by the new rule |
 | `Plan::with_handovers`, and the verdict on terms | No overload, and terms were not judged | Both are back | Their removal was rejected above | Accepted as stricter. Seeds 0 to 15 draw no overload, so five that do have a test of their own |
 | `overload-among-changes.ron`, for two new tests of fairness | In its first form the fee went between 0 and 2, and it failed | Between 0 and 1 | [Many fares have a limit of 1](bug-several-followers-under-overload.md), and rightly wait | **Accepted in part.** The verdict was wrong to time a fare whose limit is under the fee. But the workload was changed, and not the verdict. So this plan no longer shows whether such fares hold up the others under overload, or leave blocks with room. One failing seed had blocks 88% full. The fee should reach 2 again, with only those fares excused |

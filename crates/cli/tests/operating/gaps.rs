@@ -195,11 +195,14 @@ async fn a_follower_fetches_what_lies_below_blocks_that_no_node_has() {
     trial.start(AWAY).await;
     trial.has_no_gap().await;
     reaches(&away, config.history.first_height).await;
-    // With no end, the answer would also need a round with a quorum, which crowded cores can miss.
-    let from_the_start =
-        StatementQuery { height: Some(Height(1)), ..until(config.history.first_height) };
+    let from_the_start = StatementQuery { height: Some(Height(1)), ..Default::default() };
     assert_eq!(code(away.block(lost).await), Some(Code::Pruned));
-    assert_eq!(code(away.statement(ACCOUNT, from_the_start).await), Some(Code::Pruned));
+    // With no end, the answer also needs a round with a quorum, which crowded cores can miss.
+    let answer = async || {
+        Some(code(away.statement(ACCOUNT, from_the_start).await))
+            .filter(|&it| it != Some(Code::NotReady))
+    };
+    assert_eq!(eventually("the follower answers", answer).await, Some(Code::Pruned));
     trial.shows(until(missed), &[&trial.early, &trial.missed]).await;
     assert!(away.block_transfers(missed).await.is_ok());
 
