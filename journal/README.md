@@ -274,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that was paused as it joined cast its first vote while it said that it was not voting |
 | [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-follower-prunes-the-only-copy.md](bug-follower-prunes-the-only-copy.md) | A follower with a `retention` deleted the only copy of old blocks |
+| [bug-follower-queue-stays-shallow.md](bug-follower-queue-stays-shallow.md) | Under overload, a plain client of a follower got half of its share |
 | [bug-foreign-handover-is-saved.md](bug-foreign-handover-is-saved.md) | Nodes saved the other chain's handover, and their own chain could not be chosen |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
 | [bug-forger-reads-a-balance-near-first-height.md](bug-forger-reads-a-balance-near-first-height.md) | Near `history.first_height`, unsigned bytes gave a stranger any balance |
@@ -407,6 +408,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-rerun-calls-a-paid-fare-failed.md](bug-rerun-calls-a-paid-fare-failed.md) | A rerun of `pay` said "failed" of a payment that had been made |
 | [bug-restart-forgets-damage.md](bug-restart-forgets-damage.md) | A restart forgot known damage, so a repair seemed to succeed and repaired nothing |
 | [bug-restart-while-names-fail.md](bug-restart-while-names-fail.md) | Validators that restarted while their name look-ups failed stopped the chain |
+| [bug-restore-believes-a-rotten-name.md](bug-restore-believes-a-rotten-name.md) | `restore` exited with 0 without a file whose name had rotted |
 | [bug-restore-drops-newer-blocks.md](bug-restore-drops-newer-blocks.md) | One bad sector made `restore` take away a file's newer blocks |
 | [bug-restore-drops-the-catalogue.md](bug-restore-drops-the-catalogue.md) | `restore` lost a block as it mended another |
 | [bug-restore-hides-sound-share.md](bug-restore-hides-sound-share.md) | `restore` hid a sound share |
