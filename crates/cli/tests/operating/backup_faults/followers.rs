@@ -149,8 +149,9 @@ async fn a_first_backup_fails_if_a_joiner_has_lost_its_shares_from_before_it_joi
     pair.network.set_command(FOLLOWER, rig, &SEALING);
     pair.restart_with("forever").await;
     succeed(root.path(), "change --dir network --add-node 1");
-    follower_shows(&pair.network, |it| it.voting).await;
-    pair.goes_on().await;
+    // The first file has then outlived the least retention, which is 420 of these blocks.
+    let goal = follower_shows(&pair.network, |it| it.voting).await.ordered_height.plus(420);
+    follower_shows(&pair.network, |it| it.settled_height > goal).await;
     pair.network.terminate(FOLLOWER).await.unwrap();
 
     set_retention(&pair.network, FOLLOWER, "1s");
