@@ -85,5 +85,7 @@ over the hot sender's. Sharing by age would go by expiries, which an attacker ch
 
 **Cost.** While its client holds a backlog that the windows keep back, a new fare waits behind it, where it used to be paid first.
 
+Five later runs with the fix, side by side on quieter cores, had a `fifo_worst_ms` of 14 to 16 s, and the load lost no fare in any. Their records were not checked.
+
 **Tests.** `an_outages_backlog_goes_before_new_fares_while_the_nodes_take_little_more_than_those`, in which 11,901 fares expire without the fix. `known_bug_no_fare_expires_in_an_outages_backlog_beside_a_hot_senders` shows cause 2
 in simulation, and `no_fare_expires_in_an_outages_backlog_that_the_blocks_can_carry` is the same load without the hot sender. `bury` and seed 11019 were not run again.
