@@ -422,6 +422,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 | [bug-restored-blocks-are-pruned-by-an-old-note.md](bug-restored-blocks-are-pruned-by-an-old-note.md) | A follower pruned the blocks that `restore` had just given back |
 | [bug-restored-damage-hides-sound-blocks.md](bug-restored-damage-hides-sound-blocks.md) | A damaged file from a backup hid the node's sound blocks |
 | [bug-returning-node-joins-another-chain.md](bug-returning-node-joins-another-chain.md) | A node that returned after its heights were pruned joined another chain, and served both as one ledger |
+| [bug-retyped-pay-beside-resolve.md](bug-retyped-pay-beside-resolve.md) | A `pay` that was typed again paid twice beside `resolve` |
 | [bug-reused-id-unknown.md](bug-reused-id-unknown.md) | A settled transfer was briefly unknown while its id was used again |
 | [bug-revocation-is-not-taken.md](bug-revocation-is-not-taken.md) | A revoked credential went on reading |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |

@@ -517,3 +517,12 @@ Every change since e72b008e was read by a model that wrote none of them. Nothing
 | The tests of statements from another network, proofs of misbehaviour, a payment of 0.1.0, respelt ids and false answers, and `bad_sector.c` | Their cases | Those and more. The sector also fails `read` | Each guards a fix | Accepted as stricter |
 | Shared code such as `Said`, `Machine`, `Stage`, `Link` and TypeScript's `devnet`, the samples for fuzzing, and the summary of `AbandonedChain` | The old fields, signatures and words | The new ones, with the old values as defaults | The code changed | Accepted. No old test runs differently. A simulated client waits a lifetime longer only in the new plans with second signers |
 | The last six scripts in `known-bugs/`, and `harness/forks.py` | Each had to show its bug, on the real programs. `run` refused an empty list | Deleted. Five have tests that must pass. The [second chain with new keys](bug-second-chain-after-new-keys.md) has a `known_bug_` test. An empty list passes | Five are fixed | **Accepted in part.** Every script has a test in its place. But the halted node and the second chain, which is still open, are now simulations. Late orders with a short lifetime have a unit test of the margin, where the script paid 40 through real nodes |
+
+The last changes were read by another model that wrote none of them, except the final row, which nobody else has read.
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | A query with an end | The one with no end is back, and waits through `not_ready` | The verdict above | Accepted. It no longer checks that a query with an end is `pruned` at once |
+| `after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no_other` | Demanded an export of genesis | Demands a refusal | That export dropped payments | Accepted, as a changed rule. It does not try the message's advice to move the files |
+| `a_first_backup_fails_if_a_joiner_has_lost_its_shares_from_before_it_joined` | Backed up at once | Waits 420 blocks | The retention alone would demand block 1 | Accepted. The assertion is the same |
+| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bug-batch-id-loses-its-zeros.md) | None |

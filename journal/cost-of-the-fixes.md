@@ -8,3 +8,12 @@
 | 513a1916 | 553, 552, 550 | 45.8, 45.0, 44.8 | 514, 510, 512 |
 
 So together they cost plain payments nothing that these runs can show. No fix was timed by itself. Slow disks, private reads, taps and backups were not timed, and the costs in their bugs' files are reasoned.
+
+The same for 60 s, near the end of the fixes. Every audit was clean, and no transfer expired.
+
+| Commit | p99, ms | p50, ms | CPU for a transfer, µs |
+|---|---|---|---|
+| ef43ed04 | 556, 554, 553 | 310, 308, 307 | 46.9, 46.5, 46.3 |
+| 688c3f15 | 551, 550, 550 | 307, 305, 307 | 46.3, 45.6, 46.1 |
+
+These runs had no follower, so they do not time the statements' further keys.

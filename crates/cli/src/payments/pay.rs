@@ -261,8 +261,13 @@ async fn send_unnamed(
 ) -> Result<Paid> {
     let (client, trust) =
         (options.connection.client()?.as_sole_signer(), &options.connection.trust);
-    *turn = Some(Turn::take(trust, client.spec(), &sign(&client, (to, amount), None, options)?)?);
-    let learnt = options.learn_soon(&client, to).await?;
+    let terms = sign(&client, (to, amount), None, options)?;
+    *turn = Some(Turn::take(trust, client.spec(), &terms)?);
+    // During a wait `resolve` could finish the earlier run's payment, and this run would then make another.
+    let mut learnt = match Claim::is_left(trust, client.spec(), &terms) {
+        true => None,
+        false => options.learn_soon(&client, to).await?,
+    };
     // It comes round again only after it has removed a claim that another run left.
     loop {
         let new = sign(&client, (to, amount), learnt, options)?;
@@ -286,6 +291,7 @@ async fn send_unnamed(
         if resumed && let Some(reason) = why_sign_anew(&client, &outcome, options).await? {
             note(reason);
             taken.release()?;
+            learnt = options.learn_soon(&client, to).await?;
             continue;
         }
         *claim = Some(taken);

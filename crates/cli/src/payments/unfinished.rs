@@ -108,6 +108,11 @@ impl Claim {
         Ok((claim, record))
     }
 
+    /// Whether an earlier run has left one with these terms.
+    pub fn is_left(trust: &Trust, spec: &ChainSpec, terms: &Record) -> bool {
+        !existing(trust, spec, terms).is_empty()
+    }
+
     /// The first copy says which payment the claim is on. One of another payment is left for the next run.
     fn adopt(&mut self, copy: (PathBuf, File), claimed: Record, record: &mut Record) {
         if self.copies.is_empty() {

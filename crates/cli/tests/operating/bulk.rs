@@ -178,7 +178,29 @@ async fn known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_pai
 }
 
 #[tokio::test]
-async fn long_ids_that_follow_one_another_are_paid_in_several_batches() {
+async fn a_whole_long_id_does_not_excuse_a_cut_one_beside_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let now = Timestamp::from(SystemTime::now());
+    let write = |endings: &[u32]| {
+        let row = |ending| format!("20270109000000{ending},{now},1,2,5\n");
+        let rows = String::from_iter(endings.iter().map(row));
+        fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
+    };
+    let batch = "pay --dir network --batch orders.csv";
+    for (first, second) in [(&[13][..], &[10, 14][..]), (&[50, 54], &[53, 54])] {
+        write(first).unwrap();
+        succeed(root, batch);
+        write(second).unwrap();
+        let said = tollway(root, batch).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains("A spreadsheet makes one of the other"));
+    }
+}
+
+/// `journal/bug-batch-id-loses-its-zeros.md`
+#[tokio::test]
+#[should_panic(expected = "A spreadsheet makes one of the other")]
+async fn known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches() {
     let root = tempfile::tempdir().unwrap();
     let (_network, root) = (running_network(root.path(), "").await, root.path());
     let now = Timestamp::from(SystemTime::now());

@@ -178,6 +178,33 @@ async fn a_payment_that_is_resolved_while_its_run_hangs_is_finished() {
     assert_ne!(run(root, pay)["id"], resolved["id"]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_typed_again_makes_no_payment_of_its_own_beside_resolve() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let pay = "pay --from 1 --to 2 --amount 100";
+    leave_ordered(root, pay);
+    let (asked, mut is_asked) = tokio::sync::watch::channel(false);
+    let (open, is_open) = tokio::sync::watch::channel(false);
+    let node = network.folder().api(0).to_owned();
+    let paused = crate::gateway::serve(move |request| {
+        asked.send_replace(true);
+        let (node, mut is_open) = (node.clone(), is_open.clone());
+        async move {
+            is_open.wait_for(|&it| it).await.unwrap();
+            request.pass_to(&node).await
+        }
+    })
+    .await;
+    let again = format!("{pay} --dir network --node {paused} --timeout 1h --json");
+    let again = tollway(root, &again).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    is_asked.wait_for(|&it| it).await.unwrap();
+    let resolved = run(root, "resolve copy.json");
+    open.send_replace(true);
+    let said = again.wait_with_output().unwrap().stdout;
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&said).unwrap()["id"], resolved["id"]);
+}
+
 #[tokio::test]
 async fn a_hold_is_made_again_only_if_it_has_ended() {
     let root = tempfile::tempdir().unwrap();

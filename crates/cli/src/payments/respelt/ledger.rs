@@ -15,7 +15,7 @@ use tollway_protocol::{
     AccountId, Amount, ChainSpec, Order, Payee, Position, SignedTransfer, Transfer, TransferId,
 };
 
-use super::{is_in_series, lookalikes, respellings};
+use super::{lookalikes, respellings};
 use crate::{audit::last_before, output::note};
 
 /// The orders age meanwhile.
@@ -68,12 +68,7 @@ pub async fn find(
         };
         let becomes_id = |written: &String| respellings(written).iter().any(|it| it == id);
         let original = originals(id).into_iter().filter(is_paid).find(becomes_id);
-        let original = original.filter(|_| !is_in_series(id, order, present));
-        let is_respelt =
-            |spelling: &String| is_paid(spelling) && !is_in_series(spelling, order, paid);
-        original
-            .or_else(|| respellings(id).into_iter().find(is_respelt))
-            .map(|other| (index, other))
+        original.or_else(|| respellings(id).into_iter().find(is_paid)).map(|other| (index, other))
     })
 }
 

@@ -57,7 +57,6 @@ pub async fn guard(
         for &(row, (id, order)) in &numbered {
             if let Some(written) = earlier.get(&fingerprint(spec, order))
                 && !present.contains(&order.with_id(written)?.transfer_id())
-                && !is_in_series(id, order, &present)
             {
                 return Err(refusal(row, id, written));
             }
@@ -116,13 +115,6 @@ fn lookalikes(id: &str) -> Vec<String> {
     }
     let others = (whole.saturating_sub(unit / 2)..whole + unit).filter(|&number| number != whole);
     others.map(|number| number.to_string()).collect()
-}
-
-/// Whether a long id has a neighbour among `transfers` that kept its last digits. Its zeros are then its own.
-fn is_in_series(id: &str, order: &Order, transfers: &HashSet<TransferId>) -> bool {
-    let is_among =
-        |id: &String| order.with_id(id).is_ok_and(|it| transfers.contains(&it.transfer_id()));
-    lookalikes(id).iter().any(is_among)
 }
 
 /// The terms count, since long ids that follow one another differ only in the digits that a spreadsheet drops.
