@@ -1,6 +1,6 @@
 # Taking a slow validator's execution off its vote
 
-**Problem.** [Among 100](full-network.md) at 90,000/s with 33 out, one needed machine lost over four of its eight cores, and executed 66,000 to 70,000/s. The chain went at that speed:
+**Problem.** [Among 100](runs/full-network.md) at 90,000/s with 33 out, one needed machine lost over four of its eight cores, and executed 66,000 to 70,000/s. The chain went at that speed:
 the p99 was 11 s after a crash, and 59 s under `scatter`. No sharing of lanes can help a machine that cannot execute the honest load.
 
 **Decision.** Such a node takes the state from a peer's write set, and checks it against a root that f + 1 validators computed. [docs/adoption.md](../docs/adoption.md) has the rules.
@@ -64,7 +64,7 @@ The first run among 100 committed all of the load with 33 down or scattering, th
 
 The second run was far worse under lies, with a p99 of 13 to 22 s, but votes hardly waited for states: 0.8 s in ten on the worst machine. Its time went on deriving large blocks, and on evictions.
 
-[adoption-trial.patch](adoption-trial.patch) has the switches for these races. It applies to the commit "Rest only where others are far quicker".
+[adoption-trial.patch](trials/adoption-trial.patch) has the switches for these races. It applies to the commit "Rest only where others are far quicker".
 
 ## The budget
 

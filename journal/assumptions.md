@@ -21,7 +21,7 @@ It needs four connections.
 - The first idea was only to write one message at a time. The log of the third run refuted that: 7 timeouts were of *reads*, which cover one message. A megabyte takes 3.4 s on a quarter of that link.
 - A longer timeout would slow the noticing of every dead link. So a connection now fails only when no byte moves for 4 s. A peer that trickles can keep its one connection, whose memory was bounded already.
 - The losses that remain are writes that made no progress for 4 s. The likely cause is that two bursts fill the shaper's queue and starve a flow. That was not established.
-- The guess that this was why [large blocks never cross a thin link](bug-large-blocks-never-cross-a-thin-link.md) was wrong. With no connection lost, the follower still took in 71 MB for 27 MB of blocks, and had not finished.
+- The guess that this was why [large blocks never cross a thin link](bugs/bug-large-blocks-never-cross-a-thin-link.md) was wrong. With no connection lost, the follower still took in 71 MB for 27 MB of blocks, and had not finished.
 
 **A vote waited behind the kernel's buffer, and behind the rest of its write.** Confirmed by reading. `TCP_NOTSENT_LOWAT` now holds the first to 64 KB, and a write has one message.
 A vote can still wait for one message that has begun to leave. The cost is a system call for each message where messages had queued, and more wake-ups during a long one.

@@ -1,6 +1,6 @@
 # Capacity goes to validators that vote
 
-**Replaced.** [Liars turned these rules against honest lanes](bug-liars-vote-to-a-few.md). The code is at `5506e895`.
+**Replaced.** [Liars turned these rules against honest lanes](bugs/bug-liars-vote-to-a-few.md). The code is at `5506e895`.
 
 **Problem.** Among 100 at 90,000/s, the p99 was 2.1 and 2.6 s with 33 killed, and 24 s with 33 telling `scatter,no-votes`. A bare quorum needs the slowest honest machine, which could execute
 about 50,000 transfers a block. Silent liars filled blocks to the floor of 75,000, and their budgets still counted. With a third down, the lanes' allowance was still divided by 100.
@@ -24,7 +24,7 @@ These were settled by argument at n = 100, and the losers were not built.
 
 ## Measured
 
-All in [the small model](small-model.md). Among 100 the network still collapsed when a needed machine could not execute the honest load.
+All in [the small model](runs/small-model.md). Among 100 the network still collapsed when a needed machine could not execute the honest load.
 
 First, three alternating pairs on 32 quiet cores without IFMA, each with a new seed and a clean audit.
 `scatter-and-vote` ran for 40 s and `crash` for 48. The slow validators executed a calm block in 303 to 324 ms, where the steal was fitted to give 450 before the node became faster.

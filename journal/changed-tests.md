@@ -165,9 +165,9 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
-| `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bug-client-avoids-an-honest-gateway.md) | **Rejected.** Leaving out what was already in the lanes is fair, but each of the two waits may last 120 s, and ends only when the worst-served client is served. So a client that is starved as the overload begins is waited for and never judged, and 8 s of starvation was the bug. The fares begin later too. A start that is not judged was refused once before, in the first table. It was open until the wait is a fixed two or three blocks, whoever is served in them, and the fares begin when they did. **Mended:** the fares begin as soon as the backlog has built up, and shares are counted from three blocks later, whoever is served in them. It passed 8 runs of 8, on 9 or 12 cores, and the least share was 96% of an equal one |
+| `a_backlog_from_bulk_clients_does_not_crowd_out_single_fares` | Began to count shares as soon as the clients had backlogs | First waits until each has been served twice more. The bound, the load and the spans are the same | It counted what the first client had put in empty lanes [before the others offered anything](bugs/bug-client-avoids-an-honest-gateway.md) | **Rejected.** Leaving out what was already in the lanes is fair, but each of the two waits may last 120 s, and ends only when the worst-served client is served. So a client that is starved as the overload begins is waited for and never judged, and 8 s of starvation was the bug. The fares begin later too. A start that is not judged was refused once before, in the first table. It was open until the wait is a fixed two or three blocks, whoever is served in them, and the fares begin when they did. **Mended:** the fares begin as soon as the backlog has built up, and shares are counted from three blocks later, whoever is served in them. It passed 8 runs of 8, on 9 or 12 cores, and the least share was 96% of an equal one |
 | Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive`, which is new | A round trip of 10 ms, a slow link first, and at most 1 s of rows | Also 0.6 and 1.1 s, a fast link first, and at most 1 s and three round trips | It missed a fault on long round trips | **Rejected.** The long round trips are a gain, but the case that went now fails. On a link that takes 300 rows a second from the start, the client keeps sending 1,024 at once, where the old bound was 300, since it takes the upload's time for distance. **Mended:** the client takes distance only from requests of a few rows. The slow link comes first again, with the old bound at 10 ms |
-| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | **Accepted in part.** The old 1.82 s cannot be kept together with A1, [the cost is recorded](bug-blocks-under-an-interval-apart.md), and the 5 s of the verdict on waiting did not move. The new range is **rejected.** It is 0.95 to 2.42 s around 2.0 s, so a further delay of 0.4 s passes, and so does a lie that has lost half of its harm. Only `postpone`'s time is on record, and `stall` was already held to 1.35 s. It was open until each lie has a range of its own, within about 0.15 s of what it takes. The runs are deterministic. **Mended:** each lie must be within 0.14 s of what it takes: 1.11 s for `stall`, 1.924 s for `slow-proposal`, and 1.96 s for `postpone` and `slow-quorum` |
+| `assert_held_up` in `simulate/tests/leaders.rs`, for `slow-proposal`, `postpone` and `slow-quorum` | Two liars hold the chain up for under 1.82 s | Under 2.42 s. They take about 2.0 s. For `stall` it falls to 1.42 s | Blocks are an interval apart again (A1), so each liar that leaves a block costs that interval | **Accepted in part.** The old 1.82 s cannot be kept together with A1, [the cost is recorded](bugs/bug-blocks-under-an-interval-apart.md), and the 5 s of the verdict on waiting did not move. The new range is **rejected.** It is 0.95 to 2.42 s around 2.0 s, so a further delay of 0.4 s passes, and so does a lie that has lost half of its harm. Only `postpone`'s time is on record, and `stall` was already held to 1.35 s. It was open until each lie has a range of its own, within about 0.15 s of what it takes. The runs are deterministic. **Mended:** each lie must be within 0.14 s of what it takes: 1.11 s for `stall`, 1.924 s for `slow-proposal`, and 1.96 s for `postpone` and `slow-quorum` |
 | `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it` | Asked about heights 9, 49 and 899 | 8, 48 and 898 | Its made-up blocks do not name their parents, and a neighbouring landmark now rightly conflicts with such a block | **Accepted in part,** though another checker accepted it whole. The made-up blocks were wrong, but the test stepped round them. It has lost the heights just below a landmark, so an answer that is one too high passes, and so does a halt on a true neighbour. It was open until its blocks name their parents and it asks about 9, 49 and 899 again. **Mended:** its blocks form a true chain, and it asks about 9, 49 and 899 again. It compares whole headers, and the node must not halt |
 | `a_wiped_validator_votes_before_its_history_is_back_if_the_chain_needs_it`, which is new | The validator must log that the chain stands still | Only if it still lacks 100 blocks when the second validator crashes | On a crowded machine its history could be back first, and the line never came | **Rejected.** The race was real, but a run that misses the scene now passes without trying the rule, and says nothing. It was open until it wipes the validator again when too few are missing, fails after a few misses, and always demands the line. **Mended:** if under 100 blocks are missing, it lets the chain grow and wipes the validator again, and five misses fail. It always demands the line, logged since the last wipe |
 | `a_validator_lured_into_a_slow_snapshot…`, which is new | Every node had snapshots, and the victim was deaf until it was lured | Only the liar has them. The victim is healed while a request times out, up to ten times | A node now fetches no snapshot without a quorum | **Accepted in part.** The ten attempts set the scene, and do not repeat the check. But each wait allows 120 s, about what the bug took, so a victim that stopped the chain for 100 s would pass. It was open until the recovery is bounded at some seconds. **Mended:** within 30 s of its healing, the victim must have caught up and the chain must have gone six blocks further. That took 6 to 8 s in five runs |
@@ -188,10 +188,10 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `HistoryMissing` in `alerts.test.yml` | A wiped validator raised no alert | It must raise one | The old case pinned the bug | **Accepted.** It is stricter, and the short gap that must raise nothing is kept |
 | `a_log_of_another_version_or_network_is_refused_and_left_alone`, `a_data_folder_of_the_format_before_lanes_is_refused_under_a_new_genesis` | The messages named formats 4 and 3 | They name 5 and 4 | The format changed | **Accepted.** Only the numbers changed |
 | The tests in `rpc/statements/index.rs` | `write(lines, covered)` | `write(height, lines, covered)`, with the same checks | Each write leaves a mark for its block | **Accepted.** One more argument, and the same checks |
-| `a_bad_signature_takes_the_word_of_more_nodes_than_can_lie`, Python's `test_a_refusal_takes_more_nodes_than_can_lie` and `test_what_cannot_be_paid_ends_in_a_certain_no`, and the replay in `last_resort.rs` | f + 1 listed nodes made a bad signature `Refused` | It is `Unknown` with that reason, whatever their number | They pinned [a bug](bug-refused-but-paid.md) | **Accepted.** They pinned an outcome that could pay twice. The new ones demand the reason, and that a liar under many names cannot keep a certificate back. Python's forged row moved to `test_bytes_of_another_network…`, and a low fee limit took its place |
+| `a_bad_signature_takes_the_word_of_more_nodes_than_can_lie`, Python's `test_a_refusal_takes_more_nodes_than_can_lie` and `test_what_cannot_be_paid_ends_in_a_certain_no`, and the replay in `last_resort.rs` | f + 1 listed nodes made a bad signature `Refused` | It is `Unknown` with that reason, whatever their number | They pinned [a bug](bugs/bug-refused-but-paid.md) | **Accepted.** They pinned an outcome that could pay twice. The new ones demand the reason, and that a liar under many names cannot keep a certificate back. Python's forged row moved to `test_bytes_of_another_network…`, and a low fee limit took its place |
 | `a_sponsored_account_pays_with_its_own_key…` | `pay` with the wrong key exits with 3 | With 4, and the same reason | The same | **Accepted.** Only the exit code changed |
 | The simulation's verdict that a transfer which expires in the calm gets an outcome | A forgery had to end as `Refused` | It has to end as `Unknown` with `bad_signature` as the reason. Only bytes that are truly forged may | The same | **Accepted.** It takes both that reason and the rig's own check of the signature, and the bytes must still be in no block |
-| `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bug-stale-balance-called-verified.md) | **Accepted.** The three bad nodes and every assertion stay. That one honest node is no longer enough is a real cost, and is documented |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked` | One honest node behind three bad ones | f + 1 honest nodes behind the same three | [A balance needs f + 1 answers](bugs/bug-stale-balance-called-verified.md) | **Accepted.** The three bad nodes and every assertion stay. That one honest node is no longer enough is a real cost, and is documented |
 | `a_journal_that_this_engine_did_not_write_counts_as_empty` | Another validator's journal counted as empty | That case is `another_validators_journal_stops_the_node_and_stays_as_it_is`. The others must also be found set aside | It pinned the deletion of another node's journal | **Accepted.** The two remaining cases keep their check and gain one. The third moved to a stricter test |
 | `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Called `may_skip_to` | Calls `tie_own_blocks`, and expects `Halted` | The comparison with peers moved there, before the fetch | **Accepted.** The same set-up and checks, and `Halted` is more exact than `false` |
 | Python: `test_what_a_full_network_refused_is_sent_again_oldest_first` | Eight single calls are eight requests, and are sent again in order of expiry | Eight calls of 1,024 are refused, and every row is then sent in order of expiry, one request at a time | Calls now share requests | **Accepted.** It checks the order of every row. It replaces `Uplink.room` and `FULL_FOR`, so order with the real window is checked only for a first request |
@@ -199,7 +199,7 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `empty_blocks_that_are_committed_do_not_save_their_leader` | 6 rides a block | 60, with the same seed and bounds | Its lower bound shows that the lie does harm, and needs a ride within about 0.1 s of the last honest cut. With 6 that was chance, and the round of questions for submissions moved it: the longest wait was 684 ms. It is now 1,103 ms, and the upper bound is harder to keep | **Accepted.** Only the rides change. Its upper bound was raised later: see `assert_held_up` above |
 | The planted bug `lease-long` | The lease lasts three periods | And submissions skip their round of questions | With that round, a long lease admits nothing | **Accepted.** A long lease alone now has no planted bug, though `/v1/ready` still rests on the lease |
 | `QuorumAtRisk` in `alerts.test.yml` | By `tollway_validators_heard` | By `tollway_validators_voting` | The alert changed | **Accepted.** The values and expectations are the same |
-| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bug-forwarder-ignores-offers.md) | **Accepted.** It is still an exact value, and `a_forwarder_that_ignores_offers…` checks the new rule |
+| `a_validator_offers_forwarders_the_room_that_its_queue_leaves_or_else_their_next_turns` | With 2,000 queued by followers, the offer is 0 | It is 200 | That row pinned [a bug](bugs/bug-forwarder-ignores-offers.md) | **Accepted.** It is still an exact value, and `a_forwarder_that_ignores_offers…` checks the new rule |
 | `a_validator_given_headers_without_finalizations_fetches_them` | Wiped the validator without end, until it asked the liar | Fails after 40 wipes | It could hang | **Accepted.** Every wipe has the same check, a pass still needs the liar to have been asked, and the last verdict is the same. The cap only turns a hang into a failure. Its odds assume that the three peers are asked alike, which nothing shows |
 | `only_a_keys_first_join_of_a_network_says_that_it_has_not_voted` | A kept key was marked on a new genesis | Replaced by `join_notes_that_a_key_has_not_voted_only_if_it_is_new_or_the_operator_says_so`: that takes `--first-time`, and three ways to a false mark are refused | The list of networks could be fooled | **Accepted.** The case that changed sides was the unsafe one, and the key that joins again is still refused a mark. The warning is checked too. Only a unit test of the fence now has a second network. The original folder of a key whose copy has joined is left to a `known_bug` test |
 | `blackbox/check.py`, R4 | Votes conflict only within a view | Also, no *finalize* after a *nullify* in the same term | Leaders have terms | **Accepted.** It only adds a verdict |
@@ -219,19 +219,19 @@ Almost no test was run for this. "Which is new" marks a test that was written wi
 | `fork_and_prune` in `second_chain.rs`, which is new | The new branch could be behind in views | It is stalled until it is ahead | A branch that is behind gives itself away | **Accepted.** It is the harder case, and the checks are the same |
 | Three new tests in `last_resort.rs` and `durability.rs` that export at an early height | The default interval between snapshots | An hour | No state is kept below the newest snapshot, so they could fail by chance | **Accepted.** No assertion depends on it |
 | `the_backlog_goes_on_at_once…` and `a_read_over_a_slow_link…`, which are new; the tests of the fence, the API, the store and the fuzzers | | The first moved to `hedging.rs`. New names, fields and set-up | Functions and messages changed | **Accepted.** The same numbers and assertions |
-| `Attack::until_told`, for `blocks_shown_to_a_minority_do_not_fill_their_disks` and the test of overfull blocks | Paused each honest leader as soon as it led, so that nothing committed for minutes | Lets each commit one block first | Validators now wait longer for leaders while nothing commits, [for slow disks](bug-slow-disks-outlast-every-view.md). Deposing then took 2.8 s and not 1.75, and the first test ran out of time in two runs of two. Its limits, its 20 lies and its bound are the same | **Accepted.** The lies, the bound and the time limits are unchanged, and the old scene had two faults of four. The overfull test's 5 s no longer faces pauses back to back. |
+| `Attack::until_told`, for `blocks_shown_to_a_minority_do_not_fill_their_disks` and the test of overfull blocks | Paused each honest leader as soon as it led, so that nothing committed for minutes | Lets each commit one block first | Validators now wait longer for leaders while nothing commits, [for slow disks](bugs/bug-slow-disks-outlast-every-view.md). Deposing then took 2.8 s and not 1.75, and the first test ran out of time in two runs of two. Its limits, its 20 lies and its bound are the same | **Accepted.** The lies, the bound and the time limits are unchanged, and the old scene had two faults of four. The overfull test's 5 s no longer faces pauses back to back. |
 | `ensure_no_honest_lane_was_closed`, in trials with floods | No lane may be closed unless the lie is `fork-lane` | A flooding liar's own may be. In every trial, each closed lane must now have a logged proof, and each proof must name a liar | `a_lane_of_forgeries…` failed once. The saved proof showed two of the liar's own batches in one place, born 250 ms apart, which those floods sign at every block | **Accepted.** The test was wrong, and an honest lane's closure still fails it. |
 | `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` | The last eviction of the run is the liar's | The first term to end after the refused block is the liar's | It failed twice on later evictions of honest leaders, once at a load average of 160 | **Rejected, and put back.** It was weaker. In the other run the machine's clock had jumped by 16.6 s just before those evictions |
 | The joint lies, in `.config/nextest.toml` | Each reserved 6 cores | 10 | They have up to 52 nodes | The checker notes that this changes what runs beside them. No limit, load or check changed |
-| `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bug-test-pauses-a-second-validator.md) | Accepted. A skipped pause can time a test out, but not pass it |
-| `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bug-large-networks-share-the-cores.md) | Accepted. No bound, filter or retry changed |
-| `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` | The peers lost `landmarks`, and the node had to halt | `a_validator_joins_no_pruned_fork_though…`: they lose `headers`. It must not join or give a balance, and must halt once one peer has them back | [Fixed](bug-returning-node-joins-another-chain.md). With no header anywhere, nothing can prove a conflict, so the node waits | Accepted by two checkers. It still forbids joining and balances, and demands the halt once a peer has the headers |
+| `LocalNetwork::depose_unless`, in every test of a lying leader | Paused whoever the first liar said was leading | Also waits until a quorum says so | It could [make f + 1 faults](bugs/bug-test-pauses-a-second-validator.md) | Accepted. A skipped pause can time a test out, but not pass it |
+| `.config/nextest.toml` | Tests ran in the order of their names. The joint lies reserved 10 cores, those of overload 12 and the simulations 16 | Simulations and models run first, and reserve 12. The six largest joint lies run alone, and those of overload reserve 16 | [They had fewer cores than they need](bugs/bug-large-networks-share-the-cores.md) | Accepted. No bound, filter or retry changed |
+| `known_bug_a_validator_knows_a_pruned_fork_though_no_peer_remembers_its_beginning` | The peers lost `landmarks`, and the node had to halt | `a_validator_joins_no_pruned_fork_though…`: they lose `headers`. It must not join or give a balance, and must halt once one peer has them back | [Fixed](bugs/bug-returning-node-joins-another-chain.md). With no header anywhere, nothing can prove a conflict, so the node waits | Accepted by two checkers. It still forbids joining and balances, and demands the halt once a peer has the headers |
 | `a_node_leaves_its_blocks_for_a_snapshot_only_once_a_quorum_has_compared_chains`, `a_peer_whose_height_is_pruned_here_is_shown_the_last_landmark_below_it`, `a_block_that_is_later_than_a_higher_landmark_is_answered_with_it_and_halts_the_node` | Tested landmarks, and a quorum's word | `…only_if_hashes_lead_from_it_to_them`, `blocks_from_before_a_choice_are_tied…` and `a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own` | Both were replaced by a proof, and one row pinned the bug | Accepted by two checkers. The mechanism is gone, and the old case of a pruned height was the bug |
 | `a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart` | Peers' answers showed the conflict | The snapshot's proof does | The function that it called is gone. The checks are the same | Accepted by two checkers. The checks after the restart are the same |
-| `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` | `join` must leave no mark | `…once_a_copy_has_run`: the node must find the mark false. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` checks the votes | No offline command can know. [The other validators do](bug-late-starter-stops-the-chain.md) | Accepted by two checkers. This one checks only a log line, but the simulation checks the votes |
+| `known_bug_the_folder_that_keygen_made_vouches_for_nothing_once_a_copy_has_joined` | `join` must leave no mark | `…once_a_copy_has_run`: the node must find the mark false. `a_key_that_is_marked_as_unused_a_second_time_never_signs_twice` checks the votes | No offline command can know. [The other validators do](bugs/bug-late-starter-stops-the-chain.md) | Accepted by two checkers. This one checks only a log line, but the simulation checks the votes |
 | The simulation's twins | Both started with the mark alone | Both also have the same debut | Otherwise the second would be found out, and would equivocate less | Accepted by two checkers. The twins are as harmful as they were |
 | `keep_loading`, in `blackbox/nemesis.py` | Each later spell of load was started 3 s before its first row | 12 s before. The rows' times are the same | On slow cores up to half of the spells were not ready in time, and did not run | Accepted. Only when the process starts changed |
-| `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bug-uncommitted-blocks-pile-up.md) | Accepted by two checkers as a true record. One notes that the limits look fitted to one seed, and that the journal still grows, slowly |
+| `known_bug_the_engine_keeps_every_view_for_as_long_as_nothing_commits` | Expected to fail: no file at all is added to the vote journal from 200 s to 400 s | `the_vote_journal_levels_off_while_nothing_commits…`: at most 55, 40, 25 and 16 in four such spans, where there were 112 in each, and payments go on within 20 s of a return. A table bounds a century at 1,000 terms | Terms cannot stop altogether, [or the chain might never go on](bugs/bug-uncommitted-blocks-pile-up.md) | Accepted by two checkers as a true record. One notes that the limits look fitted to one seed, and that the journal still grows, slowly |
 | The `steady` runs of `blackbox/` | The seed picked the liars | They are the first leaders | An independent tester saw that they led at most 1 block of over 400, and wrote this change | Accepted. As many liars, and no check changed |
 | `a_return_brings_a_round_of_usual_terms_and_a_finalization_ends_the_rest`, which is new | Jumped from term to term with the clock standing still | Goes through every term, in the usual time. The same results are demanded | Terms that are only run through no longer count | Accepted. Only the helper changed |
 
@@ -266,52 +266,52 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
 | `an_account_is_unknown_only_on_the_word_of_more_nodes_than_can_lie`, now `an_account_is_unknown_only_by_a_state_that_is_proved_fresh` | One honest node and two silent ones gave no verdict | One node that plays back an old state and two silent ones give none | One honest node now brings a quorum's signatures | Accepted. One honest node may now rightly give the verdict |
-| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bug-stale-balance-called-verified.md) | Accepted. The assertions are the same |
-| Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bug-genesis-takes-an-account.md) | Accepted. Only cards were added |
+| `test_a_balance_is_what_is_proved_and_no_older_than_asked`, `test_an_account_is_unknown_by_a_proved_state…`, and the scripted nodes in Rust | f + 1 nodes proved account 0 | One node gives a proof of freshness. The assertions are the same | [The clients ask for that now](bugs/bug-stale-balance-called-verified.md) | Accepted. The assertions are the same |
+| Every `join` in `crates/cli/tests/operating`, and the two in `blackbox/commands.py` | Most gave no cards | Each gives the validators' cards. Nothing else changed | [`join` needs them](bugs/bug-genesis-takes-an-account.md) | Accepted. Only cards were added |
 | `test_no_number_of_unsigned_refusals_makes_it_safe_to_sign_again` | One delivery of 2 s had to end as `Unknown` with the code | The delivery is repeated while it ends with no refusal heard. Any other outcome fails as before | It failed once on a machine with a load of 400, most likely because no answer came in 2 s. The message was not kept | Accepted narrowly. It is a retry for a failure whose cause is a guess. It cannot hide a false "safe to sign again", but could hide a reason that is sometimes lost |
 | `known_bug_a_turn_is_not_kept_by_a_request_that_is_waiting_for_its_connection`, now without its prefix | Expected to fail. An unpolled request waited in `Turns::take`, and another had to get the turn at once | It waits in `Turns::finish`, and another gets the turn within a simulated second | Requests can no longer take a turn themselves, so `take` is gone. The other tests of turns call `take_for` | Accepted by two checkers. A kept turn would never come free |
-| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Accepted. It is still bounded on both sides, and under a node's 10 s |
+| Python: `test_the_rows_sent_at_once_follow_how_fast_they_arrive` | The window settles at 1/3 to 1 s of the link, and three round trips | At 3 to 6 s, whatever the round trip | It pinned the old window's aim. [The new one](bugs/bug-python-slow-uplink.md) aims at 5 s of a node's 10, and `test_links.py` checks that fares are paid | Accepted. It is still bounded on both sides, and under a node's 10 s |
 | Python: `test_a_backlog_does_not_all_go_on_a_link_that_has_yet_to_carry_anything` | Exactly the oldest 1,024 rows leave | Some leave, at most 256, and they are the oldest | The first window is narrower, and is cut into unequal requests | Accepted. Fewer rows may leave, and they must still be the oldest |
 | Python: `test_calls_share_requests_once_all_are_in_use` | The scripted nodes never gave a verdict | They accept each request at once, as real ones do. The assertion is the same | Without verdicts the narrower first window holds the calls back | Accepted. The assertion is the same |
 | Python: the model in `test_uplink.py`, and `nodes_that_say` in `test_liars.py` | The first used the old window's methods. The second raised if a client hung up before it had sent a request | The new methods, with the same cases and bounds. The server closes such a connection | The second failed `test_an_old_balance_is_no_answer_even_if_only_the_liar_answers` by chance on a busy machine | Accepted. No assertion changed |
-| `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bug-slow-leaders-starve-fares.md) | Accepted. One rate went up, and nothing else changed |
-| `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | **Rejected at first:** the dropped check guarded a client with one gateway, whose fares then expired on real nodes. Accepted by a second checker once that was fixed, with `an_idle_network_orders_the_whole_backlog_of_a_client_that_knows_one_gateway` |
+| `slow_leaders_starve_no_client_of_a_half_full_network`, now `slow_leaders_starve_no_client_whose_rate_the_network_carries` | 512 transfers a block under `slow-quorum` | 820. The other lies, the lives and the verdicts are the same | At 512 it [passed without the fix](bugs/bug-slow-leaders-starve-fares.md) | Accepted. One rate went up, and nothing else changed |
+| `known_bug_a_backlog_that_one_gateway_took_outlives_the_newer_fares_of_the_others`, now `no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_newer_fares` | One gateway had to accept all 800 old fares, and none might expire | What it refuses as `overloaded` is offered to the next gateway, after that one's flood. None may expire, and all 800 must be ordered. The lives and the floods are the same | [The fix](bugs/bug-older-fares-wait.md) is that the gateway does not accept what it may be unable to carry. Without it none is refused, and the test fails as before | **Rejected at first:** the dropped check guarded a client with one gateway, whose fares then expired on real nodes. Accepted by a second checker once that was fixed, with `an_idle_network_orders_the_whole_backlog_of_a_client_that_knows_one_gateway` |
 | `a_choice_keeps_the_history_that_only_the_other_chains_follower_has`, which is new | Paid as soon as the chain went on | Waits for the lanes to open first. For a while the payment was left out | Its transfers live 3 s, and lanes are shut for 4 s after a restart | Leaving it out was rejected. Accepted as it now stands |
 | `a_slow_disk_is_believed_once_honest_leaders_fail…`, which is new | After a quick finalization the belief is 5 ms | 2 ms, and two more cases | The rule changed | Accepted |
 | `known_bug_payments_stop_while_a_liar_withholds_its_votes_and_an_honest_disk_is_very_slow`, which is new | Expected to fail | Split. It must pass for a liar that casts no votes, and is expected to fail for one that never finalizes | Half was fixed | Accepted. The same scene and bounds |
 | `a_dead_leader_is_soon_complained_of_though_the_last_syncs_were_very_slow`, which is new | Demanded a complaint | As `…soon_evicted…` it also demands the eviction | It passed while real nodes still waited | Accepted |
 | `known_bug_a_validator_that_is_not_heard_says_that_it_votes`, `known_bug_payments_stop_while_every_sync_takes_a_second` and `known_bug_a_connection_is_charged_only_for_what_its_table_can_keep` | Expected to fail | Renamed, and must pass | Fixed | Accepted. The bodies are the same or stricter |
-| `use_key`, in the two tests of damaged keys | One transfer reached the validator in a peer's batch | 20 do, one after another | [The validator need not check any one](bug-test-expects-a-key-to-be-used.md) | Accepted. The assertions are the same. A node that noticed only some of the batches that it checks could now pass, and the failure becomes unlikely, not impossible |
+| `use_key`, in the two tests of damaged keys | One transfer reached the validator in a peer's batch | 20 do, one after another | [The validator need not check any one](bugs/bug-test-expects-a-key-to-be-used.md) | Accepted. The assertions are the same. A node that noticed only some of the batches that it checks could now pass, and the failure becomes unlikely, not impossible |
 | `known_bug_a_choice_keeps_the_shared_history…` | Expected to fail: block 1 is served after 150 more blocks | Renamed. It waits for the gap to begin above the shared blocks, stops their holder, and compares every hash | Fixed. A count of blocks is a speed | Accepted. It demands every shared hash with their holder stopped, where it demanded block 1. |
 | `damaged_first_balances_stop_only_a_node_without_a_snapshot…` and `known_bug_a_node_with_damaged_first_balances…` | The first demanded that a node without a snapshot ends | One test, in which both nodes come to vote, and the log has the advice | The first pinned the bug | Accepted. The dropped demand was the bug, and the advice is still demanded. |
 | `files_that_do_not_belong_to_genesis_are_refused` | Two kinds of wrong `accounts.balances` end the node | Moved to `first_balances_that_do_not_belong_to_genesis_are_not_used…`: four nodes say so, do not vote, and begin once the file is right | It pinned the bug | Accepted. Both kinds of damage moved unchanged, and wrong balances must still never be used. |
 | `known_bug_a_node_whose_block_log_is_all_overwritten_starts` | Expected to fail: alone, it answers | Renamed. Among its peers it votes and has block 1 again, also with all of `data` overwritten | Fixed | Accepted. It demands more, of two kinds of damage. |
 | `known_bug_a_round_that_brings_nothing…` and `known_bug_a_liar_that_gives_one_header…` | Expected to fail | Renamed, with the same bounds. The second's chatter moved to the testbed | Fixed | Accepted. The bounds are the same. |
-| `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, and its file `test_share.py` | Real nodes. Expected to fail, not strictly, and skipped on a slow machine | `test_under_lasting_overload_the_client_gets_a_fair_share`, against a model of full gateways in virtual time. The same 80%, in seven cases, and it must pass | [It could fail nothing](bug-python-share-under-overload.md), and on real nodes the share moves with the machine's load | Accepted. The old test could fail nothing, and the new one keeps 80% and fails on the old code. No test now runs it on real nodes. |
+| `test_known_bug_under_lasting_overload_the_client_gets_a_fair_share`, and its file `test_share.py` | Real nodes. Expected to fail, not strictly, and skipped on a slow machine | `test_under_lasting_overload_the_client_gets_a_fair_share`, against a model of full gateways in virtual time. The same 80%, in seven cases, and it must pass | [It could fail nothing](bugs/bug-python-share-under-overload.md), and on real nodes the share moves with the machine's load | Accepted. The old test could fail nothing, and the new one keeps 80% and fails on the old code. No test now runs it on real nodes. |
 | `test_known_bug_a_backlog_is_paid_though_every_request_takes_seconds_to_connect` and `test_known_bug_a_liar_that_refuses_rows_unread_does_not_take_a_slow_link` | Expected to fail. The model of the link closed an idle connection after 5 s | Renamed, and must pass. The model closes one when the client's transport is told to | Fixed. The 5 s were the transport's default, which the fix changes | Accepted. The bodies are the same, and both fail on the old code. |
 | `test_what_a_full_network_refused_is_sent_again_oldest_first_one_request_at_a_time` | | Also sets `PORTION_INTERVALS` to 600 | A full node now gets its next request after a time even if the last is unanswered, which a stalled machine could reach | Accepted, but not as strict: one request at a time now holds only with the clock off, since the fix gives that rule up. No test asserts the order with the real setting. |
-| `known_bug_a_validator_whose_disk_hangs…` | Expected to fail. One hang of an hour, to be shown within 50 s | Renamed, and must pass. Eight hangs of 30 s, each to be shown within 15 s, and then a payment | [Fixed](bug-hung-disk-says-voting.md). The hang has to end for the recovery to be checked | Accepted. The limit fell from 50 s to 15 s, and it demands more. It hangs the whole disk only. |
-| `known_bug_payments_stop_while_a_liar_never_finalizes…` | Expected to fail | Renamed, and must pass. The body is the same | [Fixed, but for a first pause](bug-slow-disks-outlast-every-view.md), which has a new such test | Accepted. Only the name and `should_panic` changed. Its first pause has a `known_bug_` test of its own. |
+| `known_bug_a_validator_whose_disk_hangs…` | Expected to fail. One hang of an hour, to be shown within 50 s | Renamed, and must pass. Eight hangs of 30 s, each to be shown within 15 s, and then a payment | [Fixed](bugs/bug-hung-disk-says-voting.md). The hang has to end for the recovery to be checked | Accepted. The limit fell from 50 s to 15 s, and it demands more. It hangs the whole disk only. |
+| `known_bug_payments_stop_while_a_liar_never_finalizes…` | Expected to fail | Renamed, and must pass. The body is the same | [Fixed, but for a first pause](bugs/bug-slow-disks-outlast-every-view.md), which has a new such test | Accepted. Only the name and `should_panic` changed. Its first pause has a `known_bug_` test of its own. |
 | `validators_that_restart_just_as_a_repeated_block_commits_go_on` | The outage lasted 30 s | It lasts until 32 blocks are uncommitted, and 30 s more | Leaders no longer run ahead, so 30 s might not have led to a repeat | Accepted. It adds a wait, and keeps every check. |
-| The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bug-liar-delays-proofs-of-freshness.md) | Accepted. Bad signatures remain, and three signed lies are added. |
+| The rig's `false-freshness` liar | Every signed height had a bad signature | One in four has. The rest are false and validly signed | [It tested little](bugs/bug-liar-delays-proofs-of-freshness.md) | Accepted. Bad signatures remain, and three signed lies are added. |
 | `Scene::submit`, in the simulated tests of slow validators | A fare that was ordered between two tries was `duplicate` for good, and counted as unpaid | Its certificate is then looked up | `payments_go_on_while_every_quorum_has_a_very_slow_disk` failed once other random numbers were drawn, with its fare ordered after 3 s. Seed 9 did so before. Seeds, deadlines and the demand for a certificate are the same | Accepted. A duplicate counts only if its look-up gives a certificate. |
 | `known_bug_a_backlog_crosses_a_link_that_is_too_slow_for_the_least_window` | Expected to fail, at 140 rows a second | Renamed, and must pass. Also at 110 and 180, and with a silent node | Fixed | Accepted as stricter, by two checkers. One rejected the reason: on real nodes it is not fixed. So the bug is open again, with a new `known_bug_` test. |
 | `test_known_bug_two_liars_that_refuse_rows_unread_do_not_take_the_slowest_link`, which is new | Expected to fail | Renamed, and must pass | It passes, as do 60 other seeds, since a small network's idle connections are closed after 5 s again | Accepted. Only the name and the mark changed. |
-| `a_label_that_cannot_be_read_is_written_again`, `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` | Passed | Two `known_bug_` tests, for the label and the journal | [Their fix was undone](bug-unreadable-journal-stops-every-start.md) | Accepted. Both went with the code that they tested. The `known_bug_` test of the journal is weaker, since it fails reads below the process. |
-| `known_bug_an_export_notices_that_the_log_has_been_cut_back…` | Expected to fail: some later commit is known | Renamed. It also deletes the files, and demands the certified height and `leaves_out_transfers` | [Fixed](bug-export-hides-a-damaged-last-block.md) | Accepted as stricter. |
-| `a_validator_holds_nothing_for_a_follower_on_account…` | | Its follower also serves headers | [Validators now ask for them](bug-other-chains-follower-releases-blocks.md) | Accepted. The cases and the expected values are the same. |
+| `a_label_that_cannot_be_read_is_written_again`, `a_journal_that_cannot_be_read_is_kept_aside_whole_and_no_mark_vouches_for_the_next` | Passed | Two `known_bug_` tests, for the label and the journal | [Their fix was undone](bugs/bug-unreadable-journal-stops-every-start.md) | Accepted. Both went with the code that they tested. The `known_bug_` test of the journal is weaker, since it fails reads below the process. |
+| `known_bug_an_export_notices_that_the_log_has_been_cut_back…` | Expected to fail: some later commit is known | Renamed. It also deletes the files, and demands the certified height and `leaves_out_transfers` | [Fixed](bugs/bug-export-hides-a-damaged-last-block.md) | Accepted as stricter. |
+| `a_validator_holds_nothing_for_a_follower_on_account…` | | Its follower also serves headers | [Validators now ask for them](bugs/bug-other-chains-follower-releases-blocks.md) | Accepted. The cases and the expected values are the same. |
 | The planted bug `stallers-asked-again` | Forgot who had stalled | Also turns off the preference for quick peers | That preference covers for the first fault | Noted by a checker: it no longer shows that the first alone is caught. |
-| `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it` | Tested a new rule | Deleted | [The rule was undone](bug-backlog-after-outage.md) | Accepted. The lanes are exactly as before it, and the bug has its `known_bug_` test. |
+| `no_lane_is_checked_much_deeper_than_the_next_two_blocks_can_take_it` | Tested a new rule | Deleted | [The rule was undone](bugs/bug-backlog-after-outage.md) | Accepted. The lanes are exactly as before it, and the bug has its `known_bug_` test. |
 | `the_highest_header_is_found_below_a_damaged_end` and `headers_that_cannot_be_read_still_show_how_far_the_chain_went` | The highest sound header, or the length if none can be read | `the_file_shows_how_far_the_chain_went_though_its_end_is_damaged` | The export goes by the length, and reads nothing | Accepted. The new answer is the safer one. The second test would still pass, and keeping it would have been better. |
-| `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk` | That validator says 20 ms more than the voters, up to 120 | It says 20 ms | [Such a validator now says 0](bug-liar-sets-the-bound.md) | Rejected at first, since one that had diverged or lagged in execution still gave its figure. That was mended, and a second checker accepted it by reading. No test has those two cases. |
+| `a_validator_that_does_not_vote_for_another_reason_hides_no_slow_disk` | That validator says 20 ms more than the voters, up to 120 | It says 20 ms | [Such a validator now says 0](bugs/bug-liar-sets-the-bound.md) | Rejected at first, since one that had diverged or lagged in execution still gave its figure. That was mended, and a second checker accepted it by reading. No test has those two cases. |
 | `blackbox/`: the start of a run with load | The first load had 2 to 3 s to get ready, and faults began at 5 s | It has 11 to 12 s, as later ones do, and faults begin at 14 s | It missed its start in every check, so that runs had no load. Faults still begin 2 to 3 s into it | Accepted. Only the timing changes, and in a trial the faults began 2.6 s into the load. |
-| `known_bug_a_backlog_crosses_a_link_of_an_eighth_of_a_megabit…` | Expected to fail, with 18 s of fares at 140 rows a second | That case must pass. `…of_a_seventh_of_a_megabit…` is expected to fail, with 20 s at 160 | [Holding back small retries](bug-rust-client-jams-after-an-outage.md) cured that case in the model, but not the bug on real nodes | Accepted, by reading. The old case is unchanged. At 0.14 Mbit/s real nodes still missed 26% of a backlog, so the passing test claims more than is true outside the model. |
-| `the_recipe_for_mending_files_from_a_backup_cuts_none_short…` | Ran a script of the guide | Deleted | [The script was unsafe, and is gone](bug-restore-mends-nothing.md) | Accepted. It only ran the guide's script, which is gone. No test covers mending from a backup from end to end. |
+| `known_bug_a_backlog_crosses_a_link_of_an_eighth_of_a_megabit…` | Expected to fail, with 18 s of fares at 140 rows a second | That case must pass. `…of_a_seventh_of_a_megabit…` is expected to fail, with 20 s at 160 | [Holding back small retries](bugs/bug-rust-client-jams-after-an-outage.md) cured that case in the model, but not the bug on real nodes | Accepted, by reading. The old case is unchanged. At 0.14 Mbit/s real nodes still missed 26% of a backlog, so the passing test claims more than is true outside the model. |
+| `the_recipe_for_mending_files_from_a_backup_cuts_none_short…` | Ran a script of the guide | Deleted | [The script was unsafe, and is gone](bugs/bug-restore-mends-nothing.md) | Accepted. It only ran the guide's script, which is gone. No test covers mending from a backup from end to end. |
 | `blackbox/check.py`: a status of `unknown` or `pending` | Looked the transfer up by its bytes | By its sender, id and expiry, as the request does | It could not judge reports about miscopied transfers, and so missed a doctored record | Accepted, as stricter. |
-| The helper `statement` in `crates/cli/tests/operating/history.rs` | Every page claims the blocks from 1 to the height | The pages' claims join up over those blocks | [A page claims only its own blocks](bug-statement-pages-claim-missing-lines.md) | Accepted. The first must still start at block 1, and the last reach the height. |
+| The helper `statement` in `crates/cli/tests/operating/history.rs` | Every page claims the blocks from 1 to the height | The pages' claims join up over those blocks | [A page claims only its own blocks](bugs/bug-statement-pages-claim-missing-lines.md) | Accepted. The first must still start at block 1, and the last reach the height. |
 | `commits_that_a_slow_node_publishes_together_outlive_a_power_cut` | Cut the power once the store was two blocks ahead of a published one | The store must also have been that far at the block published before. The assertions and seeds are the same | After a change of schedule it cut between two groups, and asked for the header of a block that was not yet published | Accepted, as at least as strict. It caught five planted faults in the group's sync, with every seed with which the old one did. |
 | `filled` in `blackbox/nemesis.py` | Read the claim of account 0's newest line | Reads that of an account with no lines | The same | Accepted. Its one page claims the whole run, and is refused at a hole. |
-| `known_bug_light_clients_are_served_promptly_under_overload_with_k_0` | Expected to fail | Must pass, without its prefix. Its plan moved to `past-failures` | [The bug is fixed in most seeds](bug-light-clients-wait-with-k-0.md) | Accepted. The plan, the 24 seeds and the bound are the same. The margin is thin, so a change of schedule may tip one over. |
+| `known_bug_light_clients_are_served_promptly_under_overload_with_k_0` | Expected to fail | Must pass, without its prefix. Its plan moved to `past-failures` | [The bug is fixed in most seeds](bugs/bug-light-clients-wait-with-k-0.md) | Accepted. The plan, the 24 seeds and the bound are the same. The margin is thin, so a change of schedule may tip one over. |
 
 ## Since 0.1.0
 
@@ -334,7 +334,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | `validators_with_full_disks_hand_their_blocks_to_the_follower_and_then_go_on`, `validators_with_full_disks_hand_their_blocks_to_a_follower_from_an_old_backup`, `validators_with_full_disks_hand_their_blocks_to_a_new_follower` and `a_validator_that_waits_on_a_full_disk_goes_on_once_the_disk_is_grown` | A full validator serves its follower until it can prune | Deleted. `a_follower_that_starts_on_a_full_disk_waits_for_no_peer` covers what is left | The same | Accepted as obsolete. No test now has a validator wait on a full disk and then go on |
 | Every test that gives `init` a `--retention`, and `gaps` in `blackbox/` | Validators run as `tollway node` | They run as `tollway-rig node`, which still prunes, and waits for no follower. The assertions are the same | They need peers that lack old blocks | Accepted. Only nodes with a `retention` change program. `lone-follower` in `blackbox/` gives one to `tollway node` |
 | `no_restart_begins_a_real_network_again` | After each of two losses, the validators wait for `begin` | Both losses with the notes kept, where they wait for their operators and `begin` is refused, and both again without the notes, as before | [A key that has run is refused](refused-handshakes.md) | Accepted as stricter |
-| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bug-unreadable-journal-stops-every-start.md) | Accepted as stricter. `bad_sectors.rs` fails the reads under a real process too |
+| `known_bug_a_journal_that_cannot_be_read_counts_as_empty` and `known_bug_a_logs_label_that_cannot_be_read_is_written_again_from_its_copy` | Expected to fail | Must pass, without the prefix. The journal must also be there afterwards, and the label sound. The stand-in disk stops failing a file once it is removed | [Fixed](bugs/bug-unreadable-journal-stops-every-start.md) | Accepted as stricter. `bad_sectors.rs` fails the reads under a real process too |
 | `known_bug_a_label_that_cannot_be_read_is_written_again` | Expected to fail. The folder had only the unreadable label | Must pass, without the prefix, in a folder that has the label's copy. With no copy the node must still refuse | Without a copy, nothing says that the folder is not another node's | Accepted. The old case would have let a node take another's folder. Every start writes the copy |
 | `a_seed_and_the_burn_rounds_decide_every_byte` | Four files for each node | Five | `data/owner-copy` is new | Accepted. It is as exact |
 | `mistakes_are_named`, for the funding file | A negative balance is reported with `line: 2` | With ``line 2: `balance` ``, in the message with its causes | The reader of CSV files is new | Accepted as stricter. The program prints those causes |
@@ -361,8 +361,8 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The planted bug `silent-peer-awaited` | Caught by the plan `dropped-snapshots` | Caught by `a_fetch_does_not_wait_for_the_offers_of_a_peer_that_is_down` | An offered state is now [held for 10 s](fresh-states.md), so the wait no longer fails that plan. The plan still runs | Accepted, by reading. The fault is the same, and that test fails if the fetch waits for the silent peer |
 | `exported_accounts_verify_against_genesis_and_changed_ones_do_not`, and the helper `export` | Took the balance to be the end of a row | Take the second column | An export now has a third column, `account` | Accepted. It still changes the last balance |
 | `a_column_of_numbers_decides_whose_money_each_row_is` | A column `note` of 2, 0 and 1 is passed over | It is refused, in a new test | It could be the accounts' numbers under another name | Accepted as stricter |
-| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bug-never-in-time-to-vote.md). Half of those seeds showed it | Accepted. The plan is the same. Which change cured it is not known, so the bug may only be rarer |
-| `a_row_is_not_called_refused_because_the_nodes_were_unready_or_full`, which is new | A row that is always refused as `not_ready` or `overloaded` is `unknown` | `…were_not_ready`: only the first is | It contradicted `a_row_whose_repeat_got_no_answer_is_not_called_refused`, which is unchanged, and what 0.1.0 documents | Accepted, by reading. The older test and `refused:overloaded` are as in 0.1.0, and the fault that was seen, with `not_ready`, is still covered. A liar that says `overloaded` and has the row ordered later [still gets a false `refused`](bug-load-calls-an-ordered-row-refused.md) |
+| `known_bug_every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar` | Expected to fail | Twelve seeds must pass, without its prefix | [The bug is fixed](bugs/bug-never-in-time-to-vote.md). Half of those seeds showed it | Accepted. The plan is the same. Which change cured it is not known, so the bug may only be rarer |
+| `a_row_is_not_called_refused_because_the_nodes_were_unready_or_full`, which is new | A row that is always refused as `not_ready` or `overloaded` is `unknown` | `…were_not_ready`: only the first is | It contradicted `a_row_whose_repeat_got_no_answer_is_not_called_refused`, which is unchanged, and what 0.1.0 documents | Accepted, by reading. The older test and `refused:overloaded` are as in 0.1.0, and the fault that was seen, with `not_ready`, is still covered. A liar that says `overloaded` and has the row ordered later [still gets a false `refused`](bugs/bug-load-calls-an-ordered-row-refused.md) |
 | `a_cut_that_no_block_can_be_derived_from_is_invalid` | The sender of its 1,025 fares could not pay them all | It can | [Only admitted transfers count](capacity-for-voters.md) towards the largest block | Accepted. The limit is still tested to the transfer |
 | `known_bug_blocks_go_on_while_only_new_files_are_very_slow` | Expected to fail | Must pass, without its prefix | [The bug is fixed](vote-journal.md) | Accepted. Only the name and the mark changed |
 | `the_vote_journal_levels_off_while_nothing_commits_and_a_return_ends_the_wait_at_once` | Counted the journal's files | Counts the views in its newest copy, with the same limits | There are always two files | Accepted. A file was a view, and the four limits are the same |
@@ -397,7 +397,7 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | The lies `scatter`, `ambush,no-votes`, `bare-quorum,no-votes` and `overfill` | In one seed each, the first three had 22, 34 and 21 batches repaired | 5, 7 and 2. `overfill` commits 27% less | Validators that do not vote now lose their lanes. Why `overfill` loses one was not traced | Accepted, on the author's figures, which were not run again. Lanes are no longer suspended. In the same seed the first three now have 22, 36 and 23 repaired, where 0.1.0 has 22, 30 and 25. `overfill` commits 167 for each lying cut, as 0.1.0 does 164. `overfill-slightly` and `half-paid-flood` are new, and aim at the present rules |
 | `known_bug_calls_with_a_short_timeout_come_to_learn_that_an_order_has_expired` | Expected to fail | Must pass, without its prefix | The bug is fixed | Accepted. Only the name and the mark changed |
 | `an_id_is_free_again_a_millisecond_after_its_expiry`, `an_id_may_be_used_again_only_once_it_has_expired`, the ledger's model and `known_bug_a_copy_that_outlives…` | An id was free once its transfer had expired | Renamed. It is free only for an expiry over one longest lifetime later | [The rule changed](paying-twice.md#a-copy-that-outlives-the-holder) | Accepted as stricter. Both sides of the new boundary are tested to the millisecond |
-| The tests in `core/attendance`; `a_majority_takes_away_the_lanes_of_at_most_f_validators_and_the_worst_first`, `a_lane_becomes_ready_for_one_more_block_and_then_not_until_its_validator_votes_again`, `a_validator_that_most_find_unreliable_stops_writing_its_lane`, `a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it`, `the_budget_of_a_validator_that_does_not_vote_relieves_no_slower_one`, `false_arrears_suspend_a_lane_only_if_they_complete_a_majority`; the lie `false-arrears`; the test of the alert `LaneSuspended` | Tested suspension | Deleted. `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median` is new | [No lane is suspended any more](bug-liars-vote-to-a-few.md), and frames have no arrears to lie about | Accepted as obsolete. What they tested is deleted |
+| The tests in `core/attendance`; `a_majority_takes_away_the_lanes_of_at_most_f_validators_and_the_worst_first`, `a_lane_becomes_ready_for_one_more_block_and_then_not_until_its_validator_votes_again`, `a_validator_that_most_find_unreliable_stops_writing_its_lane`, `a_silent_lane_is_repaired_only_once_an_honest_validator_holds_it`, `the_budget_of_a_validator_that_does_not_vote_relieves_no_slower_one`, `false_arrears_suspend_a_lane_only_if_they_complete_a_majority`; the lie `false-arrears`; the test of the alert `LaneSuspended` | Tested suspension | Deleted. `no_report_of_liars_lowers_the_equal_parts_or_raises_the_surplus_past_the_honest_median` is new | [No lane is suspended any more](bugs/bug-liars-vote-to-a-few.md), and frames have no arrears to lie about | Accepted as obsolete. What they tested is deleted |
 | `known_bug_liars_that_vote_to_only_a_third_keep_their_lanes_and_relieve_nobody`, `known_bug_liars_that_each_vote_to_a_few_keep_their_lanes_and_load_the_slow`, `known_bug_liars_that_vote_to_only_a_third_cost_prompt_validators_their_lanes` | The first two demanded that liars either speed commits up or have nothing ordered. The third, that prompt validators keep their lanes | `liars_that_vote_to_a_few_cost_no_honest_lane_its_part`, with the same delays and `no-capacity` too: every honest lane is open and has its part | The third is fixed. **The demand of the first two is given up,** since liars can meet any test of attendance and then desert. A paying liar is a customer | Accepted for the third. **Rejected** for the first two as a fix: liars can still load a validator that commits wait for. The new test bounds no wait, so it is not as strict. Adoption eases that, and no test puts the two together. **Put back:** the first two are `known_bug_` tests again, with the same lies, delays and demand |
 | `a_paid_flood_is_ordered_only_from_the_liars_that_cast_every_kind_of_vote`, `a_deserter_keeps_its_lane_until_it_falls_silent`, `early_votes_cost_slower_validators_their_lanes`, `reports_of_no_capacity_count_only_while_an_honest_validator_is_late`, `late_votes_keep_a_lane_and_add_less_than_the_grace_to_each_of_three_steps`, `a_validator_whose_votes_are_late_serves_its_clients_through_other_lanes_until_they_are_not` | Counted suspended lanes | Renamed. The same lies and delays must cost no honest lane anything, and `desert` is shown by the delay of commits. The tests of `skip-votes` and `forged-votes` no longer count suspensions | The same | Accepted, as a changed rule. The delays and the bound of 38 to 75 ms are the same. Liars that never vote now have their flood ordered |
 | `no_liar_can_make_an_honest_leaders_block_look_too_large` | With one high report, the largest honest block is the floor | n / (n - f) floors | An honest leader's equal parts can now rest on one honest report and f boasts | Accepted, as a changed rule. A lying leader may now send a third more among four before it is blamed |
@@ -419,11 +419,11 @@ and `with_terms_when_two_validators_are_wiped_in_turn`. They are not tests of op
 | In `test_vectors.py` the tests of signatures, freshness, lanes, streams (two) and attestations, `test_a_damaged_stream_proves_no_other_outcome`, freshness in `test_a_damaged_proof_fails_or_proves_the_same`, and the attestation in `test_one_validator_is_not_believed_…` | Python's own verifiers | Deleted. See `the_published_vectors_are_current`, `every_kind_of_false_certificate_is_caught`, and the fuzz tests `streams_of_events` and `attestations`. `blackbox/wire.py` is the independent reader of the vectors | The same | Rejected as it stood: `wire.py` read none of those vectors but the stream, and CI did not run it. **Put back** as `blackbox/vectors.py`, which CI runs. Damage to a certificate is now tested apart from its stream |
 | `test_a_boundary_needs_its_operators_and_the_epoch_before` | Also edited a boundary's approvals | `test_a_boundary_needs_the_epoch_before`. For approvals see `a_change_needs_a_quorum_of_distinct_approvals_of_its_every_byte` | The same | Accepted. `test_no_damaged_boundary_is_accepted` also damages approvals |
 | `test_no_damaged_boundary_is_accepted`, `test_a_page_that_skips_repeats_or_stands_still_is_rejected`, `test_a_paid_transfer_is_found_at_a_node_that_takes_no_submissions`, `test_an_expiry_is_learned_through_a_balancer_of_connections`, `test_replicas_pay_once_…` | Patched or called Python's internals | The same checks through the public calls. A damaged boundary goes to a spec that lacks that epoch. The balancer's nodes refuse an expired submission, as real ones do. Scripted nodes that give an absence also prove freshness. Clocks are set by a preloaded library | The same | Accepted. The assertions are the same. The balancer's nodes also show the client another port, as real ones behind a proxy do |
-| `replicas_pay_once_though_…` in `operating::orders` | Each hoarded copy was the payment, or expired | Or it is a `Duplicate` whose holder is the payment | [Expired attempts are now signed together](bug-orders-start-over.md), later ones too. The balance is checked as before | Accepted. The holder must be at the payment's own position |
+| `replicas_pay_once_though_…` in `operating::orders` | Each hoarded copy was the payment, or expired | Or it is a `Duplicate` whose holder is the payment | [Expired attempts are now signed together](bugs/bug-orders-start-over.md), later ones too. The balance is checked as before | Accepted. The holder must be at the payment's own position |
 | `known_bug_no_light_client_loses_a_block_as_a_flood_begins_with_k_0` and `known_bug_no_light_client_loses_a_block_as_a_backlog_follows_an_outage` | Searched up to 144 and 240 seeds, twelve at a time, until one failed | Without their prefixes, the first 12 and 24 must pass. `light_clients_are_served_promptly_under_overload_with_k_0` no longer allows one failure | Both are fixed, and each cause has a unit test. All the seeds would take over half an hour of a core. The first 48 and 120 passed once | Accepted, since the plans and bounds are the same. Twelve seeds would miss the first bug about one time in four, so its guard is the unit test. The last 96 and 120 seeds were never run on the fix |
 | The lie `paid-flood` | Kept two windows in its lane | Keeps six equal parts, if that is less | More would expire, and the lane would then be held to its equal part, which is a weaker attack | Accepted. The attack must still have 200 ordered from each liar in four blocks |
-| `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bug-roots-can-be-guessed.md) changed the hidden part's encoding | Accepted. `blackbox/privacy.py` makes the same guess, and fails. On versions 1 and 2 the guess still works |
-| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. [The cause](bug-several-followers-under-overload.md) now has two `known_bug_` tests, but no seed has both a handover and overload. **Put back:** they draw overload, and terms are judged for each committee. Five seeds that have both must pass, with 219 and 299 among them |
+| `known_bug_a_stranger_who_knows_the_opening…`, `the_root_of_the_largest_profile_is_pinned` | Expected to fail; an unreleased root | Must pass, on version 3; pinned again | [The salt](bugs/bug-roots-can-be-guessed.md) changed the hidden part's encoding | Accepted. `blackbox/privacy.py` makes the same guess, and fails. On versions 1 and 2 the guess still works |
+| The simulation's seeds with handovers | Failed under overload | Draw no overload, and do not judge terms | Found in review. [A light client waited up to 4 blocks](handovers.md) | **Rejected.** A workload that failed was taken out. [The cause](bugs/bug-several-followers-under-overload.md) now has two `known_bug_` tests, but no seed has both a handover and overload. **Put back:** they draw overload, and terms are judged for each committee. Five seeds that have both must pass, with 219 and 299 among them |
 | `tollway-rig load` | Stopped offering fares while it awaited proof of a refusal | Goes on offering them | Found in review. [`handover` failed P6](outside-checks.md#the-run-at-043eaac) | Accepted. P6 is owed to a fare that is offered, and the check, its faults and its bounds are the same |
 | Every liar | There were no sealed votes | Always sends false shares with them | Found in review | Accepted as a new attack. No liar reveals true shares to only some, so that rests on `fence_model` alone |
 | `tollway-rig model` | Took 40% or 28% of a slow validator's core | 42% or 30%, and two harder scenes | Found in review | Accepted as stricter |
@@ -441,17 +441,17 @@ Every change since ef43ed04 was read by someone who wrote none of them. Nothing 
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `only_sound_shares_are_copied_and_only_those_that_the_node_has_replaced_are_spent` | Marks, and shares marked damaged or unfinished, are not copied. Six cases of what is spent | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` has the six cases and a seventh. The first half is gone | [A backup goes by a share's content](bug-backup-takes-damage.md), and not by its marks | **Accepted in part.** The second half is stricter, and a mark of damage can be false. But marks and drafts must still stay out of a backup, and no test checks that now. **Closed** by `marks_and_drafts_of_shares_stay_out_of_a_backup` |
+| `only_sound_shares_are_copied_and_only_those_that_the_node_has_replaced_are_spent` | Marks, and shares marked damaged or unfinished, are not copied. Six cases of what is spent | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` has the six cases and a seventh. The first half is gone | [A backup goes by a share's content](bugs/bug-backup-takes-damage.md), and not by its marks | **Accepted in part.** The second half is stricter, and a mark of damage can be false. But marks and drafts must still stay out of a backup, and no test checks that now. **Closed** by `marks_and_drafts_of_shares_stay_out_of_a_backup` |
 | `restored_files_wait_for_the_whole_restore_and_for_the_node_to_stop_and_replace_nothing` | Restored blocks and shares wait until the node stops, and replace no file | `…_and_lose_it_nothing`, on real blocks. A sound file stays, and a damaged one is mended and set aside. Shares have a test of their own, with no node running | A restore must mend a damaged file | **Accepted in part.** The old rule kept damage, and the new checks of content are stricter. But no test now checks that a restored share waits until the node stops. **Closed** by `a_restored_share_waits_for_the_whole_restore_and_for_the_node_to_stop` |
-| `a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account` | Six live guesses, three of them declines, get `unknown_account` from `/v1/certificates` | All six are `pending`, with no certificate. Two more, with a paid id and a free one, get `unknown_account` on expiry | [Such a transfer may yet be paid](bug-live-transfer-called-unknown-account.md) | **Accepted in part.** The old answer was wrong, and right and wrong guesses still look alike. But the last answer to a decline is no longer checked. Declines should be among those that expire. **Closed:** two declines are among them |
-| `a_small_file_on_a_bad_sector_is_done_without` | The file reads as empty, and is removed | It reads as empty, and stays | [A failed read is no proof of damage](bug-headers-deleted-after-failed-reads.md) | Accepted. The old test demanded the bug. Both callers remove the file when they have a new one to write |
-| `a_file_saved_another_way_has_the_same_orders` | A space before the id is ignored | The space is before the payee | [A trimmed id was paid twice](bug-batch-respells-an-id.md) | Accepted. The old test demanded the bug. `an_id_is_taken_as_written_or_refused` demands that the old id is refused |
-| `known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links` | Expected to fail | Must pass, without its prefix | [Fixed](bug-long-bound-after-slow-links.md) | Accepted. The plan, seed and bounds are the same. The seed no longer reaches the bug, so the guard is `strikes_do_not_multiply_a_long_round_trip` |
-| `known_bug_a_private_node_finds_a_payment_whose_key_was_replaced_twice_since` | Expected to fail | Must pass, without its prefix | [Fixed](bug-look-ups-after-key-changes.md) | Accepted. The body is the same |
+| `a_stranger_who_signs_with_a_key_of_its_own_learns_nothing_of_an_account` | Six live guesses, three of them declines, get `unknown_account` from `/v1/certificates` | All six are `pending`, with no certificate. Two more, with a paid id and a free one, get `unknown_account` on expiry | [Such a transfer may yet be paid](bugs/bug-live-transfer-called-unknown-account.md) | **Accepted in part.** The old answer was wrong, and right and wrong guesses still look alike. But the last answer to a decline is no longer checked. Declines should be among those that expire. **Closed:** two declines are among them |
+| `a_small_file_on_a_bad_sector_is_done_without` | The file reads as empty, and is removed | It reads as empty, and stays | [A failed read is no proof of damage](bugs/bug-headers-deleted-after-failed-reads.md) | Accepted. The old test demanded the bug. Both callers remove the file when they have a new one to write |
+| `a_file_saved_another_way_has_the_same_orders` | A space before the id is ignored | The space is before the payee | [A trimmed id was paid twice](bugs/bug-batch-respells-an-id.md) | Accepted. The old test demanded the bug. `an_id_is_taken_as_written_or_refused` demands that the old id is refused |
+| `known_bug_the_chain_goes_on_soon_after_a_spell_of_slow_links` | Expected to fail | Must pass, without its prefix | [Fixed](bugs/bug-long-bound-after-slow-links.md) | Accepted. The plan, seed and bounds are the same. The seed no longer reaches the bug, so the guard is `strikes_do_not_multiply_a_long_round_trip` |
+| `known_bug_a_private_node_finds_a_payment_whose_key_was_replaced_twice_since` | Expected to fail | Must pass, without its prefix | [Fixed](bugs/bug-look-ups-after-key-changes.md) | Accepted. The body is the same |
 | `a_payee_can_change_no_byte_of_the_tap_that_it_collects_or_the_fare_that_it_declines` | Called `knows_signers` | Calls `remembers_key` for each signer | That function is gone | Accepted. The condition is the same |
 | `f_liars_hold_up_no_commit_and_no_payment_for_five_seconds`, in `.config/nextest.toml` | Reserved 12 cores | Reserves 6 | Most of its attacks end early | Accepted. It goes by a simulated clock, and its plans, seeds and bounds are the same. It starts as many threads as before, so tests beside it have less room |
 | The planted bugs `credits-counted` and `newest-first` | Patched the old lines | Patch the new ones | The code moved | Accepted. The faults, seeds and verdicts are the same |
-| `a_file_reads_the_same_however_it_was_saved`, `what_could_be_misread_is_refused_with_its_cause_and_line`, `rows_beyond_the_search_for_the_header_are_all_read` | In `csv_file.rs`. The first two had 12 and 17 cases | In `csv_file/tests.rs`, with 19 and 27 | [Files were misread](bug-csv-is-misread.md) | Accepted as stricter. Every old case remains |
+| `a_file_reads_the_same_however_it_was_saved`, `what_could_be_misread_is_refused_with_its_cause_and_line`, `rows_beyond_the_search_for_the_header_are_all_read` | In `csv_file.rs`. The first two had 12 and 17 cases | In `csv_file/tests.rs`, with 19 and 27 | [Files were misread](bugs/bug-csv-is-misread.md) | Accepted as stricter. Every old case remains |
 | `a_follower_says_that_it_has_a_gap_until_another_follower_fills_it`, `a_validator_whose_labels_and_journal_cannot_be_read_comes_back_by_itself` | Six reads get `not_ready`. The validator comes back | So does a seventh, with no expiry. Both files of the journal must also be kept | Each guards a fix | Accepted as stricter |
 | `a_throttled_senders_pauses_grow_to_a_bound`, `a_forgery_does_not_learn_that_its_sender_is_throttled`, `a_run_that_stalls_while_it_saves_its_claim_gets_none_once_its_twin_has_finished` | Charged an account. Made a claim of one file | Charge `Signers::alone` of it. Makes a claim with one copy | The types changed | Accepted. The checks are the same |
 | `no_client_is_made_unless_both_keys_are_given` | In `backup/store.rs` | In `backup/bucket.rs` | It moved with its code | Accepted. The body is the same |
@@ -464,30 +464,30 @@ Every change since 6f2c083a was read by a model that wrote none of them. Nothing
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| The rig's clients: the simulation's, the recorded riders, the load, the rush, and the traffic of `recovery` and `fairness` | The default client | A sole signer, which stops at f + 1 absences | [The default now waits for a vacancy](bug-second-signer-told-expired.md) | **Accepted in part.** They ask what they asked before, within the same bounds. But that is no longer the default. No simulation, lie of the rig, planted bug or check in `blackbox/` has a vacancy, so nothing judges one while nodes fail. **Closed for the simulation** by `no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies`, with lifetimes of 8 s at most. The runs on real processes still have no vacancy |
+| The rig's clients: the simulation's, the recorded riders, the load, the rush, and the traffic of `recovery` and `fairness` | The default client | A sole signer, which stops at f + 1 absences | [The default now waits for a vacancy](bugs/bug-second-signer-told-expired.md) | **Accepted in part.** They ask what they asked before, within the same bounds. But that is no longer the default. No simulation, lie of the rig, planted bug or check in `blackbox/` has a vacancy, so nothing judges one while nodes fail. **Closed for the simulation** by `no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies`, with lifetimes of 8 s at most. The runs on real processes still have no vacancy |
 | `a_client_is_told_when_its_lifetime_was_too_short`, and the scripted tests that drive a `Submitter` | There was one question | They name `Question::Absence` | The same | **Accepted in part.** Their checks are the same. But those in `scripted/expiry.rs`, on whose word ends a transfer, do not run for a vacancy |
 | The scripted server, and the nodes of `test_liars.py` | Signed absences | Sign what they are asked for. The server waits until a vacancy is due | The same | Accepted. The checks are the same, and reach the new default |
 | Three tests in `test_examples.py`, with a saved transfer that has expired | It expired 1 s ago | 61 s ago | The same. `Expired` comes a lifetime later | **Accepted in part.** The checks are the same. But the old input was sound, and only slower. None of the three now has `fares.py` restart while a vacancy is not yet due |
 | `test_replicas_pay_once_despite_kills_wrong_clocks_and_a_hoarder` | Every unpaid copy is `Expired` | One within a lifetime of the payment must be a `Duplicate` that names it | The same | Accepted. The old test demanded the bug, and each copy still has one right answer |
-| Every test whose network comes from `init` or `genesis` | Began at version 2, or at 3 if private | Begins at 4 | [The default changed](bug-keys-root-names-new-accounts.md) | Accepted. They follow the default. Most simulations, and `journeys`, stay at version 2 |
+| Every test whose network comes from `init` or `genesis` | Began at version 2, or at 3 if private | Begins at 4 | [The default changed](bugs/bug-keys-root-names-new-accounts.md) | Accepted. They follow the default. Most simulations, and `journeys`, stay at version 2 |
 | A simulation with `is_salted`, which is every fifth seed | Version 3 | Version 4 | The same | **Accepted in part.** The faults and verdicts are the same. But no simulation now runs version 3, where private networks of 0.2.0 stay until they are raised. `journeys` still has it under faults. **Closed:** nine of the 19 seeds of `no_second_signer_is_told_…` run version 3 |
 | `journeys` in `blackbox/`, and `a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version` | Began at version 2 by default | Ask for version 2 | The same | Accepted. They run as before |
-| The rig's model, deeds and audit, and the ledger in `blackbox/` | Knew versions 1 to 3 | From version 4, `keys_root` is salted and inherited holds do not count. In the rig, a first key that is put back need not be named | [Version 4's rules](bug-thiefs-holds-outlast-a-new-key.md) | Accepted. Earlier versions are judged as before. Neither checker bounds the inherited holds. A test of the ledger does |
+| The rig's model, deeds and audit, and the ledger in `blackbox/` | Knew versions 1 to 3 | From version 4, `keys_root` is salted and inherited holds do not count. In the rig, a first key that is put back need not be named | [Version 4's rules](bugs/bug-thiefs-holds-outlast-a-new-key.md) | Accepted. Earlier versions are judged as before. Neither checker bounds the inherited holds. A test of the ledger does |
 | `a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_not_made_twice` | The new genesis has the proof's root of balances | It has that root without its salt | New networks are salted | Accepted. The bare root is checked against the proved state |
-| `a_command_that_is_typed_again_pays_anew_only_if_it_had_finished` | Read the balance from one payment's block on | From the later of the two blocks on | [The test read too early](bug-test-reads-a-balance-too-early.md) | Accepted. The sum is the same, and exact |
-| `a_label_that_cannot_be_read_is_written_again` | With no copy, the claim fails | It succeeds, and writes the label | [That stopped every start](bug-unreadable-label-without-a-copy.md) | Accepted. The old test demanded the bug. A copy that names another node must still refuse it |
-| `a_file_reads_the_same_however_it_was_saved` | Read two files with small numbers after the amounts, and one that ends in an amount with no line break | The two must be refused. The third has its line break, and one without must be refused | [Decimal commas](bug-decimal-comma-in-a-batch.md), and [cut amounts](bug-batch-cut-in-its-last-amount.md) | Accepted. Each can be read in two ways, and the cost is recorded |
+| `a_command_that_is_typed_again_pays_anew_only_if_it_had_finished` | Read the balance from one payment's block on | From the later of the two blocks on | [The test read too early](bugs/bug-test-reads-a-balance-too-early.md) | Accepted. The sum is the same, and exact |
+| `a_label_that_cannot_be_read_is_written_again` | With no copy, the claim fails | It succeeds, and writes the label | [That stopped every start](bugs/bug-unreadable-label-without-a-copy.md) | Accepted. The old test demanded the bug. A copy that names another node must still refuse it |
+| `a_file_reads_the_same_however_it_was_saved` | Read two files with small numbers after the amounts, and one that ends in an amount with no line break | The two must be refused. The third has its line break, and one without must be refused | [Decimal commas](bugs/bug-decimal-comma-in-a-batch.md), and [cut amounts](bugs/bug-batch-cut-in-its-last-amount.md) | Accepted. Each can be read in two ways, and the cost is recorded |
 | `a_batch_pays_each_row_once_however_often_it_is_run`, and `numbered` in the tests of `setup/accounts.rs` | A file had no last line break. Balances had no quotes | They have them | The same | Accepted. The checks are the same |
 | `a_file_that_is_cut_or_mangled_gives_its_true_rows_or_is_refused` | Excused a cut in a last value | Excuses no cut | The same | Accepted as stricter |
-| `a_follower_takes_over_a_copy_of_anothers_folder_once_its_label_is_removed` | The new follower had no `data/` | Its `data/` is removed first | [`init` now marks its key there](bug-late-joiner-counts-as-wiped.md) | Accepted. It starts on the same files |
-| `a_log_of_another_version_or_network_is_refused_and_left_alone` | Refused format 5 | Refuses format 6 | [Format 5 is the present one](bug-old-program-deletes-votes.md) | Accepted. It is still the next format |
+| `a_follower_takes_over_a_copy_of_anothers_folder_once_its_label_is_removed` | The new follower had no `data/` | Its `data/` is removed first | [`init` now marks its key there](bugs/bug-late-joiner-counts-as-wiped.md) | Accepted. It starts on the same files |
+| `a_log_of_another_version_or_network_is_refused_and_left_alone` | Refused format 5 | Refuses format 6 | [Format 5 is the present one](bugs/bug-old-program-deletes-votes.md) | Accepted. It is still the next format |
 | The tests of `Keeper`, `missing_voters`, the file of headers and spent files of blocks, and shared code such as `unpack` and `Machine` | The old fields and signatures | The new ones, with the same values. `unpack` reads the ports from the archive | The code changed | Accepted. The checks are the same |
 | The tests of periods, statements, `Forwarded`, restored shares, misread files and `DiskFilling`, and the samples for fuzzing peers' messages | Their cases | Those and more | Each guards a fix | Accepted as stricter |
 | 41 scripts in `known-bugs/`, and the parts of the harness that only they used | Each had to show its bug, on the real programs | Deleted. Each bug's entry names a test that must pass, and each of those exists | Fixed | **Accepted in part.** Every script has a test in its place. But those for second chains, choices, a return at a handover and the full disk are simulations, and none has nginx, HAProxy or Chromium. No test has the late joiner after `tollway restore`, a divergence with its repair before the damaged transfer is read, or the peak of memory for a long string |
-| `known-bugs/follower_prunes_the_only_copy.py` | Showed a follower that prunes what no validator has | The same steps, described as the part that is open | [Fixed in part](bug-follower-prunes-the-only-copy.md) | Accepted. It must still show the loss. It has since been fixed in full, and the script is deleted |
-| `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss`, itself new since 6f2c083a | Had to pass with `progress/` kept, and with it lost | The second case is `known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice` | [Letting them go on certified a second spend](bug-empty-disks-sign-an-old-choice.md) | Accepted as an open bug. The steps and bounds are the same, and the bug that the fix caused was worse |
-| `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`, also new | Had to pass | Deleted with its fix | The smaller margin changes seeded simulations, which had not been run with it | Accepted as an open bug. `known-bugs/order_misses_every_attempt.py` must still show it. **Put back** with [its fix](bug-late-orders-miss-every-attempt.md), and the script is deleted |
-| `a_certificate_of_later_validators_is_called_false_only_if_it_is` | The saved payment had no epochs | They are removed for the old checks of the forgery and of one node. `verify` is tried with and without them | [Saved payments now carry them](bug-proofs-need-epochs.md) | Accepted as stricter |
+| `known-bugs/follower_prunes_the_only_copy.py` | Showed a follower that prunes what no validator has | The same steps, described as the part that is open | [Fixed in part](bugs/bug-follower-prunes-the-only-copy.md) | Accepted. It must still show the loss. It has since been fixed in full, and the script is deleted |
+| `validators_without_journals_go_on_after_a_choice_and_wait_again_after_another_loss`, itself new since 6f2c083a | Had to pass with `progress/` kept, and with it lost | The second case is `known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice` | [Letting them go on certified a second spend](bugs/bug-empty-disks-sign-an-old-choice.md) | Accepted as an open bug. The steps and bounds are the same, and the bug that the fix caused was worse |
+| `an_orders_next_attempt_is_taken_however_late_in_an_interval_the_last_is_proved_absent`, also new | Had to pass | Deleted with its fix | The smaller margin changes seeded simulations, which had not been run with it | Accepted as an open bug. `known-bugs/order_misses_every_attempt.py` must still show it. **Put back** with [its fix](bugs/bug-late-orders-miss-every-attempt.md), and the script is deleted |
+| `a_certificate_of_later_validators_is_called_false_only_if_it_is` | The saved payment had no epochs | They are removed for the old checks of the forgery and of one node. `verify` is tried with and without them | [Saved payments now carry them](bugs/bug-proofs-need-epochs.md) | Accepted as stricter |
 | The liar in `operating/misbehaviour.rs`, and the sample in the tests of `payments/record.rs` | Lied only in the first committee. The old fields | Lies after a handover too. Two more fields, both empty | The same | Accepted. The checks are the same |
 | 12 more scripts in `known-bugs/`, of the clients' bugs, with the harness's liar and proxies | Each had to show its bug | Deleted, each for a test that must pass | Fixed | **Accepted in part.** The paused node behind a balancer is now scripted, with no process. The batch has 500 payers, not 200,000, and counts reads with no bound on time. A dozen or so commands run beside a liar, where the scripts paid 64 and 128 times. Python's test of the fee in force raises `_ENTERING_TIMEOUT` to 120 s |
 
@@ -497,26 +497,26 @@ Every change since e72b008e was read by a model that wrote none of them. Nothing
 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
-| `known_bug_light_clients_are_served_promptly_under_overload_with_four_followers`, `known_bug_a_backlog_drains_oldest_first_with_four_followers` | Expected to fail | Must pass, without their prefixes | [Fixed](bug-several-followers-under-overload.md) | Accepted as stricter. The plans, seeds and bounds are the same |
-| `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes` | A run from another, empty home makes its own payment | It finishes the unfinished one, and both homes then pay anew. Also with a home that is deleted | [That paid twice](bug-empty-home-pays-twice.md) | Accepted, as a changed rule. The old test demanded the bug, and the new one has more cases, each exact. A second user with the same key and genesis.json now finishes the first one's payment and makes none. The run says so, and so does the guide |
+| `known_bug_light_clients_are_served_promptly_under_overload_with_four_followers`, `known_bug_a_backlog_drains_oldest_first_with_four_followers` | Expected to fail | Must pass, without their prefixes | [Fixed](bugs/bug-several-followers-under-overload.md) | Accepted as stricter. The plans, seeds and bounds are the same |
+| `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes` | A run from another, empty home makes its own payment | It finishes the unfinished one, and both homes then pay anew. Also with a home that is deleted | [That paid twice](bugs/bug-empty-home-pays-twice.md) | Accepted, as a changed rule. The old test demanded the bug, and the new one has more cases, each exact. A second user with the same key and genesis.json now finishes the first one's payment and makes none. The run says so, and so does the guide |
 | The checker's rule for duplicates, in `check/cuts.rs` | An id was free once its holder had expired | It is taken for whatever expires within a lifetime of the holder | A seed with two signers failed for a copy that a block rightly left out | Accepted. The checker was wrong: [the format](../docs/wire.md), `check/blocks.rs` and `blackbox/` already had this rule, with the same boundary. The comparison with the block is still exact in both directions |
 | `a_follower_fetches_what_lies_below_blocks_that_no_node_has` (b947b691) | A statement from height 1 with no end is `pruned` | The query has an end | It got `not_ready` once, on crowded cores | **Accepted in part.** A query with no end does need a round with a quorum, so `not_ready` is a right answer. But that cause was inferred and not shown, and the question was changed where the test could have waited through `not_ready`. Only the table in `statements/covered.rs` had `pruned` for a query with no end. **Since then** the old query is back, and waits through `not_ready` alone, as this verdict proposed |
-| `no_setting_and_no_series_of_wipes_loses_a_block` | The follower that prunes was the real program | It is the rig's, which prunes by age | [A real one now waits for sealing](bug-follower-prunes-the-only-copy.md) | Accepted. That follower is only the test's clock. The validators, the wipes and the assertions are the same. `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` has a follower that prunes by the new rule |
+| `no_setting_and_no_series_of_wipes_loses_a_block` | The follower that prunes was the real program | It is the rig's, which prunes by age | [A real one now waits for sealing](bugs/bug-follower-prunes-the-only-copy.md) | Accepted. That follower is only the test's clock. The validators, the wipes and the assertions are the same. `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` has a follower that prunes by the new rule |
 | `Plan::with_handovers`, and the verdict on terms | No overload, and terms were not judged | Both are back | Their removal was rejected above | Accepted as stricter. Seeds 0 to 15 draw no overload, so five that do have a test of their own |
-| `overload-among-changes.ron`, for two new tests of fairness | In its first form the fee went between 0 and 2, and it failed | Between 0 and 1 | [Many fares have a limit of 1](bug-several-followers-under-overload.md), and rightly wait | **Accepted in part.** The verdict was wrong to time a fare whose limit is under the fee. But the workload was changed, and not the verdict. So this plan no longer shows whether such fares hold up the others under overload, or leave blocks with room. One failing seed had blocks 88% full. The fee should reach 2 again, with only those fares excused |
+| `overload-among-changes.ron`, for two new tests of fairness | In its first form the fee went between 0 and 2, and it failed | Between 0 and 1 | [Many fares have a limit of 1](bugs/bug-several-followers-under-overload.md), and rightly wait | **Accepted in part.** The verdict was wrong to time a fare whose limit is under the fee. But the workload was changed, and not the verdict. So this plan no longer shows whether such fares hold up the others under overload, or leave blocks with room. One failing seed had blocks 88% full. The fee should reach 2 again, with only those fares excused |
 | `the_late_orders_of_a_large_batch_catch_up_in_turns_and_hold_up_no_fresh_one`, which is new (d402ecee) | Counted as soon as the fresh order was sent | Counts 20 blocks after half of the late ones were sent | It passed without the fix | Accepted as stricter. The bound is the same, and the count can only grow |
 | The ledger in `blackbox/check.py` | Crashed on a transfer of an account that does not exist | Fails a verdict, and skips that transfer | A doctored record lacked an opening | Accepted. It skips only after it has failed |
 | The stories of `blackbox/journeys.py` | A cancel and a decline only raced their payment | Every 3 s one also goes first | A decline could lose every race, and the run then failed its own check of coverage | Accepted. The old race and every verdict remain. That check no longer shows that a decline won a race |
-| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` | Two sound second shares leave the backup | They stay. Two damaged ones leave | [The node may have lost them](bug-backup-drops-a-second-share.md) | Accepted. The old test demanded the bug |
-| `a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do`, now `a_height_is_kept_only_if_…`, and `a_file_of_blocks_is_spent_once_…` | Claims were enough, and so was a follower's expiry | The validators must also have sealed that height or a later one | [A follower pruned the only copy](bug-follower-prunes-the-only-copy.md) | Accepted as stricter |
-| `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it` | The index had no copy | Its copy is removed first | [It now has one](bug-index-has-no-copy.md) | Accepted. The scene and the checks are the same, and new tests keep the copy |
-| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, which is new (96054ebc) | On version 3 too, a liar that poses as 0.2.0 beside a paused node gives no fee | Only on version 4. On version 3 one old node must be enough | [Demanding every node stopped `pay` in a rolling upgrade](bug-fee-on-one-word.md) | Accepted only as an open bug. A client cannot tell that liar from an honest old node. `known_bug_a_liar_that_poses_as_0_2_0_…` shows it, with the liar alone |
-| `no_series_of_power_cuts_at_certificates_takes_one_back`, which is new | In a draft, a node with syncs of 78 ms, at blocks of 100 ms and k = 0, had to take payments | The fare may go through another node, and the delays are lifted between steps | [That node stays behind](bug-slow-validator-falls-ever-further-behind.md) | **Accepted in part.** The node must still prove each fare before and after its power cut. But a demand that failed was dropped, and the `known_bug_` test of slow disks shows another symptom: a stop of the chain |
+| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent` | Two sound second shares leave the backup | They stay. Two damaged ones leave | [The node may have lost them](bugs/bug-backup-drops-a-second-share.md) | Accepted. The old test demanded the bug |
+| `a_height_is_held_only_if_enough_validators_claim_it_whatever_followers_do`, now `a_height_is_kept_only_if_…`, and `a_file_of_blocks_is_spent_once_…` | Claims were enough, and so was a follower's expiry | The validators must also have sealed that height or a later one | [A follower pruned the only copy](bugs/bug-follower-prunes-the-only-copy.md) | Accepted as stricter |
+| `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it` | The index had no copy | Its copy is removed first | [It now has one](bugs/bug-index-has-no-copy.md) | Accepted. The scene and the checks are the same, and new tests keep the copy |
+| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, which is new (96054ebc) | On version 3 too, a liar that poses as 0.2.0 beside a paused node gives no fee | Only on version 4. On version 3 one old node must be enough | [Demanding every node stopped `pay` in a rolling upgrade](bugs/bug-fee-on-one-word.md) | Accepted only as an open bug. A client cannot tell that liar from an honest old node. `known_bug_a_liar_that_poses_as_0_2_0_…` shows it, with the liar alone |
+| `no_series_of_power_cuts_at_certificates_takes_one_back`, which is new | In a draft, a node with syncs of 78 ms, at blocks of 100 ms and k = 0, had to take payments | The fare may go through another node, and the delays are lifted between steps | [That node stays behind](bugs/bug-slow-validator-falls-ever-further-behind.md) | **Accepted in part.** The node must still prove each fare before and after its power cut. But a demand that failed was dropped, and the `known_bug_` test of slow disks shows another symptom: a stop of the chain |
 | New tests in `backup_faults/` and `last_blocks.rs` (dbcd9778) | Raced a node's start or stop | Wait for it, set the follower's retention later, and choose the last block of the log | They depended on timing | Accepted. Only the setting up changed |
-| `no_node_is_given_the_means_to_submit_a_change_that_is_refused` | A private node saw one approval | It sees none | [It is shown a proof](bug-liar-submits-refused-change.md) | Accepted as stricter |
+| `no_node_is_given_the_means_to_submit_a_change_that_is_refused` | A private node saw one approval | It sees none | [It is shown a proof](bugs/bug-liar-submits-refused-change.md) | Accepted as stricter |
 | The tests of statements from another network, proofs of misbehaviour, a payment of 0.1.0, respelt ids and false answers, and `bad_sector.c` | Their cases | Those and more. The sector also fails `read` | Each guards a fix | Accepted as stricter |
 | Shared code such as `Said`, `Machine`, `Stage`, `Link` and TypeScript's `devnet`, the samples for fuzzing, and the summary of `AbandonedChain` | The old fields, signatures and words | The new ones, with the old values as defaults | The code changed | Accepted. No old test runs differently. A simulated client waits a lifetime longer only in the new plans with second signers |
-| The last six scripts in `known-bugs/`, and `harness/forks.py` | Each had to show its bug, on the real programs. `run` refused an empty list | Deleted. Five have tests that must pass. The [second chain with new keys](bug-second-chain-after-new-keys.md) has a `known_bug_` test. An empty list passes | Five are fixed | **Accepted in part.** Every script has a test in its place. But the halted node and the second chain, which is still open, are now simulations. Late orders with a short lifetime have a unit test of the margin, where the script paid 40 through real nodes |
+| The last six scripts in `known-bugs/`, and `harness/forks.py` | Each had to show its bug, on the real programs. `run` refused an empty list | Deleted. Five have tests that must pass. The [second chain with new keys](bugs/bug-second-chain-after-new-keys.md) has a `known_bug_` test. An empty list passes | Five are fixed | **Accepted in part.** Every script has a test in its place. But the halted node and the second chain, which is still open, are now simulations. Late orders with a short lifetime have a unit test of the margin, where the script paid 40 through real nodes |
 
 The last changes were read by another model that wrote none of them, except the final row, which nobody else has read.
 
@@ -525,4 +525,10 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | A query with an end | The one with no end is back, and waits through `not_ready` | The verdict above | Accepted. It no longer checks that a query with an end is `pruned` at once |
 | `after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no_other` | Demanded an export of genesis | Demands a refusal | That export dropped payments | Accepted, as a changed rule. It does not try the message's advice to move the files |
 | `a_first_backup_fails_if_a_joiner_has_lost_its_shares_from_before_it_joined` | Backed up at once | Waits 420 blocks | The retention alone would demand block 1 | Accepted. The assertion is the same |
-| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bug-batch-id-loses-its-zeros.md) | None |
+| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
+
+## After 0.3.0
+
+| Test | Old | New | Reason | Verdict |
+|---|---|---|---|---|
+| `scripts/test-known-bugs` and `known-bugs/` | Ran a list of scripts, which was empty | Deleted | It tested nothing. Open bugs have `known_bug_` tests | Verdict: pending |

@@ -23,7 +23,7 @@ A liar can acknowledge what it has not read, and so widen its own window. It sti
 | **A transfer's turn goes to its sender's oldest that waits, and it takes that one's place** | Chosen. As many rows are sent as before, and a false refusal delays one row |
 
 A debit that lacks funds takes no turn from a smaller one, since P6 is owed to whatever fits the reserve. So small debits can still starve a large one.
-[An earlier try of this idea](bug-hot-sender-starved-under-overload.md) lowered a hot sender's share on full cores. That run has not been repeated.
+[An earlier try of this idea](bugs/bug-hot-sender-starved-under-overload.md) lowered a hot sender's share on full cores. That run has not been repeated.
 
 One sender paid 8,000 debits a second for 60 s with a float of one block, and was refilled at that pace. Four validators, one run each on a crowded machine, the first with release programs and the second without:
 

@@ -39,7 +39,7 @@ unsigned batches, numbered and dated far ahead, and each true early batch then n
 
 ## A trial: cutting what a majority holds
 
-With 33 of 100 killed, a transfer had to reach its gateway 85 ms before the cut, against 22 in calm, since readiness waited for the slowest holder. In [this patch](majority-trial.patch) the leader goes ahead from what a majority holds.
+With 33 of 100 killed, a transfer had to reach its gateway 85 ms before the cut, against 22 in calm, since readiness waited for the slowest holder. In [this patch](trials/majority-trial.patch) the leader goes ahead from what a majority holds.
 Among ten with three killed and one slow, at 90,000/s, that time fell from 52 and 63 ms to 26 and 12. The p99 was 809 and 816 ms, and then 876 and 723. The second build also had other changes, and the sharing below.
 It was not kept: f liars and 18 honest holders make a majority, and the other 49 would then have to fetch and verify the batch after the cut.
 

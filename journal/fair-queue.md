@@ -42,7 +42,7 @@ gateway gave 12,781, 16.7 s against 16.4 s, and 4.3 s, at a load of 38 against 2
 So admitting by expiry is worth a quarter of the worst wait, and a deeper queue gains nothing. The head start was not settled by these runs.
 
 On 16 machines of 8 cores, at full scale, the worst wait was 1.07 or 1.08 times first in, first out in all four runs, and the light client's p99 was 941 to 997 ms
-([performance.md](figures-up-to-0.1.0.md#overload)). That is far above the 0.71 s here. The cores there are full: a block took a mean of 158 to 172 ms from its time to its commit, and
+([performance.md](runs/figures-up-to-0.1.0.md#overload)). That is far above the 0.71 s here. The cores there are full: a block took a mean of 158 to 172 ms from its time to its commit, and
 the budget that one node reported was 115,000 where blocks held about 93,000. We did not find out how much each of those costs.
 
 ## What failed

@@ -66,7 +66,7 @@ The medians of CPU differ by −1.3% and +0.5%, which is less than the spread. T
 | After, with half holds and captures, and a million holds open | 21, 30 ms, with no ancestors | 63, 74 ms |
 
 **So admitting a plain block takes nearly twice as long, and that is open.** It is 0.2 µs a transfer, but it lies between a cut and the vote. Both guesses at the cause were
-wrong, and are kept as [a patch](lean-admission-trial.patch). The next suspect is the stride: a block's transfers now span three times the memory, and admission passes over them
+wrong, and are kept as [a patch](trials/lean-admission-trial.patch). The next suspect is the stride: a block's transfers now span three times the memory, and admission passes over them
 several times. Copying the 56 plain bytes once into a dense list would show it.
 
 **A rush hour of holds, captures and splits,** from `tollway-rig journeys --burn-us 0 --seconds 14`, on 12 cores with IFMA at 90,000/s:

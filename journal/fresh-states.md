@@ -1,6 +1,6 @@
 # Fresh states
 
-**Problem.** A validator that was down for 30 s at half of capacity needed a minute to vote again, and [minutes under full blocks](bug-slow-return-under-full-blocks.md). It started from its own last snapshot, which can be
+**Problem.** A validator that was down for 30 s at half of capacity needed a minute to vote again, and [minutes under full blocks](bugs/bug-slow-return-under-full-blocks.md). It started from its own last snapshot, which can be
 minutes old, and replayed everything since. A peer's snapshot was fetched only if that saved bytes, and could be just as old.
 
 **Chosen.** Two things.

@@ -80,7 +80,7 @@ that node stopped with its message, and voted again after its upgrade. The fee w
 ## What remains
 
 - **With 5 of 16 telling `scatter-and-vote`, the longest gaps were 2.7 and 3.6 s** in two runs that replaced every validator. No fare was lost. Honest leaders were evicted before the first handover too, with 32 processes
-  on 12 cores, so the handovers' own part is not known. Most took 30 to 260 ms at the one node whose log was read, and the slowest 1.1 s. [More was found later](bug-handover-beside-liars.md).
+  on 12 cores, so the handovers' own part is not known. Most took 30 to 260 ms at the one node whose log was read, and the slowest 1.1 s. [More was found later](bugs/bug-handover-beside-liars.md).
 - A quorum of retired keys can forge a certificate for one of its own heights, even to a client with a checkpoint. Only tying each old block to a new one by hashes would stop that.
 - If the leader is the one that leaves, the next may be down, and its term then fails as any would.
 - The outside check in `blackbox/` changes only fees.

@@ -43,7 +43,7 @@ found that panics a node, or grows memory without bound.
 
 ## What is left
 
-These come from reading, and have no test. They cost only time. Another, that a choice of chains could frame a gateway, [is fixed](bug-gateways-framed-after-a-choice.md).
+These come from reading, and have no test. They cost only time. Another, that a choice of chains could frame a gateway, [is fixed](bugs/bug-gateways-framed-after-a-choice.md).
 
 - Headers are served from the committed tip, out of the asker's share. With small windows and thousands
   of tiny batches, an answer can stop short of the batch that a cut names. That costs one view,

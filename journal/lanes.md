@@ -57,7 +57,7 @@ Counting the others at their last rate gained too little for another rule.
 ## The race on 16 machines
 
 Sixteen validators of 8 cores in five sites, with their delays and 1 Gbit/s each, against b7ebfdc. Each figure is one run, on the same machines.
-In calm the new lanes are no slower: [the figures](figures-up-to-0.1.0.md#the-new-lanes-against-the-old) are of three runs each. At the limit of the CPU the new lanes are a little worse.
+In calm the new lanes are no slower: [the figures](runs/figures-up-to-0.1.0.md#the-new-lanes-against-the-old) are of three runs each. At the limit of the CPU the new lanes are a little worse.
 
 | | p99 at 182,000/s, ms | 270,000/s offered: committed a second | Worst wait, s | The light client's p99, ms |
 |---|---|---|---|---|

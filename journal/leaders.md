@@ -6,7 +6,7 @@ against a liar that is never skipped.
 
 ## The trial
 
-Terms were first tried roughly, on `4b02750` with a stand-in for the lanes: [leaders-trial.patch](leaders-trial.patch). Each cell is one simulated run at a low rate, and gives the p99 from 10 s after the attack
+Terms were first tried roughly, on `4b02750` with a stand-in for the lanes: [leaders-trial.patch](trials/leaders-trial.patch). Each cell is one simulated run at a low rate, and gives the p99 from 10 s after the attack
 and then the longest commit gap, in ms.
 
 | 31 validators, 10 lying, three of them first to lead | Turns | Terms |
@@ -41,7 +41,7 @@ On 16 real processes, terms took it from 4,671 to 759.
 | A wait for execution counts if one of the leader's last k blocks was overfull | It counts for the rest of the term | One number less to keep. An honest leader that loses the excuse loses at most its term |
 | A cut goes on with any lane whose next batch fits | It stops a lane at one batch beyond any that did not fit | Otherwise an honest cut could be two batches unfair. Allowing for that in the judge would let a liar hold an honest lane below its load at rush hour |
 
-**Blocks that are less than an interval apart** were [later forbidden again](bug-blocks-under-an-interval-apart.md). Two places leaned on the interval. The store guessed from it how many blocks in a gap were recent enough to keep. It now supposes that all are, until it
+**Blocks that are less than an interval apart** were [later forbidden again](bugs/bug-blocks-under-an-interval-apart.md). Two places leaned on the interval. The store guessed from it how many blocks in a gap were recent enough to keep. It now supposes that all are, until it
 has an older header. The gateway's `next_min` turned out to decide only when to try a transfer again: "expired" is said only by a committed block's time, and "absent" only where no hole in
 the history overlaps the transfer's life.
 
@@ -127,7 +127,7 @@ They go by the largest budget that more than f report, which liars cannot lower.
 
 ## The full network again
 
-At `331b068`, with the new client and forwarding, the first attacker's fixes, and votes at niceness -12. [The figures](figures-up-to-0.1.0.md#under-attack) are of short runs with a burn a tenth too light,
+At `331b068`, with the new client and forwarding, the first attacker's fixes, and votes at niceness -12. [The figures](runs/figures-up-to-0.1.0.md#under-attack) are of short runs with a burn a tenth too light,
 so they cannot be set against the first visit's one for one. Slow leaders and a leader just in time were inside the target, and five gateways took the whole peak at 715 ms.
 
 **Floods still miss it.** Five terms ended in the first 5 s, which doubled the bound. The backlog from those seconds took until second 12 to drain, and after that each second's p99 was 772 to 1,032 ms.

@@ -1,7 +1,7 @@
 # One backoff
 
 **Problem.** Five things adjusted the leader's bound or the engine's timeouts: strikes, reported sync times, a belief in the slowest report, a doubling of the engine's timeouts, and the long terms of an outage.
-The general ones stopped at 11 and 4 times, so each slower case got its own detector, and [liars found the gaps between them](bug-slow-disks-outlast-every-view.md).
+The general ones stopped at 11 and 4 times, so each slower case got its own detector, and [liars found the gaps between them](bugs/bug-slow-disks-outlast-every-view.md).
 
 **Decision.** Strikes set both, and may go on to half a minute. [The rules](../docs/leaders.md#the-backoff) know nothing of disks. The long terms of an outage stay, since they bound memory and judge no leader.
 

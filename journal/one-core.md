@@ -3,7 +3,7 @@
 **Problem.** The protocol was tasks that shared locks. Thirteen closures in six files changed the chain, and the voting rules lay
 between seven awaits, so they were tested by searching the logs of real processes. A commit became known in three places at three
 moments: the live ids, a channel to the gateway that dropped what did not fit, and the tip. Four mechanisms in the gateway made up for
-the gaps between them, and two wrong answers had come from those gaps ([bugs.md](bugs.md)).
+the gaps between them, and two wrong answers had come from those gaps ([bugs.md](bugs/bugs.md)).
 
 ## Who owns the chain
 

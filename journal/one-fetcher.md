@@ -1,7 +1,7 @@
 # One fetcher
 
-**Problem.** Blocks, gaps and snapshots each had their own scheduler, and each went by timers. A node [far away or on a thin link](bug-very-far-or-thinly-linked-node-stays-behind.md) never got level, and
-[large blocks never crossed 10 Mbit/s](bug-large-blocks-never-cross-a-thin-link.md). There were three causes.
+**Problem.** Blocks, gaps and snapshots each had their own scheduler, and each went by timers. A node [far away or on a thin link](bugs/bug-very-far-or-thinly-linked-node-stays-behind.md) never got level, and
+[large blocks never crossed 10 Mbit/s](bugs/bug-large-blocks-never-cross-a-thin-link.md). There were three causes.
 
 - A timer cannot tell a full link from a slow peer. On a full link every request was sent again, which filled it further.
 - Catching up stopped for each round trip: the top, then the headers, then two for every four blocks.

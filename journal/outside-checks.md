@@ -28,8 +28,8 @@ There were 28 runs, 493 faults and 3,837,686 transfers. **P6 and C7 broke, both 
 | Clients | C1 6,962; C2 6,359,942; C3 98,273; C4 1,764; **C7 373,207, of which 2 failed**; C8 4 |
 | Security | S2 205; S4 23; S5 1; S7 172; S8 5 |
 
-**P6** is [the known failure on full cores](runs-up-to-0.1.0.md#a-failure-that-is-still-open). One core was offered 6,500 a second through two outages, and 10,683 of the 312,074 riders' fares that were owed a place expired.
-None of the hot sender's 138,965 did. `bury` kept P6 this time, which does not show that [its bug](bug-backlog-after-outage.md) is gone.
+**P6** is [the known failure on full cores](runs/runs-up-to-0.1.0.md#a-failure-that-is-still-open). One core was offered 6,500 a second through two outages, and 10,683 of the 312,074 riders' fares that were owed a place expired.
+None of the hot sender's 138,965 did. `bury` kept P6 this time, which does not show that [its bug](bugs/bug-backlog-after-outage.md) is gone.
 
 ### C7: a follower that lagged kept a duplicate
 
@@ -80,11 +80,11 @@ There were 595 faults and 4,299,358 transfers. **Of 46 promises, 44 were kept. C
 | Run | What failed | Cause |
 |---|---|---|
 | `partitions` | C7: one pair of 147, signed by hand with one id, was paid in blocks 78 and 95 | [The known issue](paying-twice.md). The second signer was told `duplicate`, asked a node that was cut off, and submitted again a second after the holder had expired |
-| `orders`, `fees` | C3: 6 replicas of 1,707 never learned an order's outcome | [Each call starts over](bug-orders-start-over.md). This is new |
+| `orders`, `fees` | C3: 6 replicas of 1,707 never learned an order's outcome | [Each call starts over](bugs/bug-orders-start-over.md). This is new |
 | `fees` | The checker missed a doctored duplicate | The doctoring could pick a transfer that a liar had taken, which that verdict skips. It no longer does |
 | `sealed-liar` | No verdicts | It was stopped after nine minutes, still asking eight nodes on two full cores for each block in turn. [Without that search](changed-tests.md), and on four cores, the same seed kept everything in 230 s |
 
-Among the checks were 4,647 of C9, 53,943 of E1 to E4, and 954,139 of D7. `bury` and `starved` kept P6, which closes nothing: [another seed breaks it](bug-backlog-after-outage.md) on the same programs.
+Among the checks were 4,647 of C9, 53,943 of E1 to E4, and 954,139 of D7. `bury` and `starved` kept P6, which closes nothing: [another seed breaks it](bugs/bug-backlog-after-outage.md) on the same programs.
 
 A wrong guess on the way: a trial of `fees` showed 1,914 fares starved. The trace gives a third of its rows a fee limit of 2, and the script had raised only those of 1.
 
@@ -96,12 +96,12 @@ All 35 ran once on 32 quiet cores, with a new seed, 732: 629 faults and 4,376,45
 
 | Run | What failed | Cause |
 |---|---|---|
-| `starved` | P6: 23 fares of 281,438 | Not traced. It looks like [the known issue](bug-backlog-after-outage.md) |
-| `orders` | C3: 6 replicas of 1,461 | [Each call starts over](bug-orders-start-over.md) |
+| `starved` | P6: 23 fares of 281,438 | Not traced. It looks like [the known issue](bugs/bug-backlog-after-outage.md) |
+| `orders` | C3: 6 replicas of 1,461 | [Each call starts over](bugs/bug-orders-start-over.md) |
 | `handover` | P6: 998 fares of 126,259 | See below. This is new, and has no test |
 
 The fares listed for `handover` fell due just before all four validators were wiped for 14 s. By the times, their `load` gave up during that outage, as it should after 10 s with no commit. It then waited 15 s more
-for [proof of its refusals](bug-load-calls-an-ordered-row-refused.md), without sending, and the check took it for a client that was still trying. The next `load` had every fare certified.
+for [proof of its refusals](bugs/bug-load-calls-an-ordered-row-refused.md), without sending, and the check took it for a client that was still trying. The next `load` had every fare certified.
 That is a reading of the record, and was not confirmed. If it is right, `load` should go on sending while it waits.
 
 Simulation seeds 7500000 to 7504999 all passed.
@@ -111,7 +111,7 @@ Simulation seeds 7500000 to 7504999 all passed.
 Someone who wrote none of the product taught the replay the terms, the salt and the committees, from the documents. So every older verdict now also judges those runs. The documents sufficed, but for the JSON of
 `profile` and of bulk balances, which was read off answers. The rule for ids is now checked in the ledger, and a second payment is no longer excused because a liar held its copy.
 
-The first runs, on a crowded machine, found two faults. Neither moves money wrongly. The first is [open](bug-look-ups-after-key-changes.md), and the second is fixed, with a unit test.
+The first runs, on a crowded machine, found two faults. Neither moves money wrongly. The first is [open](bugs/bug-look-ups-after-key-changes.md), and the second is fixed, with a unit test.
 
 | Promise | What happened |
 |---|---|
@@ -122,4 +122,4 @@ The first runs, on a crowded machine, found two faults. Neither moves money wron
 not be ordered, like other forgeries. Doctoring all of one long record took four minutes, so the new runs doctor only what is new.
 
 **The whole check at 0dde6aff,** with seed 833 on a quiet machine: 38 runs, and 54 of its 55 verdicts kept. C3 broke three times, in `committees` and `journeys`, the runs that replace keys.
-Of the seeds 7600000 to 7604999, [one failed](bug-long-bound-after-slow-links.md).
+Of the seeds 7600000 to 7604999, [one failed](bugs/bug-long-bound-after-slow-links.md).

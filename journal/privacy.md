@@ -64,7 +64,7 @@ a fixed one would stop the second node from starting. So it is 9990, or any free
 
 ## Left open
 
-The list above missed the headers themselves: [their roots can be guessed](bug-roots-can-be-guessed.md).
+The list above missed the headers themselves: [their roots can be guessed](bugs/bug-roots-can-be-guessed.md).
 
 Whether a gateway takes a sender for hot decides which queue a row is measured against, before its signature is checked.
 That tells a stranger who fills its own share that an account is busy. It should go when shares go by caller.

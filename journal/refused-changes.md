@@ -5,7 +5,7 @@ A set of changes on top of ef43ed04 mixed speed work, features and fixes, and fa
 | Part | Outcome |
 |---|---|
 | Older keys in the state, against a false `unknown_account` | Not taken. It changes the root with no new version, so a network where a key was replaced three times would halt |
-| The leaders' bound after slow links | [Done again](bug-long-bound-after-slow-links.md), with the same seed as its test. Its grace for backed blocks broke one test when on, and another when off |
+| The leaders' bound after slow links | [Done again](bugs/bug-long-bound-after-slow-links.md), with the same seed as its test. Its grace for backed blocks broke one test when on, and another when off |
 | Room in lanes, and followers' turns | Not taken. With them a hot sender lost 1,029 to 15,967 fares on full cores, against 0 to 133 |
 | A reserve of connections for routers | Not taken. Its test was less strict than the one that it replaced |
 | `export-state` refusing to drop holds without a flag | Not taken. It carries no hold over, and breaks the documented recipe |

@@ -1,7 +1,7 @@
 # The quorum's round runs beside the batch
 
 **Problem.** P4 lets a node accept a transfer only within k blocks of every certificate, and it can know that only from a quorum's answers to a question that left
-[after the request came](bug-admitted-while-behind.md). Every transfer waited for that round before it was even checked. Among 100 validators in five sites that took 80 ms on average,
+[after the request came](bugs/bug-admitted-while-behind.md). Every transfer waited for that round before it was even checked. Among 100 validators in five sites that took 80 ms on average,
 of a p99 of 780: a round may start only every 100 ms, and then takes a round trip. By arithmetic the rounds were 198,000 messages a second.
 
 | Option | Verdict |

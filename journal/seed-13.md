@@ -30,4 +30,4 @@ So the same seed on the code of that time gives the same symptom, and that fix a
 still lost, so for that one run this is an inference. `entries_that_order_nothing_are_not_sent_as_empty_frames` now holds the fix in place.
 
 The three runs whose ledger was copied each broke the verdict on receipts a few times, with a `duplicate` that had no twin in the ledger.
-That is another bug of that time, also since fixed ([bugs.md](bugs.md)).
+That is another bug of that time, also since fixed ([bugs.md](bugs/bugs.md)).

@@ -23,11 +23,11 @@ a transfer, and parked ones return by expiry. That is not enough for a thin floa
 | Mechanism | What became of it |
 |---|---|
 | The list of copiers | Gone. A copier is a validator in debt |
-| `overtaken.rs` | Tried: riders with under 10 intervals to live simply had a flow of their own ([the patch](short-lives-trial.patch)). A backlog's oldest then get half of the turns, and 8 of 800 fares were never ordered in `a_backlog_that_one_gateway_took…`. Kept |
+| `overtaken.rs` | Tried: riders with under 10 intervals to live simply had a flow of their own ([the patch](trials/short-lives-trial.patch)). A backlog's oldest then get half of the turns, and 8 of 800 fares were never ordered in `a_backlog_that_one_gateway_took…`. Kept |
 | Debts by address, and paid turns | Kept. They are all that tells one anonymous caller from another, and by default every payer is anonymous. Without paid turns a till waits a round of all strangers |
-| The estimates in `Backlog::has_room` | Kept. [No simpler rule will do](bug-older-fares-wait.md) until a gateway may hand rows back |
+| The estimates in `Backlog::has_room` | Kept. [No simpler rule will do](bugs/bug-older-fares-wait.md) until a gateway may hand rows back |
 | The second parser of HTTP/2 | Kept. It bounds trailers and header tables, which no request or credential ever sees |
 
-[This patch](credit-trial.patch) tells a caller how much of its share is unused. No client asks yet, so it is not in the product.
+[This patch](trials/credit-trial.patch) tells a caller how much of its share is unused. No client asks yet, so it is not in the product.
 With full blocks there is little for it to gain. Seven validators with room for 38,000/s, offered 68,000/s for 12 s, committed 36,700/s, and the worst wait was that of first in, first out: 9.9 s, in one run.
 Credits have not been raced, and may yet help [when cores are short](lighter-mempool.md#taking-the-misses-together).

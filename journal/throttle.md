@@ -20,7 +20,7 @@ standard deviation of block sizes over their mean.
 | Two thirds of cores lost | 92% / 5.56 s / 0% | 72% / 1.24 s / 52% | 89% / 1.43 s / 2% | 87% / 1.34 s / 1% | 87% / 1.36 s / 1% |
 | Pauses of 0.8 s | 96% / 2.65 s / 0% | 55% / 0.74 s / 63% | 86% / 0.50 s / 15% | 75% / 0.50 s / 39% | 83% / 0.50 s / 21% |
 
-![Block sizes under each law](throttle.svg)
+![Block sizes under each law](runs/throttle.svg)
 
 - **Add and halve** knows no speed, and saws by design.
 - **Last speed** did better than expected, and uses the most. But it ignores backlog, so noise makes
@@ -54,7 +54,7 @@ the queues then held seconds of signature checks, views timed out, and the rate 
 
 **Choice.** A node also times its checks of other lanes' batches, and its budget is at most 80% of what its threads can check in an
 interval. Under the 25 µs burn, execution is still the tighter bound. The first version could not recover from a low estimate
-([bugs.md](bugs.md)).
+([bugs.md](bugs/bugs.md)).
 
 **Measured,** alternately and with every audit clean. First with validators that have cores of their own, on a Xeon whose speed varied:
 

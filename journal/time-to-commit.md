@@ -20,7 +20,7 @@ Each of the four stands between a signature or a certificate and someone who wil
 
 **Certificates wait for no sync.** A first try changed the engine so that it skipped those syncs, and the network did not recover in 16 simulated seeds of 24. With a file for each view, the next vote's sync
 did not cover the certificate that the vote rested on, which is probably why. Now every sync saves the whole journal, so the store can skip one unless the signer has just signed a vote. The vote guard's word saves
-it too. The engine is unchanged. A slow validator also no longer syncs its way through terms that failed without it, which ended [a pause of minutes](bug-slow-disks-outlast-every-view.md).
+it too. The engine is unchanged. A slow validator also no longer syncs its way through terms that failed without it, which ended [a pause of minutes](bugs/bug-slow-disks-outlast-every-view.md).
 
 **The block is saved while its votes travel.** So the store may hold a block that was never notarized. It already held notarized ones that never committed, and every reader goes by a proven hash.
 We thought that one wasted block a term was harmless, but a liar that showed 20 large ones to a minority left 229 MB on a disk. After about 30 MB a voter now saves only notarized blocks, until it restarts.

@@ -1,6 +1,6 @@
 # Validators keep every block
 
-**Problem.** With a `retention` and no follower, every validator deleted the only copies, and logged nothing. With followers there were [two more faults](bug-wipes-lose-blocks-with-unequal-retentions.md), whose cures worked against each other.
+**Problem.** With a `retention` and no follower, every validator deleted the only copies, and logged nothing. With followers there were [two more faults](bugs/bug-wipes-lose-blocks-with-unequal-retentions.md), whose cures worked against each other.
 And `6m`, meant as months, was read as minutes.
 
 | Rule for a validator | No follower | A follower that prunes | The keeping follower lies, or is wiped later | Wipes with unequal retentions |

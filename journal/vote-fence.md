@@ -16,7 +16,7 @@ waits for a finalization of view 2, and nobody starts. Options, weighed but not 
   and propose something else.
 - Have `init` leave a "never voted" mark in `data`. A copy of the folder taken before the first start
   carries the mark too, and restoring that copy is just the mistake that the fence is for. (One was added later, beside the
-  blank views and not in their place: see [the launch that hung](bug-late-starter-stops-the-chain.md).)
+  blank views and not in their place: see [the launch that hung](bugs/bug-late-starter-stops-the-chain.md).)
 - Keep views 1 and 2 blank, so that the only vote in them is safe to repeat. Chosen. It costs two
   empty views, once in the life of a network. With terms it is the first two terms, which one nullification each skips.
 

@@ -1,7 +1,7 @@
 # The vote journal in two files
 
 **Problem.** The engine keeps a file for each view. Making one takes three syncs and removing one takes another, and the leader and then every voter wait for theirs. So six of the thirteen syncs
-between a block's time and its commit made files. A disk that was slow only at that [stopped the chain](bug-partly-slow-syncs-stop-the-chain.md), and a long outage needed a layer that closed and reopened files.
+between a block's time and its commit made files. A disk that was slow only at that [stopped the chain](bugs/bug-partly-slow-syncs-stop-the-chain.md), and a long outage needed a layer that closed and reopened files.
 
 On a shared virtual disk with ext4, beside compilers, 100 times each:
 

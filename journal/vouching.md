@@ -7,7 +7,7 @@
 | Way | Validators that verify a transfer, of 100; of 4 | Verdict |
 |---|---|---|
 | All | 100; 4 | As it was |
-| The batch's hash draws a quorum, so every quorum of voters has an honest one that verified | 67; 3 | Sound. It lost the race: [the patch](vouching-drawn-quorum.patch) |
+| The batch's hash draws a quorum, so every quorum of voters has an honest one that verified | 67; 3 | Sound. It lost the race: [the patch](trials/vouching-drawn-quorum.patch) |
 | Some verify and *vouch*, and the rest wait for f + 1 vouches | 38; 2 | **Chosen** |
 | A fixed f + 1 verify, and say nothing | 34; 2 | Unsound: f of them lie, and the other is not in the quorum |
 | Each verifies a private sample | Any | Unsound: a forgery costs nothing to try again |
@@ -67,7 +67,7 @@ Liars that vouch for only half of each block can still make everyone verify, as 
 - **Lanes take turns by transfers,** and no longer by batches. Among 100 a liar's batch has 150 transfers and an honest one about 22, so on full cores a third of the lanes got three quarters of the checks.
 - **A lane that has held a forgery is verified apart,** so that it does not make honest batches be verified twice.
 
-**That does not cure [the starved fares](bug-backlog-after-outage.md).** Fares that seed 11019 starved, on quiet cores with IFMA:
+**That does not cure [the starved fares](bugs/bug-backlog-after-outage.md).** Fares that seed 11019 starved, on quiet cores with IFMA:
 
 | Cores | Before | After |
 |---|---|---|

@@ -1,7 +1,7 @@
 //! Runs the throttle and the laws that it was chosen over through the queue model. Prints a table,
 //! and plots block sizes to the SVG file named, if one is.
 //!
-//!     cargo run -p tollway-ledger --example control_laws journal/throttle.svg
+//!     cargo run -p tollway-ledger --example control_laws journal/runs/throttle.svg
 
 #[path = "../tests/ledger/queue.rs"]
 mod queue;

@@ -74,7 +74,7 @@ enum Command {
         /// Print what the nodes were doing too, to show why waits were long.
         //
         // It names the slow node and the slow stage. It is off because it is long. Use it when a figure is
-        // worse than expected. There is no gain to measure. See `journal/small-model.md`.
+        // worse than expected. There is no gain to measure. See `journal/runs/small-model.md`.
         #[arg(long)]
         explain: bool,
     },

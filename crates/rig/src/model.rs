@@ -1,6 +1,6 @@
 //! `tollway-rig model`: the targets for a failing third of the validators, on an eighth of the full network.
 //!
-//! Each scenario is a `bench` command, and a list of figures with their targets. `journal/small-model.md`
+//! Each scenario is a `bench` command, and a list of figures with their targets. `journal/runs/small-model.md`
 //! says how the numbers here were chosen, and where the model misleads.
 
 use std::{fmt, path::PathBuf};

@@ -73,7 +73,7 @@ fn no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies() {
     assert!(vacancies.into_inner() > 50);
 }
 
-/// Seeds 219 and 299 once failed: `journal/bug-several-followers-under-overload.md`.
+/// Seeds 219 and 299 once failed: `journal/bugs/bug-several-followers-under-overload.md`.
 #[test]
 fn every_promise_is_kept_in_the_seeds_that_have_both_overload_and_joiners() {
     let plans = [19, 39, 59, 219, 299].map(Plan::with_handovers);
@@ -130,7 +130,7 @@ fn run_past_onset(plan: &Plan, seeds: Range<u64>) -> Tally {
     })
 }
 
-/// About a third of the seeds once failed: `journal/bug-light-clients-wait-with-k-0.md`.
+/// About a third of the seeds once failed: `journal/bugs/bug-light-clients-wait-with-k-0.md`.
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_k_0() {
     let tally = run_past_onset(&light_clients_at_k_0(), 0..24);
@@ -147,7 +147,7 @@ fn no_light_client_loses_a_block_as_a_flood_begins_with_k_0() {
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
 }
 
-/// About a quarter of the seeds once failed: `journal/bug-first-vote-while-not-voting.md`.
+/// About a quarter of the seeds once failed: `journal/bugs/bug-first-vote-while-not-voting.md`.
 #[test]
 fn a_validator_that_is_paused_as_it_joins_casts_no_vote_until_it_says_so() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-failures/paused-as-it-joins.ron");
@@ -172,7 +172,7 @@ fn the_chain_goes_on_within_a_minute_after_a_spell_of_slow_disks() {
     run_known_bug("long-bound-after-slow-disks", std::iter::once(9_400_972));
 }
 
-/// `journal/bug-long-bound-after-slow-links.md`
+/// `journal/bugs/bug-long-bound-after-slow-links.md`
 #[test]
 fn the_chain_goes_on_soon_after_a_spell_of_slow_links() {
     run_known_bug("long-bound-after-slow-links", std::iter::once(7_601_286));
@@ -185,19 +185,19 @@ fn known_bug_no_vote_leaves_long_after_its_validator_says_that_it_is_behind() {
     run_known_bug("late-vote-on-slow-disks", 900_440..900_480);
 }
 
-/// Three of these seeds once failed: `journal/bug-light-clients-wait-after-an-outage.md`.
+/// Three of these seeds once failed: `journal/bugs/bug-light-clients-wait-after-an-outage.md`.
 #[test]
 fn no_light_client_loses_a_block_as_a_backlog_follows_an_outage() {
     run_known_bug("light-clients-after-an-outage", 7_302_950..7_302_974);
 }
 
-/// About half of the seeds once failed: `journal/bug-never-in-time-to-vote.md`.
+/// About half of the seeds once failed: `journal/bugs/bug-never-in-time-to-vote.md`.
 #[test]
 fn every_validator_votes_in_time_for_some_block_of_50_ms_beside_a_liar() {
     run_known_bug("never-in-time-to-vote", 0..12);
 }
 
-/// Most seeds once failed, in this and the next: `journal/bug-several-followers-under-overload.md`.
+/// Most seeds once failed, in this and the next: `journal/bugs/bug-several-followers-under-overload.md`.
 #[test]
 fn light_clients_are_served_promptly_under_overload_with_four_followers() {
     run_known_bug("light-clients-among-followers", 0..4);

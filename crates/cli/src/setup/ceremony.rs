@@ -92,7 +92,7 @@ pub struct JoinOptions {
     //
     // It lets a new network start without blocks that nobody can read. It is off because their certified
     // transfers are lost. Give it only once the operators have agreed to that, or for an export by an older
-    // program. There is no gain to measure. See `journal/bug-last-resort-drops-payments.md`.
+    // program. There is no gain to measure. See `journal/bugs/bug-last-resort-drops-payments.md`.
     #[arg(long, value_name = "HEIGHT")]
     leave_out_above: Option<Height>,
     /// Say that this key has never run on this network, so that it may start late and still count. A
@@ -101,7 +101,7 @@ pub struct JoinOptions {
     // Without it a late start and one more fault can stop the chain for good, as they did in 5 runs of 5. It
     // is off because, if it is false, an empty disk passes for an intact one, which is safe only for f
     // validators at once. Give it once, for a copied key or a kept one on a new genesis. See
-    // `journal/bug-late-starter-stops-the-chain.md`.
+    // `journal/bugs/bug-late-starter-stops-the-chain.md`.
     #[arg(long)]
     first_time: bool,
     /// The card of every validator, each from its own operator. Never take them from whoever made genesis.

@@ -197,7 +197,7 @@ async fn a_whole_long_id_does_not_excuse_a_cut_one_beside_it() {
     }
 }
 
-/// `journal/bug-batch-id-loses-its-zeros.md`
+/// `journal/bugs/bug-batch-id-loses-its-zeros.md`
 #[tokio::test]
 #[should_panic(expected = "A spreadsheet makes one of the other")]
 async fn known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches() {

@@ -104,7 +104,7 @@ async fn a_true_payment_without_its_epochs_is_never_called_false() {
     exit_with(root, &afresh(root, "verify paid.json"), UNPROVEN, "another transfer");
 }
 
-/// `journal/bug-proofs-need-epochs.md` says why it cannot.
+/// `journal/bugs/bug-proofs-need-epochs.md` says why it cannot.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it needs epochs.json")]
 async fn known_bug_a_payment_that_0_2_0_saved_after_a_handover_verifies_with_genesis_alone() {

@@ -41,7 +41,7 @@ fn a_slow_link_clears_what_a_long_outage_left_while_new_fares_are_paid() {
 }
 
 /// Nodes on full cores read requests no faster than such a link carries them. Oldest first, no fare waits much
-/// longer than the outage lasted. `journal/bug-backlog-after-outage.md`
+/// longer than the outage lasted. `journal/bugs/bug-backlog-after-outage.md`
 #[test]
 fn an_outages_backlog_goes_before_new_fares_while_the_nodes_take_little_more_than_those() {
     const RATE: u64 = 1000;

@@ -145,7 +145,7 @@ mod tests {
     }
 
     /// With a burn of 400 us these blocks take a core 72 s, while new ones leave it almost no time to gain:
-    /// `journal/bug-slow-return-under-full-blocks.md`.
+    /// `journal/bugs/bug-slow-return-under-full-blocks.md`.
     #[test]
     fn a_node_that_is_200_full_blocks_of_a_heavy_burn_behind_looks_for_a_snapshot() {
         let mut top = header(210);

@@ -262,7 +262,7 @@ mod tests {
         }
     }
 
-    /// `journal/bug-damaged-live-id.md`.
+    /// `journal/bugs/bug-damaged-live-id.md`.
     #[test]
     #[should_panic(expected = "a paid transfer is not found")]
     fn known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips() {

@@ -212,7 +212,7 @@ fn assert_a_card_taps_in_after_thefts(version: Version, thefts: u32) {
     assert!(holds > 0, "a thief's holds keep the new key from tapping in");
 }
 
-/// `journal/bug-thiefs-holds-outlast-a-new-key.md`, as is the next.
+/// `journal/bugs/bug-thiefs-holds-outlast-a-new-key.md`, as is the next.
 #[test]
 #[should_panic(expected = "a thief's holds keep the new key from tapping in")]
 fn known_bug_below_version_4_a_card_taps_in_with_a_new_key_after_a_theft() {

@@ -21,7 +21,7 @@ pub struct Machines {
     /// Keep the load off those cores too.
     //
     // The load then takes no time from a validator. It is off because a high rate needs more cores than the
-    // nodes leave. Use it when a validator has few cores. Its gain was not measured. See `journal/small-model.md`.
+    // nodes leave. Use it when a validator has few cores. Its gain was not measured. See `journal/runs/small-model.md`.
     #[arg(long, requires = "pin")]
     pin_load: bool,
     /// The round trip between any two nodes. Clients reach the nodes with no delay.

@@ -85,7 +85,7 @@ pub struct Bench {
     /// Look for the highest rate held with p99 under 1 s, starting from --rate.
     //
     // It finds the rate for you. It is off because it takes many runs. Use it to compare two builds' highest
-    // rates. There is no gain to measure. See `journal/one-box.md`.
+    // rates. There is no gain to measure. See `journal/runs/one-box.md`.
     #[arg(long, conflicts_with = "plan")]
     pub search: bool,
     /// Rows to keep signed ahead of their time, so that signing takes no cores from the nodes.
@@ -104,7 +104,7 @@ pub struct Bench {
     //
     // It names the slow node and the slow stage. It is off because it is long, and reads every node's metrics
     // five times as often. Use it when a figure is worse than expected. There is no gain to measure. See
-    // `journal/small-model.md`.
+    // `journal/runs/small-model.md`.
     #[arg(long)]
     pub explain: bool,
 }

@@ -1,5 +1,5 @@
 //! Lies about when a liar votes, and to whom. Each passes for voting, while the quorum gains as little from
-//! the liars as it can. `journal/bug-liars-vote-to-a-few.md` says why no rule goes by who votes.
+//! the liars as it can. `journal/bugs/bug-liars-vote-to-a-few.md` says why no rule goes by who votes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

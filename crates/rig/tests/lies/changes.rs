@@ -8,7 +8,7 @@ use tollway_rig::{
     local::{self, LocalNetwork, Setup},
 };
 
-/// `journal/bug-liar-says-that-it-votes.md` says why no check can refuse it.
+/// `journal/bugs/bug-liar-says-that-it-votes.md` says why no check can refuse it.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the chain depends on the liar")]
 async fn known_bug_a_removal_is_refused_beside_a_liar_that_says_it_votes() {

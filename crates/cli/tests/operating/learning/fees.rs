@@ -76,7 +76,7 @@ async fn a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_en
     }
 }
 
-/// `journal/bug-fee-on-one-word.md` says why it does.
+/// `journal/bugs/bug-fee-on-one-word.md` says why it does.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it took the liar's fee")]
 async fn known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4()
@@ -88,7 +88,7 @@ async fn known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that
     assert!(fee(&network, &[&liar], TIMEOUT).await != Some(Amount(1)), "it took the liar's fee");
 }
 
-/// `journal/bug-fee-on-one-word.md` says why it cannot.
+/// `journal/bugs/bug-fee-on-one-word.md` says why it cannot.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "it was signed for the fee of genesis")]
 async fn known_bug_a_new_client_that_has_asked_nothing_signs_for_the_fee_in_force() {

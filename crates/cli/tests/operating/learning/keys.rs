@@ -68,7 +68,7 @@ async fn a_first_key_is_not_named_because_a_listed_node_is_down() {
     eventually("the key is not named", is_plain).await;
 }
 
-/// `journal/bug-first-key-named-beside-a-dead-node.md` says why it is.
+/// `journal/bugs/bug-first-key-named-beside-a-dead-node.md` says why it is.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a plain payment would have terms")]
 async fn known_bug_a_first_key_is_not_named_because_a_listed_node_hangs() {

@@ -85,7 +85,7 @@ fn a_lane_whose_owed_batches_keep_expiring_is_passed_over() {
     assert!(is_seen_to_be_passed_over(|_| false));
 }
 
-/// On slow disks no deadline catches that leader: `journal/bug-slow-disks-let-a-leader-ration.md`.
+/// On slow disks no deadline catches that leader: `journal/bugs/bug-slow-disks-let-a-leader-ration.md`.
 #[test]
 fn a_leader_that_takes_one_batch_before_each_third_expiry_is_seen_to_pass_a_lane_over() {
     let is_seen = is_seen_to_be_passed_over(|lifetime| lifetime % 2 == 0);

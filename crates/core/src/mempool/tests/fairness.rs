@@ -371,7 +371,7 @@ fn short_lives_do_not_hold_up_another_clients_fares_on_the_same_connection() {
     }
 }
 
-/// The gateway cannot tell that client from many: `journal/bug-shared-connection.md`.
+/// The gateway cannot tell that client from many: `journal/bugs/bug-shared-connection.md`.
 #[test]
 #[should_panic(expected = "a neighbour has filled both flows")]
 fn known_bug_a_hostile_client_with_many_accounts_holds_up_no_fare_on_a_connection_that_names_nobody()

@@ -120,7 +120,7 @@ fn failed_taps_leave_their_address_in_debt_only_if_they_outnumber_its_ordered_tr
     }
 }
 
-/// `journal/bug-card-throttles-its-collector.md`
+/// `journal/bugs/bug-card-throttles-its-collector.md`
 #[test]
 #[should_panic(expected = "a card's holder has shortened its collector's turns")]
 fn known_bug_a_collector_keeps_its_turns_though_a_cards_holder_makes_all_its_taps_fail() {

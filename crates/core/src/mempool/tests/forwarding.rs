@@ -403,7 +403,7 @@ fn no_gateway_takes_a_backlog_that_would_expire_there_while_the_others_order_new
     offer_a_backlog_as_every_lane_fills(network);
 }
 
-/// No rule for what it accepts can prevent this: `journal/bug-older-fares-wait.md`.
+/// No rule for what it accepts can prevent this: `journal/bugs/bug-older-fares-wait.md`.
 #[test]
 #[should_panic(expected = "older fares expired while newer ones were ordered")]
 fn known_bug_a_gateway_that_has_just_used_the_others_room_takes_no_backlog_that_would_expire() {
@@ -517,7 +517,7 @@ fn after_a_full_block_a_follower_queues_one_block_of_what_it_is_served() {
 }
 
 /// What each block of 400 orders for a client that refills a follower's queue once a block. Another client floods
-/// every validator, so it is owed 160. `journal/bug-follower-queue-stays-shallow.md`
+/// every validator, so it is owed 160. `journal/bugs/bug-follower-queue-stays-shallow.md`
 fn served_through_a_follower() -> Vec<u64> {
     let mut network = Network::new(4);
     network.budget = 400;

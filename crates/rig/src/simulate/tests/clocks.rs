@@ -47,7 +47,7 @@ fn validators_say_why_they_wait_after_a_block_was_dated_an_hour_ahead() {
     });
 }
 
-/// `journal/bug-fast-clocks-stop-the-chain.md` says why this cannot be mended safely.
+/// `journal/bugs/bug-fast-clocks-stop-the-chain.md` says why this cannot be mended safely.
 #[test]
 #[should_panic(expected = "payments go on once the clocks are right")]
 fn known_bug_payments_wait_for_the_clocks_to_reach_a_block_that_was_dated_ahead() {

@@ -118,7 +118,7 @@ fn a_far_follower_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::RoundTripMs(400), true, 20);
 }
 
-/// See `journal/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next two tests too.
+/// See `journal/bugs/bug-very-far-or-thinly-linked-node-stays-behind.md`, for the next two tests too.
 #[test]
 fn a_validator_800_ms_away_returns_after_a_restart_while_payments_go_on() {
     restart_behind(Link::RoundTripMs(800), false, 2);

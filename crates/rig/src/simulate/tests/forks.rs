@@ -386,7 +386,7 @@ fn validators_without_journals_go_on_after_a_choice_and_wait_again_after_another
     validators_without_journals_make_a_choice(Notes::Kept);
 }
 
-/// `journal/bug-choice-needs-journals.md` says why they wait.
+/// `journal/bugs/bug-choice-needs-journals.md` says why they wait.
 #[test]
 #[should_panic(expected = "the chain goes on after the choice")]
 fn known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice() {
@@ -525,7 +525,7 @@ fn a_node_that_halts_with_the_other_chains_checkpoint_serves_its_own_blocks_with
     }
 }
 
-/// `journal/bug-second-chain-after-new-keys.md` says why it cannot.
+/// `journal/bugs/bug-second-chain-after-new-keys.md` says why it cannot.
 #[test]
 #[should_panic(expected = "the second chain halts")]
 fn known_bug_a_second_chain_that_has_replaced_most_keys_halts() {

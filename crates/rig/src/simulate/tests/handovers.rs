@@ -104,7 +104,7 @@ fn with_a_validator_down_no_fare_is_refused_or_waits_over_three_blocks_as_anothe
 }
 
 /// The liar casts no votes, so every block needs a validator whose disk is slow. Blocks still keep their
-/// interval until the handover: `journal/bug-handover-beside-liars.md`.
+/// interval until the handover: `journal/bugs/bug-handover-beside-liars.md`.
 #[test]
 #[should_panic(expected = "a handover stops the chain")]
 fn known_bug_a_handover_beside_a_liar_stops_the_chain_for_under_a_second() {

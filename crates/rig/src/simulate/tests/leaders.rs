@@ -161,7 +161,7 @@ fn slow_leaders_starve_no_client_whose_rate_the_network_carries() {
 }
 
 /// A block's room stands for scarce cores here, since it is they that set the budget:
-/// `journal/bug-backlog-after-outage.md`.
+/// `journal/bugs/bug-backlog-after-outage.md`.
 #[test]
 fn a_lane_of_junk_starves_no_client_whose_rate_the_network_carries() {
     let rules = Rules { block_transfers_max: 1024, lifetime_max_ms: 12_000, ..Rules::default() };

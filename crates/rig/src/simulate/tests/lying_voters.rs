@@ -202,7 +202,7 @@ fn a_leader_supplies_what_it_has_cut_ahead_to_a_liar_that_has_it() {
     });
 }
 
-/// `journal/bug-liars-vote-to-a-few.md`
+/// `journal/bugs/bug-liars-vote-to-a-few.md`
 #[test]
 fn liars_that_vote_to_a_few_cost_no_honest_lane_its_part() {
     for (lie, slow) in [(NarrowVotes, 1), (SparseVotes, 2)] {

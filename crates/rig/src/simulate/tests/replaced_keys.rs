@@ -235,7 +235,7 @@ fn after_a_successor_paid(test: impl AsyncFnOnce(&Scene, [SignedTransfer; 2])) {
     });
 }
 
-/// `journal/bug-replaced-key-hears-too-much-or-too-little.md` says why these three cannot all pass.
+/// `journal/bugs/bug-replaced-key-hears-too-much-or-too-little.md` says why these three cannot all pass.
 #[test]
 #[should_panic(expected = "it tells a taken id from a free one")]
 fn known_bug_a_replaced_key_cannot_tell_whether_a_guessed_id_is_taken() {
@@ -267,7 +267,7 @@ fn known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_chan
     });
 }
 
-/// `journal/bug-first-key-put-back.md`.
+/// `journal/bugs/bug-first-key-put-back.md`.
 #[test]
 #[should_panic(expected = "the account's own key is called wrong")]
 fn known_bug_below_version_4_a_first_key_that_is_put_back_need_not_be_named() {

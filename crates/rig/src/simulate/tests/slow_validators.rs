@@ -62,7 +62,7 @@ fn a_validator_whose_syncs_outlast_a_block_falls_no_further_behind() {
     }
 }
 
-/// `journal/bug-slow-validator-falls-ever-further-behind.md`. A fare lives for 30 s.
+/// `journal/bugs/bug-slow-validator-falls-ever-further-behind.md`. A fare lives for 30 s.
 #[test]
 #[should_panic(expected = "nothing commits while it catches up")]
 fn known_bug_payments_go_on_soon_when_a_validator_with_a_slow_disk_is_needed() {

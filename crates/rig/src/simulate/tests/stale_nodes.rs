@@ -86,7 +86,7 @@ fn a_private_node_that_is_behind_does_not_call_the_sender_with_a_new_key_unknown
     });
 }
 
-/// `journal/bug-look-ups-after-key-changes.md`.
+/// `journal/bugs/bug-look-ups-after-key-changes.md`.
 #[test]
 fn a_private_node_finds_a_payment_whose_key_was_replaced_twice_since() {
     Scene::play(calm_network(0, Rules::default()), async |scene| {

@@ -1,0 +1,16 @@
+# Runs
+
+Measurements, each of the commit that it names. [The manual](../../docs) has the current figures.
+
+| File | What was measured |
+|---|---|
+| [runs-up-to-0.1.0.md](runs-up-to-0.1.0.md) | The fault runs and simulations before the first release, and what each found |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | The peak, before and after the fixes since 0.2.0 |
+| [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every format, protocol and default that fixing the bugs below changed, and what that did to speed |
+| [baseline.md](baseline.md) | The first version's figures, and its commit |
+| [figures-up-to-0.1.0.md](figures-up-to-0.1.0.md) | Every measurement before the first release |
+| [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
+| [hundred-validators.md](hundred-validators.md) | The full network on separate machines |
+| [small-model.md](small-model.md) | A failing third of the full network on 12 cores, and where that model misleads |
+| [full-network.md](full-network.md) | Runs among 100, beside the small model |
+| [what-0.2-costs.md](what-0.2-costs.md) | What the fixes of 0.2.0 cost at the peak, and with a third failing |

@@ -1,1 +1,0 @@
-"""What the scripts of the known bugs share."""
