@@ -288,7 +288,7 @@ async fn the_command_the_status_and_the_log_name_one_version() {
 
     let changelog = include_str!("../../../../CHANGELOG.md");
     assert_eq!(
-        changelog.lines().find(|line| line.starts_with("## ")),
+        changelog.lines().find(|line| line.starts_with("## ") && *line != "## Unreleased"),
         Some(&*format!("## {version}"))
     );
 }
