@@ -11,6 +11,16 @@ would not order it.
 
 **Cost.** One more hash for a collision of tags within one sender's ids.
 
-**What remains.** Nothing checks an entry's expiry, or the index itself. A second copy or a checksum would grow the largest table in a node, and add to every admission. That was not tried. After the expiry, the node searches its blocks instead.
+**The expiry.** A flipped bit there hid a paid transfer too. A time needs 48 of its 64 bits, so the entry keeps it multiplied by the prime 65,497, which is an AN code.
+One flipped bit is corrected and two are noticed, and the id then counts as taken until its block's last expiry. The entry stays at 28 bytes, and costs one multiplication
+when it is made and one division by a constant when it is committed. The same code fits a shorter expiry: a factor of 67 corrects one bit of 32.
 
-**Tests.** `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`. Expected to fail: `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`.
+| Also weighed | Why not |
+|---|---|
+| A parity bit | It cannot say what the expiry was, so every hit on the entry needs a read of its block |
+| A Hamming code | Seven population counts for each id, where this takes one multiplication |
+| A second copy | 8 more bytes in the largest table of a node |
+
+**What remains.** Nothing checks the index that points at the entries, or the summaries of the last k blocks. A node with such damage counts among the f.
+
+**Tests.** `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, `an_id_stays_taken_though_a_bit_of_its_expiry_flips` and `one_flipped_bit_is_corrected_and_two_are_noticed`.

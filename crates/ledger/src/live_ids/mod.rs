@@ -4,6 +4,7 @@
 //! An index of eight bytes an id points into those lists. It only suggests where to
 //! look, so it can be cleaned at leisure, and every answer is checked against the whole id.
 
+mod expiry;
 mod table;
 
 use std::{
@@ -21,6 +22,7 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 use tollway_protocol::{AccountId, Height, Position, Timestamp, Transfer, TransferId};
 
+pub(crate) use self::expiry::CheckedExpiry;
 use self::table::{Slot, Table, Tag};
 use crate::{
     Summary,
@@ -67,7 +69,7 @@ impl LiveIds {
         self.expire(needed_from.minus(LIVE_GRACE));
         let ids = summary.ids();
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
-        if let Some(last_expiry) = ids.iter().map(|live_id| live_id.expires_at).max() {
+        if let Some(last_expiry) = ids.iter().filter_map(|live_id| live_id.expiry.get()).max() {
             let block = BlockIds { height: summary.height(), last_expiry, ids: ids.clone() };
             let number = self.blocks.write().push(block);
             for (index, live_id) in (0..).zip(ids.iter()) {
@@ -124,12 +126,8 @@ impl LiveIds {
         std::iter::successors(self.find(from, id), earlier).find(|it| it.expires_at == expires_at)
     }
 
-    pub(crate) fn find_below(
-        &self,
-        from: AccountId,
-        id: TransferId,
-        height: Height,
-    ) -> Option<Ordered> {
+    /// The latest use of the id in a block below `height`.
+    pub fn find_below(&self, from: AccountId, id: TransferId, height: Height) -> Option<Ordered> {
         let (shard, tag) = self.locate(from, id);
         self.search(&self.index[shard].read(), tag, (from, id), height)
     }
@@ -231,7 +229,9 @@ impl Blocks {
         let block = self.kept.get(slot.blocks_after(self.first))?;
         let live_id = *block.ids.get(slot.index() as usize)?;
         let position = Position { height: block.height, index: slot.index() };
-        Some((live_id, Ordered { position, expires_at: live_id.expires_at }))
+        // An expiry that is damaged beyond repair must not free its id early.
+        let expires_at = live_id.expiry.get().unwrap_or(block.last_expiry);
+        Some((live_id, Ordered { position, expires_at }))
     }
 }
 
@@ -262,10 +262,10 @@ mod tests {
         }
     }
 
-    /// `journal/bugs/bug-damaged-live-id.md`.
     #[test]
-    #[should_panic(expected = "a paid transfer is not found")]
-    fn known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips() {
-        assert!(is_found_after(|it| it.expires_at.0 ^= 1 << 40), "a paid transfer is not found");
+    fn an_id_stays_taken_though_a_bit_of_its_expiry_flips() {
+        for bit in 0..64 {
+            assert!(is_found_after(|it| it.expiry = it.expiry.flipped(bit)), "bit {bit}");
+        }
     }
 }
