@@ -4,7 +4,7 @@ use std::{fmt, hint::black_box, path::PathBuf, time::Instant};
 
 use clap::{Args, value_parser};
 use serde::Serialize;
-use tollway_node::process::Folder;
+use tollway_datadir::Folder;
 use tollway_protocol::Height;
 
 pub const MICROSECONDS_MAX: u64 = 100_000;

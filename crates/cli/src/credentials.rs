@@ -10,9 +10,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::{Error, Node, Signer};
-use tollway_node::process::{
-    self, Access, Config, Folder, credential_file, read_json, secret_file,
-};
+use tollway_daemon::{Access, Config};
+use tollway_datadir::{Folder, credential_file, read_json, secret_file};
 use tollway_protocol::{
     ChainSpec, Code, Hash, PublicKey, SecretKey, Timestamp, ValidatorSecret,
     access::{
@@ -223,7 +222,7 @@ fn revoke(dir: PathBuf, credential: &str) -> Result<Revoked> {
             (credential.id(), credential.grant.name)
         }
     };
-    Ok(Revoked { added: process::revoke(&dir, id, &note)?, dir, id })
+    Ok(Revoked { added: tollway_daemon::revoke(&dir, id, &note)?, dir, id })
 }
 
 /// The network's id is the node's word. With a false one the token would serve nowhere else, since it

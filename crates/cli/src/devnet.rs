@@ -18,7 +18,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tollway_client::{Client, Node};
-use tollway_node::process::{self, ClusterNode, Config, Folder, StopSignals};
+use tollway_daemon::Config;
+use tollway_datadir::{ClusterNode, Folder};
+use tollway_host::os::StopSignals;
 use tollway_protocol::PublicKey;
 
 use crate::{
@@ -88,7 +90,7 @@ fn claim(dir: &Path) -> Result<File> {
     let lock = File::open(dir)?;
     ensure!(lock.try_lock().is_ok(), "a devnet is running in {} already", dir.display());
     for node in Folder::new(dir).cluster()?.nodes {
-        drop(process::bind(Config::read(&dir.join(node.dir))?.api.listen, "api.listen")?);
+        drop(tollway_host::os::bind(Config::read(&dir.join(node.dir))?.api.listen, "api.listen")?);
     }
     Ok(lock)
 }

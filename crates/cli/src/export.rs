@@ -15,7 +15,7 @@ use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use tollway_client::{Error, Node};
-use tollway_node::process::durable::{NewFile, Readers};
+use tollway_host::durable::{NewFile, Readers};
 use tollway_protocol::{
     Action, Code, Height, HoldId, Payee, Position, Posting, SignedTransfer, Terms,
     api::{Block, Problem},

@@ -5,7 +5,8 @@ use std::{fmt, io::Write, path::PathBuf};
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_node::process::last_state::{self, LastState};
+use tollway_daemon::Config;
+use tollway_datadir::last_state::{self, LastState};
 use tollway_protocol::{AccountId, Hash, Height, api::Hex};
 
 use crate::{
@@ -51,6 +52,7 @@ struct LeftOut {
 
 pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     ensure!(is_vacant(&out)?, "{} is not empty", out.display());
+    let config = Config::read(&dir)?;
     let LastState {
         spec,
         state,
@@ -61,7 +63,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         later_blocks,
         committed_height,
         lacks_later_block,
-    } = last_state::read(&dir, through.map(Height))?;
+    } = last_state::read(&dir, &config.network, config.choice, through.map(Height))?;
 
     create_folder(&out)?;
     // Without their numbers, sorting the rows would give the accounts new ones.

@@ -22,7 +22,6 @@ mod state_proof;
 use std::{path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
-use tollway_node::process;
 
 use crate::{
     output::Output,
@@ -69,7 +68,7 @@ enum Command {
     /// Check a real network's genesis, and write a node's configuration for it.
     Join(ceremony::JoinOptions),
     /// Run one validator or follower in the foreground.
-    Node(process::Options),
+    Node(tollway_daemon::Options),
     /// Let a running validator begin a real network's chain from genesis. Do this only once in the
     /// network's life, by hand.
     Begin(ceremony::BeginOptions),
@@ -108,7 +107,9 @@ impl Command {
             Self::Keygen(options) => output.print(&ceremony::keygen(options)?),
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),
             Self::Join(options) => output.print(&ceremony::join(&options)?),
-            Self::Node(options) => process::run(&options, |link, _, _| link, |router, _| router),
+            Self::Node(options) => {
+                tollway_daemon::run(&options, |link, _, _| link, |router, _| router)
+            }
             Self::Begin(options) => output.print(&ceremony::begin(&options)?),
             Self::Change(options) => change::run(*options, output),
             Self::Credential(command) => credentials::run(command, output),

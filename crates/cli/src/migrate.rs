@@ -12,18 +12,17 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_node::{
-    UnusedKey,
-    process::{
-        Config, Folder, data_folder,
-        durable::{self, NewFile, Readers},
-        migrate::{
-            format_1::{OldBlock, OldChain},
-            format_3, format_of, lock_folder,
-        },
-        read_json, secret_file,
+use tollway_daemon::Config;
+use tollway_datadir::{
+    Folder, data_folder,
+    migrate::{
+        format_1::{OldBlock, OldChain},
+        format_3, format_of, lock_folder,
     },
+    read_json, secret_file,
 };
+use tollway_host::durable::{self, NewFile, Readers};
+use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, ChainSpec, Genesis, Hash, Height, Payee, PublicKey, ValidatorSecret,
 };

@@ -4,8 +4,9 @@ use std::{collections::BTreeSet, fmt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tollway_datadir::read_json;
+use tollway_host::durable;
 use tollway_ledger::{Profile, ProvedProfiles};
-use tollway_node::process::{durable, read_json};
 use tollway_protocol::{
     AccountId, Boundary, ChainSpec, Finality, Hash, Height, PublicKey, Rules, StateSummary,
     Version, api::Hex,

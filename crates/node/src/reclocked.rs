@@ -25,12 +25,9 @@ use commonware_runtime::{
 };
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
+use tollway_host::{Host, Watch, data_files};
 
-use crate::{
-    Host, Watch,
-    process::data_files,
-    vote_store::{ViewFile, VoteStore},
-};
+use crate::vote_store::{ViewFile, VoteStore};
 
 /// `F` stands in for the runtime's own storage or its sockets, unless it is `()`.
 pub struct Reclocked<R, F = ()> {

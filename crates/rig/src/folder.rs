@@ -7,20 +7,20 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollway_client::Signer;
-use tollway_node::process::{self, ClusterNode};
+use tollway_datadir::ClusterNode;
 use tollway_protocol::{ChainSpec, test_seed::TestSeed};
 
 use crate::probe::Probe;
 
 #[derive(Clone, Debug)]
 pub struct Folder {
-    files: process::Folder,
+    files: tollway_datadir::Folder,
     nodes: Vec<ClusterNode>,
 }
 
 impl Folder {
     pub fn open(path: impl Into<PathBuf>) -> Result<Self> {
-        let files = process::Folder::new(path);
+        let files = tollway_datadir::Folder::new(path);
         Ok(Self { nodes: files.cluster()?.nodes, files })
     }
 
@@ -51,7 +51,7 @@ impl Folder {
     /// Whoever may read everything, if the network is private.
     pub fn signer(&self) -> Result<Option<Signer>> {
         let Some(path) = self.files.test_credential() else { return Ok(None) };
-        let (credential, key) = process::credential_file::read(&path)?;
+        let (credential, key) = tollway_datadir::credential_file::read(&path)?;
         Ok(Some(Signer::holder(credential, key)?))
     }
 

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use plotters::{coord::Shift, prelude::*};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 
 use crate::report::{Report, Second, Wait};
 

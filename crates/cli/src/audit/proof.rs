@@ -7,10 +7,8 @@ use clap::Args;
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
 use tollway_client::{Client, Error, Node};
-use tollway_node::process::{
-    durable::{self, Readers},
-    read_json,
-};
+use tollway_datadir::read_json;
+use tollway_host::durable::{self, Readers};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Height, Position, ReceiptProof, TransferId,
     api::{Hex, Stage, TransferReport},

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path, time::SystemTime};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
-use tollway_node::process::backup::{Contents, Section};
+use tollway_datadir::backup::{Contents, Section};
 use tollway_protocol::{Hash, PublicKey};
 
 /// Format 1 lacks `writes` and `contents`.

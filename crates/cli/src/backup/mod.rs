@@ -20,10 +20,8 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::spawn_blocking,
 };
-use tollway_node::process::{
-    Config,
-    backup::{Examiner, Inventory, Loss, NodeFiles, Release},
-};
+use tollway_daemon::Config;
+use tollway_datadir::backup::{Examiner, Inventory, Loss, NodeFiles, Release};
 use tollway_protocol::PublicKey;
 
 pub use self::{
@@ -74,11 +72,12 @@ impl Node {
         let identity = crate::setup::node_folder::identity(dir)?;
         let lock = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
         ensure!(lock.try_lock().is_ok(), "another backup or restore of this node is running");
+        let examiner = Arc::new(Examiner::of(dir, &config.network)?);
         Ok(Self {
             config,
             identity,
             files: NodeFiles::of(dir),
-            examiner: Arc::new(Examiner::of(dir)?),
+            examiner,
             memory: Semaphore::new(MEBIBYTES_AT_ONCE as usize),
             _lock: lock,
         })

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tollway_node::process::backup::{HeaderFile, Section};
+use tollway_datadir::backup::{HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{

@@ -7,12 +7,10 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
-use tollway_node::process::{
-    backup::{
-        Contents, Entry, HeaderFile, Inventory, Merger, OwnFile, Section, ShareListing, TwoChains,
-    },
-    durable::{self, NewFile, Readers},
+use tollway_datadir::backup::{
+    Contents, Entry, HeaderFile, Inventory, Merger, OwnFile, Section, ShareListing, TwoChains,
 };
+use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::Height;
 
 use super::{

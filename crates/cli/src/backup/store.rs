@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use object_store::{PutMode, UpdateVersion};
 use tokio::{fs, task::spawn_blocking};
-use tollway_node::process::durable::{self, NewFile, Readers};
+use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::Hash;
 
 use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, index::Index, versions};

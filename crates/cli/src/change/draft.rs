@@ -8,7 +8,8 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use tollway_node::process::{Address, Config, read_json};
+use tollway_daemon::{Address, Config};
+use tollway_datadir::read_json;
 use tollway_protocol::{
     Amount, Appointment, Boundary, ChainSpec, Change, Edit, Hash, Joiner, Limits, SignedChange,
     Timestamp, ValidatorSecret, Version, api::Hex,

@@ -14,11 +14,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
-use tollway_node::process::{
-    Address, Config, Folder,
-    durable::{NewFile, Readers},
-    secret_file,
-};
+use tollway_daemon::{Address, Config};
+use tollway_datadir::{Folder, secret_file};
+use tollway_host::durable::{NewFile, Readers};
 use tollway_protocol::{
     Appointment, ChangeError, Hash, Joiner, SecretKey, SignedChange, Timestamp, ValidatorSecret,
 };

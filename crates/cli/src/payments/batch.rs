@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use tollway_client::{Client, OrderOutcome, Update};
-use tollway_node::process::secret_file;
+use tollway_datadir::secret_file;
 use tollway_protocol::{
     AccountId, Amount, Certificate, ChainSpec, Code, Order, Payee, Position, SecretKey, Timestamp,
     TransferId, api::Hex,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 use tollway_protocol::{
     AccountId, Action, Amount, Code, HoldId, Leg, Legs, Payee, PublicKey, Reference, SignedTap,
 };

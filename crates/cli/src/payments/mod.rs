@@ -27,10 +27,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::{Serialize, de::IgnoredAny};
 use tollway_client::Client;
-use tollway_node::{
-    misbehaviour::Accusation,
-    process::{EPOCHS_FILE, Folder, add_saved_epochs, read_json, secret_file},
-};
+use tollway_datadir::{EPOCHS_FILE, Folder, add_saved_epochs, read_json, secret_file};
+use tollway_node::misbehaviour::Accusation;
 use tollway_protocol::{AccountId, Action, Amount, ChainSpec, Leg, PublicKey, SecretKey};
 
 use crate::{

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tollway_client::{Client, OrderOutcome, Payment};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 use tollway_protocol::{ChainSpec, Order};
 
 use super::{

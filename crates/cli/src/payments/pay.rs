@@ -12,7 +12,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Holder, Node, Outcome, Payment};
-use tollway_node::process::{durable, read_json};
+use tollway_datadir::read_json;
+use tollway_host::durable;
 use tollway_protocol::{
     AccountId, Action, Amount, Certificate, ChainSpec, Code, Height, Order, Payee, Position,
     PublicKey, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId, Version, api,

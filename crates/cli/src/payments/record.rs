@@ -12,10 +12,8 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tollway_client::Client;
-use tollway_node::process::{
-    durable::{self, NewFile, Readers},
-    read_json,
-};
+use tollway_datadir::read_json;
+use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::{
     AccountId, Amount, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
     Transfer,

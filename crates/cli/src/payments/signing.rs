@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use tollway_node::process::secret_file;
+use tollway_datadir::secret_file;
 use tollway_protocol::{AccountId, ChainSpec, SecretKey};
 
 use super::Trust;

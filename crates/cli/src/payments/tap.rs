@@ -5,7 +5,7 @@ use std::{fmt, io::Write, path::PathBuf, time::SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_node::process::durable::{NewFile, Readers};
+use tollway_host::durable::{NewFile, Readers};
 use tollway_protocol::{
     AccountId, Amount, Code, SignedTap, Tap, Timestamp, limits::TAP_LIFETIME_MAX,
 };

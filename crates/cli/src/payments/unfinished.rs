@@ -19,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tollway_node::process::durable::{self, Readers};
+use tollway_host::durable::{self, Readers};
 use tollway_protocol::{ChainSpec, Hash, Transfer};
 
 use super::{
@@ -270,7 +270,7 @@ fn name(spec: &ChainSpec, record: &Record) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tollway_node::process::durable::NewFile;
+    use tollway_host::durable::NewFile;
 
     use super::*;
 

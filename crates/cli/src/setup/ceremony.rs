@@ -9,13 +9,11 @@ use std::{fmt, fs, net::SocketAddr, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
-use tollway_node::{
-    UnusedKey,
-    process::{
-        Address, BeginOutcome, Config, Folder, KeyHistory, Peer, consent_to_begin, data_folder,
-        progress::Progress, read_json, secret_file,
-    },
+use tollway_daemon::{
+    Address, BeginOutcome, Config, KeyHistory, Peer, consent_to_begin, progress::Progress,
 };
+use tollway_datadir::{Folder, data_folder, read_json, secret_file};
+use tollway_node::UnusedKey;
 use tollway_protocol::{
     Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
 };
@@ -111,7 +109,7 @@ pub struct JoinOptions {
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
     /// Where to listen for clients.
-    #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_node::process::listen_address)]
+    #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_daemon::listen_address)]
     api: SocketAddr,
     #[command(flatten)]
     rules: RuleOptions,

@@ -11,14 +11,11 @@ use bytes::Bytes;
 use clap::{Args, value_parser};
 use rayon::prelude::*;
 use serde::Serialize;
-use tollway_node::{
-    UnusedKey,
-    limits::FOLLOWERS_MAX,
-    process::{
-        Access, Address, Cluster, ClusterNode, Config, Folder, Follower, History, Peer, Retention,
-        data_folder,
-    },
+use tollway_daemon::{
+    Access, Address, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
 };
+use tollway_datadir::{Cluster, ClusterNode, Folder, data_folder};
+use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
     limits::{ACCOUNTS_MAX, VALIDATORS_MAX},

@@ -12,10 +12,8 @@ use std::{fs, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use tollway_node::process::{
-    Folder,
-    durable::{self, Readers},
-};
+use tollway_datadir::Folder;
+use tollway_host::durable::{self, Readers};
 use tollway_protocol::{Amount, ChainSpec, Genesis, Rules, Validator, limits::PROTOCOL_VERSION};
 
 use self::accounts::Accounts;

@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollway_node::process::{
-    Access, Address, Api, Config, History, Peer, Retention, durable, secret_file,
-};
+use tollway_daemon::{Access, Address, Api, Config, History, Peer, Retention};
+use tollway_datadir::secret_file;
+use tollway_host::durable;
 use tollway_protocol::{PublicKey, ValidatorSecret};
 
 pub const KEY_FILE: &str = "node.key";

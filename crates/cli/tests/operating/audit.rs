@@ -4,7 +4,8 @@ use std::{fs, process::Command, time::Duration};
 
 use serde_json::{Value, json};
 use tempfile::tempdir;
-use tollway_node::process::{Config, secret_file};
+use tollway_daemon::Config;
+use tollway_datadir::secret_file;
 use tollway_protocol::{AccountId, api::StatementQuery};
 use tollway_rig::local::TIMEOUT;
 

@@ -1,7 +1,7 @@
 //! Two validators that reach all others, but not each other.
 
 use tempfile::tempdir;
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_rig::local::{LocalNetwork, Ports};
 
 use crate::program::{eventually, fail, network};

@@ -3,7 +3,7 @@
 use std::{fs, time::SystemTime};
 
 use serde_json::json;
-use tollway_node::process::secret_file;
+use tollway_datadir::secret_file;
 use tollway_protocol::{AccountId, Amount, Height, Payee, Position, SecretKey, Timestamp};
 use tollway_rig::local::TIMEOUT;
 

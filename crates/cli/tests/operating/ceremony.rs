@@ -3,10 +3,9 @@ use std::{fs, ops::Range, path::Path, process::Command, sync::Arc, time::Duratio
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome, Signer};
-use tollway_node::{
-    UnusedKey,
-    process::{Config, Folder, credential_file},
-};
+use tollway_daemon::Config;
+use tollway_datadir::{Folder, credential_file};
+use tollway_node::UnusedKey;
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
     local::{Ports, Process, TIMEOUT},

@@ -9,7 +9,7 @@ use std::{
 use tempfile::tempdir;
 use tokio::task::spawn_blocking;
 use tollway_client::{OrderOutcome, Outcome};
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::{AccountId, Amount, Order, Payee, ProofError, Version};
 use tollway_rig::local::TIMEOUT;
 

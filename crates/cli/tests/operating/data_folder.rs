@@ -10,7 +10,7 @@ use std::{
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Node};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 use tollway_protocol::{AccountId, Finality, Height, api::Hex, encode};
 use tollway_rig::{
     funding::Funding,

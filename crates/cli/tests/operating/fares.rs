@@ -203,7 +203,7 @@ async fn a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next
     assert_eq!(run(root, "balance 5 --key new.key")["balance"], (BALANCE - 113).to_string());
     let seed = network.folder().seed().unwrap();
     let stolen = seed.account_key(AccountId(5));
-    tollway_node::process::secret_file::create(&root.join("old.key"), &stolen.seed()).unwrap();
+    tollway_datadir::secret_file::create(&root.join("old.key"), &stolen.seed()).unwrap();
     exit_with(root, "balance --dir network 5 --key old.key", 1, "key of account 5");
 
     (0..4).for_each(|node| network.kill(node));

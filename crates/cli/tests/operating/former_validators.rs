@@ -4,11 +4,10 @@ use std::{fs, path::PathBuf, process::Command, time::Duration};
 
 use tempfile::tempdir;
 use tollway_core::lanes::Repair;
-use tollway_node::{
-    Host, Setup,
-    p2p::{Channel, Link, To},
-    process::{self, Options},
-};
+use tollway_daemon::Options;
+use tollway_host::Host;
+use tollway_node::Setup;
+use tollway_p2p::{Channel, Link, To};
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, encode};
 
 use crate::program::{network, succeed};
@@ -43,7 +42,8 @@ async fn a_removed_validator_that_proves_its_own_fork_stops_no_node() {
         let cue = dir.join("cue");
         let options = Options { dir, threads: None, until_stdin_closes: false, statements: false };
         let wrap = |link, host: &Host, setup: &mut Setup| confess(link, host, setup, cue);
-        let node = std::thread::spawn(move || process::run(&options, wrap, |router, _| router));
+        let node =
+            std::thread::spawn(move || tollway_daemon::run(&options, wrap, |router, _| router));
         return drop(node.join());
     }
     let root = tempdir().unwrap();

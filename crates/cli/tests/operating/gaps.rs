@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Error, Node};
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::{
     AccountId, Code, Height, Payee, Position, SignedTransfer, api::StatementQuery,
 };

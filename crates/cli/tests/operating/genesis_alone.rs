@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 use tollway_protocol::{
     AccountId, Amount, Certificate, Height, Payee, Transfer,
     api::{self, Hex},

@@ -7,7 +7,8 @@ use std::{
 
 use serde_json::json;
 use tempfile::tempdir;
-use tollway_node::process::{Config, Folder, Retention};
+use tollway_daemon::{Config, Retention};
+use tollway_datadir::Folder;
 use tollway_protocol::AccountId;
 
 use crate::program::{fail, succeed, tollway};

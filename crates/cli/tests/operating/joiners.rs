@@ -7,10 +7,9 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
 };
-use tollway_node::{
-    UnusedKey,
-    process::{Config, EPOCHS_FILE, add_saved_epochs},
-};
+use tollway_daemon::Config;
+use tollway_datadir::{EPOCHS_FILE, add_saved_epochs};
+use tollway_node::UnusedKey;
 use tollway_protocol::{Boundary, Edit, PublicKey, SecretKey, Validator, encode};
 
 use crate::program::{eventually, running_network, succeed};

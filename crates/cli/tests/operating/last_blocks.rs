@@ -4,10 +4,9 @@ use std::{fs, num::NonZeroU8, path::Path, process::Command};
 
 use serde_json::Value;
 use tempfile::tempdir;
-use tollway_node::{
-    Choice,
-    process::{Config, read_json},
-};
+use tollway_daemon::Config;
+use tollway_datadir::read_json;
+use tollway_node::Choice;
 use tollway_protocol::{Finality, Height, api::Hex, encode};
 use tollway_rig::{
     funding::Funding,

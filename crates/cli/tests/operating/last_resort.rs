@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use serde_json::Value;
 use tempfile::tempdir;
 use tollway_client::{Client, Outcome, Signer};
-use tollway_node::process::{Folder, read_json};
+use tollway_datadir::{Folder, read_json};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Finality, Height, Payee, SecretKey, SignedTransfer,
     StateSummary, api::Hex,

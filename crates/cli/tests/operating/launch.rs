@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use tempfile::tempdir;
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::Height;
 
 use crate::program::network;
@@ -64,7 +64,7 @@ async fn a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_
         network.until("the refusal is logged", is_logged).await.unwrap();
     }
     // Several times as long as such a network takes to begin.
-    tokio::time::sleep(3 * tollway_node::limits::REFUSALS_AWAITED).await;
+    tokio::time::sleep(3 * tollway_daemon::limits::REFUSALS_AWAITED).await;
     for node in 0..4 {
         let status = network.probe(node).full_status().await.unwrap();
         assert_eq!(status.ordered_height, Height::GENESIS);

@@ -8,11 +8,10 @@ use commonware_consensus::simplex::types::{Notarize, Vote};
 use commonware_cryptography::sha256::Digest;
 use tempfile::tempdir;
 use tollway_core::lanes::Repair;
-use tollway_node::{
-    Host, Setup,
-    p2p::{Channel, Link, Outbox, PeerId, To},
-    process::{self, Options},
-};
+use tollway_daemon::Options;
+use tollway_host::Host;
+use tollway_node::Setup;
+use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, VoteScheme, encode};
 
 use crate::program::{UNKNOWN, eventually, exit_with, network, running_network, succeed, tollway};
@@ -70,8 +69,9 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
             until_stdin_closes: false,
             statements: false,
         };
-        let node =
-            std::thread::spawn(move || process::run(&options, two_faced, |router, _| router));
+        let node = std::thread::spawn(move || {
+            tollway_daemon::run(&options, two_faced, |router, _| router)
+        });
         return drop(node.join());
     }
     let root = tempdir().unwrap();

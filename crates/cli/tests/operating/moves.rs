@@ -3,7 +3,7 @@
 use std::{fs, mem};
 
 use tempfile::tempdir;
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 
 use crate::program::{running_network, succeed};
 

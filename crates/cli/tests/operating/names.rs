@@ -8,7 +8,7 @@ use std::{
 };
 
 use tempfile::tempdir;
-use tollway_node::process::{Address, Config, Follower};
+use tollway_daemon::{Address, Config, Follower};
 use tollway_protocol::SecretKey;
 use tollway_rig::local::{LocalNetwork, Process};
 

@@ -6,7 +6,8 @@ use std::{
 };
 
 use tempfile::tempdir;
-use tollway_node::process::{self, Config, Folder, Options, TlsFiles};
+use tollway_daemon::{Config, Options, TlsFiles};
+use tollway_datadir::Folder;
 use tollway_protocol::{Hash, Height, SecretKey, api::Status, encode};
 use tollway_rig::{
     funding::Funding,
@@ -103,7 +104,7 @@ async fn first_balances_that_do_not_belong_to_genesis_are_not_used_and_the_node_
 fn a_genesis_of_the_first_version_is_refused_by_nodes_and_by_clients() {
     let root = tempdir().unwrap();
     let path = network(root.path(), "").folder().path().join("genesis.json");
-    let mut genesis: serde_json::Value = process::read_json(&path).unwrap();
+    let mut genesis: serde_json::Value = tollway_datadir::read_json(&path).unwrap();
     genesis["version"] = 1.into();
     for later_rule in ["block_transfers_floor", "lanes_transfers_max"] {
         genesis["rules"].as_object_mut().unwrap().remove(later_rule).unwrap();
@@ -215,7 +216,8 @@ async fn a_panic_in_any_task_ends_the_process() {
             tokio::spawn(async { panic!("planted") });
             router
         };
-        let node = std::thread::spawn(move || process::run(&options, |link, _, _| link, plant));
+        let node =
+            std::thread::spawn(move || tollway_daemon::run(&options, |link, _, _| link, plant));
         return drop(node.join());
     }
     let root = tempdir().unwrap();

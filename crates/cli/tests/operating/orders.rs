@@ -13,7 +13,7 @@ use axum::{Router, body::Bytes, http::StatusCode, routing::post};
 use serde_json::Value;
 use tokio::net::TcpListener;
 use tollway_client::{Client, Outcome};
-use tollway_node::process::{Folder, secret_file};
+use tollway_datadir::{Folder, secret_file};
 use tollway_protocol::{
     AccountId, SecretKey, SignedTransfer, Timestamp, decode, stream::Submission,
 };

@@ -4,7 +4,7 @@ use std::{fs, path::Path, process::Stdio, sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
 use tollway_client::{Client, Outcome};
-use tollway_node::process::{Folder, read_json};
+use tollway_datadir::{Folder, read_json};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Timestamp, Transfer, api};
 use tollway_rig::local::TIMEOUT;
 
@@ -150,7 +150,7 @@ async fn an_unfinished_opening_is_noticed_from_another_folder() {
     let root = tempfile::tempdir().unwrap();
     let (root, network) = (root.path(), running_network(root.path(), "").await);
     let key = Folder::new(root.join("network")).test_seed().unwrap().account_key(AccountId(1));
-    tollway_node::process::secret_file::create(&root.join("sponsor.key"), &key.seed()).unwrap();
+    tollway_datadir::secret_file::create(&root.join("sponsor.key"), &key.seed()).unwrap();
     let owner = SecretKey::generate().public();
     let open = |folder: &str, options: &str| {
         fs::create_dir(root.join(folder)).unwrap();

@@ -10,11 +10,8 @@ use std::{
 };
 
 use serde_json::Value;
-use tollway_node::process::{
-    Folder,
-    durable::{NewFile, Readers},
-    read_json,
-};
+use tollway_datadir::{Folder, read_json};
+use tollway_host::durable::{NewFile, Readers};
 use tollway_protocol::{AccountId, SecretKey, Timestamp};
 
 use crate::program::{

@@ -3,7 +3,8 @@
 use std::{fs, path::Path};
 
 use tempfile::tempdir;
-use tollway_node::process::{Config, secret_file};
+use tollway_daemon::Config;
+use tollway_datadir::secret_file;
 use tollway_protocol::AccountId;
 use tollway_rig::{
     load::{self, Options},

@@ -4,7 +4,7 @@ use std::{fs, net::TcpStream, path::Path, process::Command, time::Duration};
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Attempt, Client};
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, stream::Row};
 use tollway_rig::{
     folder::Folder,

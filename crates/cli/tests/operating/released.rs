@@ -5,7 +5,7 @@ use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
 use tempfile::tempdir;
-use tollway_node::process::{Cluster, migrate::format_of, read_json};
+use tollway_datadir::{Cluster, migrate::format_of, read_json};
 use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 

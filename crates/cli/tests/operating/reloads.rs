@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 use rcgen::{CertificateParams, KeyPair};
-use tollway_node::process::{Config, TlsFiles};
+use tollway_daemon::{Config, TlsFiles};
 use tollway_rig::local::LocalNetwork;
 
 use crate::program::{eventually, network, running_network, succeed};

@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use tempfile::tempdir;
-use tollway_node::process::{Config, Follower};
+use tollway_daemon::{Config, Follower};
 use tollway_protocol::SecretKey;
 
 use crate::program::{eventually, network, preload, running_network, succeed};

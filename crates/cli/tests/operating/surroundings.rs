@@ -10,7 +10,7 @@ use std::{
 
 use rcgen::{CertificateParams, KeyPair, date_time_ymd};
 use tempfile::tempdir;
-use tollway_node::process::{Config, TlsFiles};
+use tollway_daemon::{Config, TlsFiles};
 use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 

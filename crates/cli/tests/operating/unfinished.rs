@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use tollway_node::process::secret_file;
+use tollway_datadir::secret_file;
 use tollway_protocol::{AccountId, SecretKey};
 use tollway_rig::{
     funding::Funding,

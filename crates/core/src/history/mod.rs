@@ -2,7 +2,9 @@
 //! `docs/history.md` has the argument.
 
 mod forecast;
+pub mod format;
 mod holdings;
+pub mod limits;
 #[cfg(test)]
 mod model;
 mod rule;

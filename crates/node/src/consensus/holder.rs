@@ -4,16 +4,12 @@
 use bytes::Bytes;
 use futures::StreamExt;
 use tollway_core::sync::{HeldVotes, limits::ENTERED_VIEW_REPEAT};
+use tollway_host::{Host, Watch, disk::stop};
+use tollway_p2p::{Channel, Peers, To};
 use tollway_protocol::{decode, encode};
 
 use crate::{
-    Host, Watch,
-    commit_path::Step,
-    disk::stop,
-    limits::JOURNAL_SAVED_WITHIN,
-    metrics::Metrics,
-    p2p::{Channel, Peers, To},
-    sync::Witness,
+    commit_path::Step, limits::JOURNAL_SAVED_WITHIN, metrics::Metrics, sync::Witness,
     vote_store::VoteStore,
 };
 

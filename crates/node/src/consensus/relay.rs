@@ -4,10 +4,9 @@
 //! just ahead of the next votes. Each sends to the f + 1 that follow it in a ring. One of those is honest and
 //! passes the certificate on, so it still gets all the way round.
 
-use crate::{
-    limits::CERTIFICATE_RECEIVERS_MIN,
-    p2p::{PeerId, Peers},
-};
+use tollway_p2p::{PeerId, Peers};
+
+use crate::limits::CERTIFICATE_RECEIVERS_MIN;
 
 /// Followers get no votes, so they are all included.
 pub fn certificate_receivers(peers: &Peers) -> Vec<PeerId> {
@@ -26,8 +25,10 @@ pub fn certificate_receivers(peers: &Peers) -> Vec<PeerId> {
 mod tests {
     use std::future::ready;
 
+    use tollway_host::testing::Testbed;
+    use tollway_p2p::testing::ScriptedPeers;
+
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn certificates_go_to_all_of_a_small_committee_and_round_the_ring_of_a_large_one() {

@@ -6,13 +6,11 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use tollway_core::sync::{SealedVote, Sealer, limits::SEALING_VALIDATORS_MAX};
+use tollway_host::Host;
+use tollway_p2p::{Channel, Inbox, PeerId, Peers, To};
 use tollway_protocol::{Hash, ValidatorIndex, decode, encode};
 
-use crate::{
-    Host,
-    p2p::{Channel, Inbox, PeerId, Peers, To},
-    sync::Witness,
-};
+use crate::sync::Witness;
 
 #[derive(Clone)]
 pub struct Sealing {

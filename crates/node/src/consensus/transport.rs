@@ -8,11 +8,9 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
 use futures::StreamExt;
+use tollway_p2p::{Channel, Inbox, Peers, To};
 
-use crate::{
-    limits,
-    p2p::{Channel, Inbox, Peers, To},
-};
+use crate::limits;
 
 pub fn channel(peers: &Peers, channel: Channel, inbox: Inbox) -> (Outgoing, Incoming) {
     let sender = peers.clone();

@@ -23,13 +23,11 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tollway_core::term;
+use tollway_host::{Host, Priority, Watch};
+use tollway_p2p::{Inbox, PeerId, Peers};
 use tollway_protocol::ChainSpec;
 
-use crate::{
-    Host, Priority, Watch, limits,
-    p2p::{Inbox, PeerId, Peers},
-    sync::fence::Evidence,
-};
+use crate::{limits, sync::fence::Evidence};
 
 #[derive(Clone)]
 pub struct VoteFilter {
@@ -122,10 +120,11 @@ mod tests {
 
     use commonware_codec::Encode;
     use commonware_consensus::simplex::types::Vote;
+    use tollway_host::testing::Testbed;
+    use tollway_p2p::testing::ScriptedPeers;
     use tollway_protocol::Hash;
 
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn only_a_reported_validators_valid_votes_reach_the_engine_and_no_other_vote_waits() {

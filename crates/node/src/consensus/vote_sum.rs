@@ -79,9 +79,9 @@ impl VoteSum {
 mod tests {
     use commonware_consensus::simplex::types::Notarization;
     use commonware_parallel::Sequential;
+    use tollway_host::testing::Testbed;
 
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn the_sum_is_the_librarys_certificate_and_fails_if_any_vote_is_wrong() {

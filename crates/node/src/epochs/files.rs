@@ -7,24 +7,23 @@ use std::future::pending;
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Storage;
 use tollway_core::sync::Choice;
+use tollway_host::{
+    Host, Watch,
+    disk::{self, Cache, Disk, DiskError},
+};
+use tollway_p2p::CommitteeLabel;
 use tollway_protocol::{
     Boundary, ChainSpec, Finality, Hash, Height, SignedChange, api, decode, encode,
 };
 
 use super::handover::successors;
-use crate::{
-    Host, Watch,
-    disk::{self, Cache, Disk, DiskError},
-    limits::MESSAGE_BYTES_MAX,
-    p2p::CommitteeLabel,
-    sync::Conflicts,
-};
+use crate::{limits::MESSAGE_BYTES_MAX, sync::Conflicts};
 
 pub const PARTITION: &str = "epochs";
 const ASIDE_PARTITION: &str = "epochs-set-aside";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Name {
+pub enum Name {
     Change(Hash),
     Boundary(Hash),
     Handover(Height),
@@ -36,11 +35,11 @@ pub struct Saved {
     /// Those that could follow the newest epoch.
     pub(crate) changes: Vec<SignedChange>,
     /// Proves the last block before the sitting committee, unless that is the first.
-    pub(crate) handover: Watch<Option<Finality>>,
+    pub handover: Watch<Option<Finality>>,
     /// The committee that a checkpoint shows to have begun.
     pub(crate) least_committee: u64,
     /// The checkpoint's changes, but for those that the operators' choice undoes.
-    pub(crate) checkpoint: Vec<Boundary>,
+    pub checkpoint: Vec<Boundary>,
     /// The number of the newest epoch in `data/epochs`.
     pub(crate) saved_epoch: u32,
     /// The changes there that the operators' choice undoes.

@@ -9,16 +9,14 @@ use tollway_core::{
     chain::{Chain, Event},
     sync::Choice,
 };
+use tollway_host::{Priority, Watch, disk::stop, watch::or_never};
+use tollway_p2p::{PeerId, Request, Response};
 use tollway_protocol::{ChainSpec, CompactBlock, Epoch, Finality, Header};
 
 use super::{Epochs, Shared, is_short};
 use crate::{
-    Leaders, Priority, Watch,
-    disk::stop,
-    limits,
-    p2p::{PeerId, Request, Response},
+    Leaders, limits,
     sync::{BlockSource, NO_HEADERS, Untied},
-    watch::or_never,
 };
 
 /// The first epoch of the committee that takes over after the proved block. It takes a pairing.

@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, future::pending, sync::Arc};
 
 use tokio::sync::Mutex;
 use tollway_core::{chain::Chain, term::Term, voter::judge_change};
+use tollway_host::{Host, Priority, Watch, disk::stop};
+use tollway_p2p::{Peers, Request, Response, Urgency};
 use tollway_protocol::{
     Boundary, ChainSpec, ChangeError, CompactBlock, Epoch, EpochMark, Finality, Hash, Height,
     SignedChange, Timestamp, Version, encode,
@@ -20,12 +22,10 @@ use tollway_protocol::{
 
 use self::files::{Files, Saved};
 use crate::{
-    Host, Leaders, Priority, Watch,
+    Leaders,
     chain::ChainHandle,
     consensus::Deriver,
-    disk::stop,
     limits,
-    p2p::{Peers, Request, Response, Urgency},
     sync::{Conflicts, Finalizations},
 };
 

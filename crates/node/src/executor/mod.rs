@@ -24,15 +24,17 @@ use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
     chain::{Chain, Event, Job, execution_delay},
 };
+use tollway_host::{Host, Priority, watch::or_never};
 use tollway_ledger::{
     Abandoned, Breach, State,
     throttle::{Pace, execution_time},
 };
+use tollway_p2p::Peers;
 use tollway_protocol::{Hash, Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
-use crate::{Host, Priority, chain::ChainHandle, metrics::Metrics, p2p::Peers, watch::or_never};
+use crate::{chain::ChainHandle, metrics::Metrics};
 
 #[derive(Clone)]
 pub struct Executor {

@@ -11,15 +11,11 @@ use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tollway_core::adoption::{Endorsement, Endorsements, Suppliers, WriteSetId};
+use tollway_host::{Host, Priority, Watch, watch::or_never};
+use tollway_p2p::{PeerId, Peers, Request, Response};
 use tollway_protocol::Hash;
 
-use crate::{
-    Host, Priority, Watch,
-    chain::ChainHandle,
-    limits,
-    p2p::{PeerId, Peers, Request, Response},
-    watch::or_never,
-};
+use crate::{chain::ChainHandle, limits};
 
 pub struct WriteSets {
     host: Host,

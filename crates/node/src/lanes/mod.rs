@@ -7,16 +7,16 @@ mod fetch;
 use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
+use tollway_host::{Host, Priority, Watch};
+use tollway_p2p::{Channel, Peers, To};
 use tollway_protocol::{Block, ChainSpec, ValidatorIndex, api::Hex, encode};
+use tollway_store::Store;
 
 pub use self::fetch::Fetcher;
 use crate::{
-    Host, Priority, Watch,
     executor::Executor,
     metrics::Metrics,
     misbehaviour::{Accusation, Recorder},
-    p2p::{Channel, Peers, To},
-    store::Store,
 };
 
 #[derive(Clone)]

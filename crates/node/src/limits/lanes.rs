@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tollway_protocol::limits::TRANSFER_WEIGHT_MAX;
 
+use super::FETCH_BYTES;
+
 /// A cut for a view further than this from ours is dropped.
 pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 
@@ -13,21 +15,12 @@ pub const PROPOSAL_GRACE: Duration = Duration::from_millis(40);
 /// How long a voter waits for a cut that it has asked the leader for, before it asks again.
 pub const CUT_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// How long one peer has to supply something before a second is asked too.
-pub const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_millis(80);
-
 /// The pause after every peer was asked in vain.
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
 
 /// The batches in one response. A node of 0.2.0 asks for [`FETCH_BYTES`] as if each transfer weighed 1.
 pub const SERVED_BATCHES_BYTES_MAX: usize = FETCH_BYTES * TRANSFER_WEIGHT_MAX;
 const _: () = assert!(SERVED_BATCHES_BYTES_MAX < super::MESSAGE_BYTES_MAX);
-
-/// The most that one request asks for.
-pub const FETCH_BYTES: usize = 1 << 20;
-pub const FETCH_BATCHES_MAX: usize = 512;
-pub const FETCH_HEADERS_MAX: u16 = 128;
-pub const FETCH_ANCESTORS_MAX: u16 = 1024;
 
 /// Compact blocks that are fetched as their finalizations come, and kept until the node gets to them.
 pub const PREFETCHED_MAX: usize = 128;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_core::sync::fetch::limits::WINDOW_BYTES_MAX;
 
-use super::{FETCH_BATCHES_MAX, FETCH_TIMEOUT};
+use super::{FETCH_TIMEOUT, REQUEST_BYTES_MAX, RETENTION_SLACK};
 
 // Catching up
 
@@ -13,9 +13,6 @@ pub const INFORMED_WAIT: Duration = Duration::from_secs(3);
 
 /// How long a validator that is about to join waits for newer blocks, if its last one is not recent.
 pub const UNREAD_WAIT: Duration = Duration::from_millis(500);
-
-/// A node that lacks more blocks than this is behind. It commits as many beyond k ahead of execution.
-pub const CATCH_UP_BLOCKS_AHEAD: usize = 4;
 
 /// Blocks that are being fetched or wait to be committed, and the transfers in them if there are more
 /// than [`CATCH_UP_BLOCKS_AHEAD`]. These bound memory. The link has its own window.
@@ -37,24 +34,14 @@ pub const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 
 // Snapshots and upkeep
 
-/// Snapshots on disk. The older one stays for peers that are fetching it, and in case of damage.
-pub const SNAPSHOTS_KEPT: usize = 2;
-
-/// States that are served from memory: the newest, and older ones that a peer has used within this time.
-pub const RECENT_STATES_MAX: usize = 3;
+/// An older state is served from memory for this long after a peer last used it.
 pub const RECENT_STATE_HOLD: Duration = Duration::from_secs(10);
 
 /// A state is offered from memory this many times in each interval between snapshots.
 pub const RECENT_STATES_AN_INTERVAL: u64 = 4;
 
-/// The states in one peer's offer.
-pub const OFFERS_MAX: usize = SNAPSHOTS_KEPT + RECENT_STATES_MAX;
-
 /// The pause after each chunk of a snapshot is written, on top of as long again as the write took.
 pub const SNAPSHOT_REST: Duration = Duration::from_millis(15);
-
-/// How long peers have to say which snapshots they hold.
-pub const OFFERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How much longer the last f of them have.
 pub const OFFERS_GRACE: Duration = Duration::from_millis(100);
@@ -80,27 +67,13 @@ pub const CHUNKS_WANTED_MAX: usize = WINDOW_BYTES_MAX / CHUNK_BYTES;
 /// An offer's turn ends once all its holders have failed to supply so many chunks.
 pub const CHUNK_FAILURES_MAX: usize = 3;
 
-/// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
-pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
-
 /// A starting node needs the ids in two lifetimes of blocks, and time to fetch them.
 pub fn least_retention(lifetime: Duration) -> Duration {
     (lifetime + RETENTION_SLACK).max(3 * lifetime)
 }
 
-/// The pause between two looks for gaps in history.
-pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
-
 /// Stretches of missing blocks that are fetched at once.
 pub const FILLS_AT_ONCE: usize = 12;
-
-/// How often the file of headers is synced. It is well within [`RETENTION_SLACK`], so that a header is
-/// durable before its block can be pruned.
-pub const LINEAGE_SYNC_INTERVAL: Duration = Duration::from_secs(5);
-
-/// If a block's proof goes through more descendants than this, the node looks for a nearer
-/// finalization. Each adds 236 bytes to every certificate of the block.
-pub const PROOF_DESCENDANTS_TOLERATED: u64 = 8;
 
 /// The gaps in one status.
 pub const GAPS_SHOWN_MAX: usize = 16;
@@ -113,9 +86,6 @@ pub const WRITE_SETS_KEPT_BYTES: usize = 48 << 20;
 
 /// The most of a write set in one answer.
 pub const WRITE_SET_PART_BYTES: u32 = super::MESSAGE_BYTES_MAX as u32 / 2;
-
-/// The longest honest request: one for the most batches, each a number and a name.
-pub const REQUEST_BYTES_MAX: usize = 64 + FETCH_BATCHES_MAX * 36;
 
 /// The longest proof that is kept after its block is pruned, which has to fit in a request.
 pub const KEPT_PROOF_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
@@ -143,3 +113,9 @@ pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
 
 /// How often a vote journal that could not be read is tried again.
 pub const JOURNAL_REREAD_PAUSE: Duration = Duration::from_secs(1);
+
+/// The runs of heights that a follower notes as kept by the validators.
+pub const NOTED_RUNS_MAX: usize = 32;
+
+/// What a peer is charged for having a page opened: more than the catalogues that it takes to read.
+pub const STORE_PAGE_COST_BYTES: usize = 2 << 20;

@@ -3,15 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{SeedableRng, rngs::ChaCha20Rng};
+use tollway_host::{
+    Host, Priority, Runtime, Watch,
+    disk::{self, Disk, DiskError},
+};
 use tollway_protocol::ChainSpec;
 
 use super::{Accusation, Offence};
-use crate::{
-    Host, Priority, Runtime, Watch,
-    disk::{self, Disk, DiskError},
-    limits::ACCUSATION_BYTES_MAX,
-    metrics::Metrics,
-};
+use crate::{limits::ACCUSATION_BYTES_MAX, metrics::Metrics};
 
 pub const PARTITION: &str = "misbehaviour";
 

@@ -5,17 +5,27 @@ use commonware_consensus::simplex::types::{
     ConflictingFinalize, ConflictingNotarize, NullifyFinalize,
 };
 use rand::{SeedableRng, rngs::ChaCha20Rng};
+use tollway_fuzz::{fuzz, is_one_in};
+use tollway_host::{
+    disk::{self, Cache},
+    testing::Testbed,
+};
 use tollway_protocol::{BatchHeader, Hash, LaneTip, Timestamp, ValidatorSecret};
 
 use super::{recorder::PARTITION, *};
-use crate::{
-    disk::{self, Cache},
-    fuzz::{fuzz, is_one_in},
-    metrics::Metrics,
-    testbed::Testbed,
-};
+use crate::metrics::Metrics;
 
-impl Testbed {
+trait Offences {
+    fn fork(&self, validator: u8, birth: u64) -> Accusation;
+    /// Each way in which two votes can conflict.
+    fn conflicts(&self, voter: usize, view: u64) -> [Accusation; 3];
+    fn judge(&self, accusation: &Accusation) -> Result<u16, ProofError>;
+    fn recorder(&self) -> Recorder;
+    /// Every file's contents, by name, once the recorder has had time to write them.
+    async fn saved(&self) -> Vec<Bytes>;
+}
+
+impl Offences for Testbed {
     fn fork(&self, validator: u8, birth: u64) -> Accusation {
         let key = ValidatorSecret::from_seed([validator; 32]).identity;
         let (gateway, previous, birth) = (key.public(), LaneTip::default(), Timestamp(birth));
@@ -26,7 +36,6 @@ impl Testbed {
         Accusation::ForkedLane(Box::new(Hex(ForkProof([1, 2].map(sign)))))
     }
 
-    /// Each way in which two votes can conflict.
     fn conflicts(&self, voter: usize, view: u64) -> [Accusation; 3] {
         let (notarize, finalize) = (self.notarize(voter, view), self.finalize(voter, view));
         let (other_notarize, other_finalize) = self.votes_for(voter, view, Hash::ZERO);
@@ -54,7 +63,6 @@ impl Testbed {
         Recorder::start(self.context(), self.host.clone(), self.spec.clone(), metrics)
     }
 
-    /// Every file's contents, by name, once the recorder has had time to write them.
     async fn saved(&self) -> Vec<Bytes> {
         self.host.sleep(Duration::from_secs(1)).await;
         let (disk, mut files) = (disk::partition(self.context(), PARTITION), Vec::new());

@@ -4,14 +4,17 @@ use std::future::pending;
 
 use futures::future::join3;
 use tollway_core::sync::Join;
+use tollway_host::{
+    Runtime,
+    disk::{DiskError, stop},
+};
+use tollway_p2p::Directory;
 use tollway_protocol::{Finality, Validator};
 
 use super::{Node, Seat, seat::Seats};
 use crate::{
-    Runtime, UnusedKey,
-    disk::{DiskError, stop},
+    UnusedKey,
     epochs::handover::choice_after,
-    p2p::Directory,
     sync::{BlockSource, Journal},
 };
 

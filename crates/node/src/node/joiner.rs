@@ -1,9 +1,10 @@
 //! Keeps a follower ready to become a validator, even if it is down at its handover.
 
 use commonware_macros::select;
+use tollway_host::Runtime;
 
 use super::{Node, Seat};
-use crate::{Runtime, UnusedKey};
+use crate::UnusedKey;
 
 impl Node {
     /// Once a quorum shows that a committee without this node still sits, its key has signed nothing in

@@ -2,13 +2,11 @@
 
 use futures::future::join_all;
 use tollway_core::sync::links::BrokenLinks;
+use tollway_p2p::{PeerId, Request, Response};
 use tollway_protocol::PublicKey;
 
 use super::{Node, Seat};
-use crate::{
-    limits::COMPARISON_INTERVAL,
-    p2p::{PeerId, Request, Response},
-};
+use crate::limits::COMPARISON_INTERVAL;
 
 /// What the nodes that were asked say of themselves.
 pub(super) struct Reports {
@@ -28,7 +26,7 @@ impl Seat {
 
 impl Node {
     /// Those between validators.
-    pub(crate) async fn broken_links(&self) -> BrokenLinks {
+    pub async fn broken_links(&self) -> BrokenLinks {
         self.ask_for_reports(self.peers.validators().collect()).await.broken_links
     }
 
@@ -58,7 +56,7 @@ impl Node {
     }
 
     /// How many of [those that are voting](Self::validators_voting) all reach one another.
-    pub(crate) fn validators_voting_together(&self, links: &BrokenLinks) -> usize {
+    pub fn validators_voting_together(&self, links: &BrokenLinks) -> usize {
         let seat = self.seat();
         let voting = seat.epoch().validators().iter().zip(seat.freshness.voting());
         let voters = Vec::from_iter(

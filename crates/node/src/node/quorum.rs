@@ -23,7 +23,7 @@ impl Node {
     }
 
     /// The same, for a caller that is in no hurry.
-    pub(crate) async fn unhurried_bound(&self) -> Option<Height> {
+    pub async fn unhurried_bound(&self) -> Option<Height> {
         self.ask_quorum(
             |seat| async move { seat.freshness.unhurried_bound().await },
             |&bound| bound,

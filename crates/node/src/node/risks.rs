@@ -4,22 +4,22 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::{join, join_all};
 use tollway_core::sync::voters::{Absence, Answer, missing_voters, validators_after};
+use tollway_host::Priority;
+use tollway_p2p::{PeerId, Request, Response};
 use tollway_protocol::{
     ApprovalProof, Change, ChangeError, Edit, Height, PublicKey, SignedChange, Version,
 };
 
 use super::Node;
 use crate::{
-    Priority,
     epochs::inquiries::{Inquiries, RollCall, Verdict},
     limits::{COMPARISON_INTERVAL, HANDOVER_RETRY, POLL_INTERVAL},
-    p2p::{PeerId, Request, Response},
 };
 
 impl Node {
     /// The change needs no approvals, since whoever is shown those could submit it. Any that it has must
     /// be genuine, and so must a `proof` of one.
-    pub(crate) async fn judge_change(
+    pub async fn judge_change(
         &self,
         signed: SignedChange,
         proof: Option<ApprovalProof>,

@@ -8,24 +8,23 @@ use tollway_core::{
     history::Seating,
     sync::{CatchUp, Choice, Signed},
 };
+use tollway_history::{Reader, Shelves};
+use tollway_host::{Host, Runtime, Watch, disk};
 use tollway_ledger::{GenesisKeys, LiveIds};
+use tollway_p2p::{Link, Peers};
 use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
+use tollway_store::Store;
 
 use super::{Node, handovers::Handovers, seat::Seats};
 use crate::{
-    Host, Runtime, SavedEpochs, Watch,
+    SavedEpochs,
     chain::ChainHandle,
-    disk,
     epochs::{self, Epochs, files::Files, handover::choice_after},
     executor::Executor,
-    history::{self, Reader, Shelves},
     lanes::Fetcher,
     limits,
     metrics::Metrics,
     misbehaviour::Recorder,
-    p2p::{Link, Peers},
-    rpc::KEY_CHANGES_PARTITION,
-    store::Store,
     sync::{
         Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Journal, Proofs,
         Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned, stop_if_sealed_further,
@@ -162,7 +161,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let (seat, journal) = seats.finish(opened, &source, &finalized, None).await;
     let BlockSource { spec, peers, store, chain, fetcher, conflicts, .. } = source.clone();
     let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelves);
-    history::start(&history, &fetcher, &chain, setup);
+    tollway_history::start(&history, fetcher.for_history(), chain.snapshots(), setup.first_height);
     let node = Node {
         epochs: epochs.clone(),
         host: host.clone(),
@@ -173,7 +172,8 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         old_blocks: Arc::new(history.clone()),
         retention,
         history: history.clone(),
-        key_changes: disk::partition(context.child("key_changes"), KEY_CHANGES_PARTITION).into(),
+        key_changes: disk::partition(context.child("key_changes"), crate::KEY_CHANGES_PARTITION)
+            .into(),
         handed_over_at: Watch::default(),
         live_ids: live_ids.clone(),
         tip: chain.tip.clone(),

@@ -8,14 +8,12 @@ use std::{ops::RangeInclusive, sync::Arc};
 use futures::{StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
 use tollway_core::chain::{Chain, ancestry::Ancestry};
+use tollway_history::{Reader, groups};
+use tollway_p2p::Urgency;
 use tollway_protocol::Height;
 
 use super::{BlockSource, Retention};
-use crate::{
-    history::{Reader, groups},
-    limits,
-    p2p::Urgency,
-};
+use crate::limits;
 
 type Run = RangeInclusive<Height>;
 
@@ -179,19 +177,24 @@ mod tests {
 
     use bytes::Bytes;
     use tollway_core::{chain::ValidBlock, history::Claim, sync::Choice};
+    use tollway_history::testing::no_shelves;
+    use tollway_host::{disk::partition, testing::Testbed};
+    use tollway_p2p::{
+        PeerId, Peers, Request, Response,
+        testing::{ScriptedPeers, ancestors_in},
+    };
     use tollway_protocol::{Header, ValidatorSecret};
+    use tollway_store::testing::store_with;
 
     use super::*;
     use crate::{
         Setup,
-        disk::partition,
         executor::Executor,
         lanes::{Fetcher, Lanes},
         metrics::Metrics,
         misbehaviour::Recorder,
-        p2p::{PeerId, Peers, Request, Response},
         sync::Conflicts,
-        testbed::{Testbed, ancestors_in},
+        testing::empty_chain,
     };
 
     /// Of a node that has these blocks, and has to keep all.
@@ -206,8 +209,8 @@ mod tests {
         peers: Peers,
     ) -> Backfill {
         let (host, spec, store) =
-            (bed.host.clone(), bed.spec.clone(), bed.store_with(blocks).await);
-        let (chain, metrics) = (bed.chain(), Metrics::new(&host));
+            (bed.host.clone(), bed.spec.clone(), store_with(bed, blocks).await);
+        let (chain, metrics) = (empty_chain(bed), Metrics::new(&host));
         let executor = Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone());
         let recorder = Recorder::start(bed.context(), host.clone(), spec.clone(), metrics.clone());
         let lanes = Lanes::start(
@@ -238,7 +241,7 @@ mod tests {
             last_vote: Default::default(),
             choice,
         };
-        let shelves = bed.no_shelves().await;
+        let shelves = no_shelves(bed).await;
         let retention = Retention::new(store.clone(), None, &setup);
         let history = Reader::new(&host, &spec, &peers, &store, &conflicts.lineage, shelves);
         let fetcher = Fetcher::new(&lanes);

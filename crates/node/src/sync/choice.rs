@@ -26,19 +26,18 @@ use tollway_core::{
     chain::Chain,
     sync::{Choice, limits::FENCE_ROUND},
 };
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Height, VoteScheme};
-
-use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence, lineage};
-use crate::{
+use tollway_history::{OfflineShares, lineage};
+use tollway_host::{
     Host, Priority, Watch,
     disk::{self, Disk},
-    epochs::FOREIGN,
-    history::OfflineShares,
-    limits,
-    p2p::{Request, Response},
-    store::Store,
     watch::or_never,
 };
+use tollway_p2p::{Request, Response};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Height, VoteScheme};
+use tollway_store::Store;
+
+use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence};
+use crate::{epochs::FOREIGN, limits};
 
 type Finalize = types::Finalize<VoteScheme, sha256::Digest>;
 

@@ -6,11 +6,12 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
 use tollway_core::chain::{Event, ValidBlock, ancestry::finality};
+use tollway_host::disk_waits::DiskWaits;
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height, Timestamp};
 
 use super::{BlockSource, publisher::Publisher};
-use crate::{disk_waits::DiskWaits, epochs::Epochs};
+use crate::epochs::Epochs;
 
 pub struct Committer {
     source: BlockSource,

@@ -7,16 +7,16 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use tollway_core::history::Census;
-use tollway_protocol::{Height, decode, encode};
-
-use crate::{
+use tollway_history::{Poll, Shelves};
+use tollway_host::{
     Host,
     disk::{Disk, DiskError},
-    history::{Poll, Shelves},
-    limits,
-    p2p::Peers,
-    store::Store,
 };
+use tollway_p2p::Peers;
+use tollway_protocol::{Height, decode, encode};
+use tollway_store::Store;
+
+use crate::limits;
 
 #[derive(Clone)]
 pub struct Custody {

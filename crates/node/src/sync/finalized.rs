@@ -1,10 +1,11 @@
 //! The latest finalization that this node knows, which is how far it has to catch up.
 
 use commonware_consensus::Viewable;
+use tollway_host::Watch;
 use tollway_protocol::EngineFinalization;
 
 use super::Conflicts;
-use crate::{Watch, lanes::Lanes};
+use crate::lanes::Lanes;
 
 #[derive(Clone)]
 pub struct Finalizations {

@@ -11,15 +11,12 @@ use tollway_core::chain::{
     Chain,
     ancestry::{Anchor, proven},
 };
+use tollway_host::{Host, Priority};
+use tollway_p2p::{PeerId, Peers, Request, Response};
 use tollway_protocol::{ChainSpec, Height};
+use tollway_store::Store;
 
-use crate::{
-    Host, Priority,
-    chain::ChainHandle,
-    limits,
-    p2p::{PeerId, Peers, Request, Response},
-    store::Store,
-};
+use crate::{chain::ChainHandle, limits};
 
 type Run = RangeInclusive<Height>;
 
@@ -102,10 +99,12 @@ mod tests {
     use std::future::ready;
 
     use tollway_core::chain::{ValidBlock, ancestry::Ancestry};
+    use tollway_host::testing::Testbed;
+    use tollway_p2p::testing::ScriptedPeers;
     use tollway_protocol::Header;
+    use tollway_store::testing::store_with;
 
     use super::*;
-    use crate::testbed::Testbed;
 
     /// Blocks 1 to `top`, each with a finalization if `is_finalized` says so.
     fn chain(testbed: &Testbed, top: usize, is_finalized: impl Fn(u64) -> bool) -> Ancestry {
@@ -168,7 +167,7 @@ mod tests {
     fn the_last_blocks_below_a_gap_get_their_proofs_however_few_came_without() {
         Testbed::run(4, 3, async |testbed| {
             let chain = chain(&testbed, 30, |_| true);
-            let store = testbed.store_with(&[chain[29].0.clone()]).await;
+            let store = store_with(&testbed, &[chain[29].0.clone()]).await;
             for (header, _) in &chain[..3] {
                 store.put(ValidBlock::empty(header.clone()).block).await;
                 store.commit(header, None).await;

@@ -7,16 +7,12 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use rangemap::RangeSet;
 use tollway_core::history::{Census, Thresholds};
+use tollway_history::{Shelves, old_blocks::OldBlocks};
 use tollway_protocol::{Height, Timestamp, Transfer};
+use tollway_store::{Search, Store};
 
 use super::Snapshots;
-use crate::{
-    Setup,
-    history::Shelves,
-    limits,
-    old_blocks::OldBlocks,
-    store::{Search, Store},
-};
+use crate::{Setup, limits};
 
 type Run = RangeInclusive<Height>;
 
@@ -211,10 +207,10 @@ impl Retention {
 mod tests {
     use std::sync::Arc;
 
+    use tollway_host::testing::Testbed;
     use tollway_protocol::{Block, Header};
 
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn time_for_which_the_chain_stood_still_expires_no_block() {
@@ -246,3 +242,6 @@ mod tests {
         });
     }
 }
+
+#[cfg(test)]
+mod search_tests;

@@ -7,19 +7,14 @@ use bytes::Bytes;
 use futures::{StreamExt, future::OptionFuture};
 use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
+use tollway_history::Reader;
+use tollway_host::{Host, Watch};
+use tollway_p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport};
 use tollway_protocol::{Hash, Height, Timestamp, decode};
+use tollway_store::Store;
 
 use super::{BlockSource, Snapshots};
-use crate::{
-    Host, Watch,
-    epochs::Epochs,
-    executor::WriteSets,
-    history::Reader,
-    limits,
-    node::Seat,
-    p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport},
-    store::Store,
-};
+use crate::{epochs::Epochs, executor::WriteSets, limits, node::Seat};
 
 /// One peer's requests, each with the time at which it arrived.
 type Queue = mpsc::Receiver<(SystemTime, Numbered<Request>)>;
@@ -227,8 +222,9 @@ async fn next_awaited(host: &Host, requests: &mut Queue) -> Option<Numbered<Requ
 
 #[cfg(test)]
 mod tests {
+    use tollway_host::testing::Testbed;
+
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn a_request_that_has_waited_for_longer_than_any_asker_does_is_not_answered() {

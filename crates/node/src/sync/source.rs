@@ -10,17 +10,13 @@ use tollway_core::chain::{
     ValidBlock,
     ancestry::{Ancestry, Anchor, proven},
 };
+use tollway_host::{Host, Priority};
+use tollway_p2p::{Peers, Request, Response, Urgency};
 use tollway_protocol::{ChainSpec, EngineFinalization, Header, Height};
+use tollway_store::Store;
 
 use super::{Conflicts, Finalizations};
-use crate::{
-    Host, Priority,
-    chain::ChainHandle,
-    lanes::Fetcher,
-    limits,
-    p2p::{Peers, Request, Response, Urgency},
-    store::Store,
-};
+use crate::{chain::ChainHandle, lanes::Fetcher, limits};
 
 #[derive(Clone)]
 pub struct BlockSource {
@@ -172,8 +168,9 @@ impl BlockSource {
 
 #[cfg(test)]
 mod tests {
+    use tollway_host::testing::Testbed;
+
     use super::*;
-    use crate::testbed::Testbed;
 
     #[test]
     fn headers_are_taken_only_as_far_as_a_known_hash_or_a_finalization_proves_them() {

@@ -10,14 +10,12 @@ use tollway_core::sync::{
     ReadRound,
     limits::{QUORUM_TIMEOUT, READ_GAP_A_VALIDATOR},
 };
+use tollway_host::{Host, Watch, watch::or_never};
+use tollway_p2p::{PeerId, Peers, Request, Response};
 use tollway_protocol::{ChainSpec, Hash, Nonce, SecretKey, SignedHeight, Survey, merkle::Tree};
 
 use super::Freshness;
-use crate::{
-    Host, Watch, limits,
-    p2p::{PeerId, Peers, Request, Response},
-    watch::or_never,
-};
+use crate::limits;
 
 #[derive(Clone)]
 pub struct Surveys {
@@ -115,10 +113,11 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::join_all;
+    use tollway_host::testing::Testbed;
+    use tollway_p2p::testing::ScriptedPeers;
     use tollway_protocol::{Height, ValidatorSecret};
 
     use super::*;
-    use crate::testbed::Testbed;
 
     const FOLLOWER: PeerId = PeerId(4);
 

@@ -4,9 +4,10 @@
 //! over f disks were late together. So it is given up only when the others have gone beyond all that it can hold.
 
 use commonware_macros::select;
+use tollway_host::Runtime;
 
 use super::{Joiner, Journal, fence};
-use crate::{Runtime, limits};
+use crate::limits;
 
 impl Joiner {
     /// Returns the journal once it reads well, or an empty one once it is not needed.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tokio::sync::Mutex;
 use tollway_core::{history::Census, sync::is_snapshot_due};
+use tollway_host::Watch;
 
 use super::{BlockSource, Custody, Retention, Snapshots};
-use crate::{Watch, limits};
+use crate::limits;
 
 #[derive(Clone)]
 pub struct Upkeep {

@@ -14,15 +14,15 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollway_host::{
+    disk::{Cache, Disk, DiskError, File},
+    disk_waits::DiskWaits,
+};
 use tollway_protocol::{decode, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Views;
-use crate::{
-    disk::{Cache, Disk, DiskError, File},
-    disk_waits::DiskWaits,
-    limits::JOURNAL_FILE_BYTES,
-};
+use crate::limits::JOURNAL_FILE_BYTES;
 
 /// The engine pads each view to a page. Chunks of this length that are all zeros are left out.
 const CHUNK_BYTES: usize = 128;

@@ -19,14 +19,14 @@ use commonware_runtime::{
     Blob, BlobVersion, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
-
-use self::copies::Copies;
-pub use self::copies::{FileName, count_views, read};
-use crate::{
+use tollway_host::{
     Watch,
     disk::{Disk, DiskError},
     disk_waits::DiskWaits,
 };
+
+use self::copies::Copies;
+pub use self::copies::{FileName, count_views, read};
 
 /// The engine's files, by view.
 pub type Views = BTreeMap<u64, Vec<u8>>;

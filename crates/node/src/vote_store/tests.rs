@@ -5,14 +5,14 @@ use commonware_runtime::{
     deterministic::{Config, Context, FaultConfig, PartialWriteMode, Runner, WriteConfig},
 };
 use commonware_utils::Probability;
-
-use super::*;
-use crate::{
+use tollway_host::{
     Host, Workers,
     disk::{self, Cache, is_damage},
-    fuse::Fuse,
-    limits::JOURNAL_FILE_BYTES,
+    testing::Fuse,
 };
+
+use super::*;
+use crate::limits::JOURNAL_FILE_BYTES;
 
 const FOLDER: &str = "votes";
 const SYNCS: u64 = 12;

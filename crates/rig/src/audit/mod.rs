@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt, path::Path};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use tollway_node::process::{EPOCHS_FILE, add_saved_epochs};
+use tollway_datadir::{EPOCHS_FILE, add_saved_epochs};
 use tollway_protocol::{Height, Rules, api};
 
 pub use self::{

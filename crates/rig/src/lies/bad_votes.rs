@@ -12,7 +12,7 @@ use commonware_consensus::{
     simplex::types::{Finalize, Notarize, Proposal},
 };
 use parking_lot::Mutex;
-use tollway_node::p2p::{Channel, PeerId, To};
+use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::Hash;
 
 use super::{

@@ -6,10 +6,9 @@ use bytes::Bytes;
 use futures::{StreamExt, stream, task::AtomicWaker};
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
-use tollway_node::{
-    Host, Node, Setup,
-    p2p::{Channel, Directory, Inbox, Link, Outbox, PeerId, To},
-};
+use tollway_host::Host;
+use tollway_node::{Node, Setup};
+use tollway_p2p::{Channel, Directory, Inbox, Link, Outbox, PeerId, To};
 use tollway_protocol::{ChainSpec, Epoch, ValidatorSecret, test_seed::TestSeed};
 
 use super::{Liar, Plot};

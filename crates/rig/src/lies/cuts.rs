@@ -10,7 +10,8 @@ use tollway_core::{
     voter::earliest_time,
 };
 use tollway_ledger::Reserve;
-use tollway_node::{Node, p2p::PeerId};
+use tollway_node::Node;
+use tollway_p2p::PeerId;
 use tollway_protocol::{Batch, BatchHeader, Block, Hash, SignedTransfer, Timestamp};
 
 use super::{

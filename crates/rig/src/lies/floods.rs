@@ -3,13 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tollway_core::lanes::Repair;
-use tollway_core::mempool::Forwarded;
-use tollway_node::{
-    Priority,
-    limits::FETCH_HEADERS_MAX,
-    p2p::{Channel, Numbered, Request, SnapshotRequest, To},
-};
+use tollway_core::{lanes::Repair, mempool::Forwarded};
+use tollway_history::limits::FETCH_HEADERS_MAX;
+use tollway_host::Priority;
+use tollway_p2p::{Channel, Numbered, Request, SnapshotRequest, To};
 use tollway_protocol::{Height, encode};
 
 use super::{Liar, Lie};

@@ -4,7 +4,7 @@ use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tollway_node::p2p::{Channel, Link, Outbox, PeerId, To};
+use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
 
 use super::Liar;
 

@@ -12,11 +12,9 @@ use commonware_consensus::{
 use commonware_cryptography::{certificate::Verifier, sha256::Digest};
 use parking_lot::Mutex;
 use tollway_core::lanes::Cut;
-use tollway_node::{
-    Node, Priority, Watch,
-    limits::VIEW_GRACE,
-    p2p::{Channel, Numbered, PeerId, Request, To},
-};
+use tollway_host::{Priority, Watch};
+use tollway_node::{Node, limits::VIEW_GRACE};
+use tollway_p2p::{Channel, Numbered, PeerId, Request, To};
 use tollway_protocol::{decode, encode};
 
 use super::{

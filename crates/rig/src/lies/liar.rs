@@ -12,10 +12,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use rayon::prelude::*;
 use tollway_core::{Roster, lanes::LaneLimits, term::Term};
-use tollway_node::{
-    Host, Leaders, Watch,
-    p2p::{Link, Outbox, PeerId},
-};
+use tollway_host::{Host, Watch};
+use tollway_node::Leaders;
+use tollway_p2p::{Link, Outbox, PeerId};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Epoch, Payee, SecretKey, Signature, SignedTransfer, Timestamp,
     Transfer, TransferId, ValidatorIndex, VoteScheme, test_seed::TestSeed,

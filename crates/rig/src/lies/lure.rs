@@ -7,10 +7,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use tollway_node::{
-    limits::FETCH_TIMEOUT,
-    p2p::{Channel, Numbered, Response, To},
-};
+use tollway_p2p::{Channel, Numbered, Response, To, limits::FETCH_TIMEOUT};
 use tollway_protocol::{decode, encode};
 
 use super::{

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tollway_core::lanes::Frame;
-use tollway_node::p2p::Channel;
+use tollway_p2p::Channel;
 use tollway_protocol::{Hash, SignedBatchHeader, SignedTransfer};
 
 use super::Liar;

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tollway_core::lanes::{LaneBatch, Repair, limits::REQUEST_LOST};
-use tollway_node::p2p::{Channel, PeerId, To};
+use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::{decode, encode};
 
 use super::{

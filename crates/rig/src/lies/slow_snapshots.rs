@@ -6,10 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollway_node::{
-    limits::FETCH_TIMEOUT,
-    p2p::{Channel, Numbered, Response, To},
-};
+use tollway_p2p::{Channel, Numbered, Response, To, limits::FETCH_TIMEOUT};
 use tollway_protocol::decode;
 
 use super::{

@@ -8,10 +8,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::lanes::{Repair, limits::CLOSED_INTERVALS};
-use tollway_node::{
-    Node,
-    p2p::{Channel, To},
-};
+use tollway_node::Node;
+use tollway_p2p::{Channel, To};
 use tollway_protocol::{BatchHeader, ForkProof, Hash, LaneTip, Timestamp, encode};
 
 use super::{Liar, Lie};

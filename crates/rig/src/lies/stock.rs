@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use commonware_cryptography::{Hasher, Sha512};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
-use tollway_node::Priority;
+use tollway_host::Priority;
 use tollway_protocol::{ChainSpec, PublicKey, SignedTransfer, Timestamp, TransferId, encode};
 
 use super::Liar;

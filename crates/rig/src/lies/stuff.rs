@@ -8,10 +8,7 @@ use std::{collections::BTreeSet, iter, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tollway_node::{
-    limits::MESSAGE_BYTES_MAX,
-    p2p::{Channel, Link, Numbered, PeerId, Request, To},
-};
+use tollway_p2p::{Channel, Link, Numbered, PeerId, Request, To, limits::MESSAGE_BYTES_MAX};
 use tollway_protocol::decode;
 
 use super::{

@@ -10,10 +10,8 @@ use std::{
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Notarize};
-use tollway_node::{
-    Watch,
-    p2p::{Channel, PeerId, To},
-};
+use tollway_host::Watch;
+use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::decode;
 
 use super::{

@@ -8,10 +8,8 @@ use tollway_core::{
     adoption::{Endorsement, WriteSetId, limits::ENDORSEMENTS_KEPT},
     lanes::Frame,
 };
-use tollway_node::{
-    Node, Tip,
-    p2p::{Channel, Numbered, PeerId, Request, Response, To},
-};
+use tollway_node::{Node, Tip};
+use tollway_p2p::{Channel, Numbered, PeerId, Request, Response, To};
 use tollway_protocol::{Hash, Height, decode, encode};
 
 use super::{

@@ -32,7 +32,7 @@ use tokio::{
     task::{JoinHandle, spawn_blocking},
 };
 use tollway_client::Client;
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 use tollway_protocol::{AccountId, Height};
 
 use self::{

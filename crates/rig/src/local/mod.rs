@@ -153,7 +153,8 @@ impl LocalNetwork {
 
     /// Leaves a stopped node no trace of what it did, as on a new machine that was given its key.
     pub fn erase(&self, node: usize) -> Result<()> {
-        use tollway_node::process::{progress, share_folder};
+        use tollway_daemon::progress;
+        use tollway_datadir::share_folder;
         let folders = [progress::FOLDER, share_folder::FOLDER];
         for folder in folders.map(|name| self.folder.node_path(node).join(name)) {
             if folder.exists() {
@@ -178,7 +179,7 @@ impl LocalNetwork {
     pub fn let_validators_prune(&mut self) -> Result<()> {
         let rig = tollway()?.with_file_name("tollway-rig");
         for node in 0..self.validators {
-            let config = tollway_node::process::Config::read(&self.folder.node_path(node))?;
+            let config = tollway_daemon::Config::read(&self.folder.node_path(node))?;
             if config.history.retention.period().is_some() {
                 self.set_command(node, &rig, &["node"]);
             }

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tollway_node::process::read_json;
+use tollway_datadir::read_json;
 
 pub use self::{
     causes::{Causes, Role, slowest_execution_ms},

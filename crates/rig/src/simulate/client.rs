@@ -14,7 +14,7 @@ use tollway_client::{
     Outcome, Policy,
     submitter::{self, Action, Kind, Now, Order, Progress, RequestId, Submitter},
 };
-use tollway_node::rpc::Caller;
+use tollway_gateway::Caller;
 use tollway_protocol::{Code, Question, SignedTransfer};
 
 use super::{request::Request, waiting::Payment, world::World};

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tollway_core::lanes::{Frame, LaneBatch, Repair};
-use tollway_node::p2p::{Channel, PeerId};
+use tollway_p2p::{Channel, PeerId};
 use tollway_protocol::{
     Block, ChainSpec, ForkProof, Hash, Height, PublicKey, SignedBatchHeader, decode, encode,
 };

@@ -13,12 +13,10 @@ use tollway_core::{
     history::SEGMENT_HEIGHTS,
     sync::{Choice, Signed},
 };
-use tollway_node::{
-    Host, SavedEpochs, Setup, UnusedKey, Watch, Workers,
-    p2p::{Channel, Link, Outbox, PeerId, To},
-    partition,
-    rpc::Gateway,
-};
+use tollway_gateway::Gateway;
+use tollway_host::{Host, Watch, Workers, partition};
+use tollway_node::{SavedEpochs, Setup, UnusedKey};
+use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
 use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret};
 
 use super::{

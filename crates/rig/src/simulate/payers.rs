@@ -17,7 +17,7 @@ use tollway_client::{
     Answer,
     submitter::{Kind, Progress},
 };
-use tollway_node::rpc::{Caller, Gateway, Source};
+use tollway_gateway::{Caller, Gateway, Source};
 use tollway_protocol::{
     AccountId, Amount, Payee, Question, SecretKey, SignedTransfer, Transfer, TransferId,
 };

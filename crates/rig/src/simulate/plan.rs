@@ -11,11 +11,8 @@ use rand::{
 use ron::ser::PrettyConfig;
 use serde::{Deserialize, Serialize};
 use tollway_core::lanes::limits::HEARTBEAT;
-use tollway_node::{
-    Leaders,
-    limits::least_retention,
-    p2p::{Channel, PeerId},
-};
+use tollway_node::{Leaders, limits::least_retention};
+use tollway_p2p::{Channel, PeerId};
 use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
 
 use super::{

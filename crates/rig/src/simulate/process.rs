@@ -12,7 +12,7 @@ use commonware_runtime::{Clock, deterministic};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use serde::{Deserialize, Serialize};
-use tollway_node::{Priority, Watch};
+use tollway_host::{Priority, Watch};
 
 use super::disk::{Disk, Image};
 

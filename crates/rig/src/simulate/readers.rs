@@ -2,15 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tollway_node::{
-    Node,
-    rpc::{Gateway, Rejection},
-    store::Store,
-};
+use tollway_gateway::{Gateway, Rejection};
+use tollway_node::Node;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, ProofError, SignedTransfer, Transfer,
     api::AccountQuery,
 };
+use tollway_store::Store;
 
 use super::{
     machine::{Machine, events},

@@ -8,7 +8,7 @@ use tollway_client::{
     Answer, AnswerChecker,
     submitter::{End, Kind, Progress},
 };
-use tollway_node::rpc::{Caller, Gateway, Privacy, Rejection};
+use tollway_gateway::{Caller, Gateway, Privacy, Rejection};
 use tollway_protocol::{
     Code, Question, SignedTransfer,
     stream::{Event, Refusal, Row},

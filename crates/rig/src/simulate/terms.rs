@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tollway_core::term::Term;
-use tollway_node::{Leaders, p2p::PeerId};
+use tollway_node::Leaders;
+use tollway_p2p::PeerId;
 use tollway_protocol::{ChainSpec, Epoch};
 
 use super::{plan::Plan, world::Record};

@@ -16,10 +16,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tollway_node::{
-    limits::PEER_BAN,
-    p2p::{Channel, Directory, Link, Outbox, PeerId, To},
-};
+use tollway_p2p::{Channel, Directory, Link, Outbox, PeerId, To, limits::PEER_BAN};
 
 use super::process::{Process, Step};
 use crate::{check::Act, tap::act_of};

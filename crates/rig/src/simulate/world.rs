@@ -14,11 +14,9 @@ use rand::{
     distr::uniform::{SampleRange, SampleUniform},
     rngs::ChaCha8Rng,
 };
+use tollway_host::Watch;
 use tollway_ledger::State;
-use tollway_node::{
-    Watch,
-    p2p::{Directory, PeerId},
-};
+use tollway_p2p::{Directory, PeerId};
 use tollway_protocol::{
     AccountId, Amount, Block, ChainSpec, Genesis, Hash, Rules, Timestamp, ValidatorSecret, Version,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,

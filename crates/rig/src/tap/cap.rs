@@ -14,10 +14,9 @@ use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc as inbox};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
-use tollway_node::{
-    Host, Setup,
-    p2p::{Channel, Link, Outbox, PeerId, To},
-};
+use tollway_host::Host;
+use tollway_node::Setup;
+use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
 
 use crate::limits::{CAP_BURST, CAP_FLOW_BYTES_MAX, CAP_TICK};
 

@@ -19,11 +19,10 @@ use tokio::{
     sync::mpsc,
     time::{Instant, sleep_until},
 };
-use tollway_node::{
-    Host, Node, Setup,
-    p2p::{Inbox, Link, PeerId},
-    process::read_json,
-};
+use tollway_datadir::read_json;
+use tollway_host::Host;
+use tollway_node::{Node, Setup};
+use tollway_p2p::{Inbox, Link, PeerId};
 
 use super::{cap::cap, clock};
 use crate::{

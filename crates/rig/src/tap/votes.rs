@@ -15,10 +15,8 @@ use commonware_codec::DecodeExt;
 use commonware_consensus::{Viewable, simplex::types::Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
-use tollway_node::{
-    Node, Setup,
-    p2p::{Channel, Link, Outbox, PeerId, To},
-};
+use tollway_node::{Node, Setup};
+use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
 use tollway_protocol::{Hash, VoteScheme, encode};
 
 use crate::{
@@ -126,7 +124,7 @@ impl Scribe {
             tracing::error!(
                 "the node stops: cannot write the log of votes ({error}). Is the disk full or failing?"
             );
-            tollway_node::process::exit_with_failure();
+            tollway_daemon::exit_with_failure();
         }
     }
 }

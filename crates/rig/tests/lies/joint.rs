@@ -5,9 +5,8 @@
 use std::{iter, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use tollway_node::limits::{
-    CHUNKS_IN_FLIGHT, FETCH_TIMEOUT, STORE_RECENT_BLOCKS_MAX, STORE_STAGING_CREDIT_BYTES,
-};
+use tollway_node::limits::CHUNKS_IN_FLIGHT;
+use tollway_p2p::limits::FETCH_TIMEOUT;
 use tollway_protocol::{Height, api};
 use tollway_rig::{
     lies::Lie::{self, *},
@@ -16,6 +15,7 @@ use tollway_rig::{
     report::{Report, Wait},
     tap::Disturbance,
 };
+use tollway_store::limits::{STORE_RECENT_BLOCKS_MAX, STORE_STAGING_CREDIT_BYTES};
 
 use crate::attack::Attack;
 

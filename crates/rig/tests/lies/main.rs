@@ -7,8 +7,8 @@ mod slow_peers;
 mod trial;
 
 use anyhow::{Result, bail};
-use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_rig::lies::{Lie, Lie::*};
+use tollway_store::limits::PROOF_DESCENDANTS_TOLERATED;
 
 use self::trial::{CONFLICT_LOGGED, Trial};
 

@@ -8,7 +8,8 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::{Instant, MissedTickBehavior, interval, timeout_at},
 };
-use tollway_node::{limits::FETCH_TIMEOUT, process::Config};
+use tollway_daemon::Config;
+use tollway_p2p::limits::FETCH_TIMEOUT;
 use tollway_rig::{
     lies::Lie::{self, *},
     tap::Disturbance,

@@ -5,7 +5,6 @@ use std::{fs, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tollway_client::Client;
-use tollway_node::limits::PROOF_DESCENDANTS_TOLERATED;
 use tollway_protocol::api;
 use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
@@ -14,6 +13,7 @@ use tollway_rig::{
     local::{LocalNetwork, Setup},
     record::{Recording, Workload},
 };
+use tollway_store::limits::PROOF_DESCENDANTS_TOLERATED;
 
 const BLOCKS_AFTER_THE_LIES: u64 = 30;
 

@@ -3,7 +3,7 @@
 use std::{fs, ops::Range, path::PathBuf};
 
 use anyhow::{Result, ensure};
-use tollway_node::process::progress;
+use tollway_daemon::progress;
 
 use crate::{
     disks::back_up,

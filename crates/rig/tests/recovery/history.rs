@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Result, ensure};
 use tollway_client::Client;
-use tollway_node::process::{Config, Retention};
+use tollway_daemon::{Config, Retention};
 use tollway_protocol::{AccountId, Code, Height};
 
 use crate::trial::{MARKED, Trial};

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use tollway_client::{Answer, Client};
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, SecretKey, SignedTransfer, api::AccountQuery,
 };

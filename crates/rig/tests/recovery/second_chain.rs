@@ -7,10 +7,9 @@ use reqwest::StatusCode;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollway_client::{Client, Outcome};
-use tollway_node::{
-    Choice,
-    process::{Config, last_state},
-};
+use tollway_daemon::Config;
+use tollway_datadir::last_state;
+use tollway_node::Choice;
 use tollway_protocol::{AccountId, Amount, Hash, Height, Payee, SignedTransfer, encode, stream};
 use tollway_rig::{
     funding::Funding,
@@ -334,7 +333,7 @@ async fn a_validator_that_finds_another_chains_snapshot_in_its_folder_halts() ->
     fs::create_dir_all(&snapshots).and_then(|()| fs::remove_dir_all(&snapshots))?;
     fs::rename(&foreign, &snapshots)?;
     let folder = nodes.network.folder().node_path(3);
-    let exported = tokio::task::spawn_blocking(move || last_state::read(&folder, None)).await?;
+    let exported = tokio::task::spawn_blocking(move || last_state_of(&folder)).await?;
     let refusal = exported.err().map(|error| error.to_string()).unwrap_or_default();
     ensure!(refusal.contains("of another chain"), "the export says {refusal:?}");
 
@@ -363,7 +362,7 @@ async fn a_snapshot_that_is_ahead_of_a_nodes_blocks_is_not_exported() -> Result<
     fs::create_dir_all(&own).and_then(|()| fs::remove_dir_all(&own))?;
     fs::rename(&others, &own)?;
     let folder = nodes.network.folder().node_path(3);
-    let exported = tokio::task::spawn_blocking(move || last_state::read(&folder, None)).await?;
+    let exported = tokio::task::spawn_blocking(move || last_state_of(&folder)).await?;
     let refusal = exported.err().map(|error| error.to_string()).unwrap_or_default();
     ensure!(refusal.contains("ahead of this node's blocks"), "the export says {refusal:?}");
     nodes.end()
@@ -962,4 +961,9 @@ impl Nodes {
         }
         Ok(())
     }
+}
+
+fn last_state_of(dir: &std::path::Path) -> anyhow::Result<last_state::LastState> {
+    let config = tollway_daemon::Config::read(dir)?;
+    last_state::read(dir, &config.network, config.choice, None)
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tollway_client::{Client, Outcome};
-use tollway_node::process::share_folder;
+use tollway_datadir::share_folder;
 use tollway_protocol::Height;
 use tollway_rig::local::TIMEOUT;
 

@@ -12,7 +12,7 @@ use anyhow::{Context, Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
-use tollway_node::process::backup::{Contents, HeaderFile, Merger, Section, read_sectors};
+use tollway_datadir::backup::{Contents, HeaderFile, Merger, Section, read_sectors};
 
 use super::OTHER_CHAIN;
 use crate::{

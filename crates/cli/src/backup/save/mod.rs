@@ -10,7 +10,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use tollway_node::process::backup::{
+use tollway_datadir::backup::{
     BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains,
 };
 

@@ -16,10 +16,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use tollway_client::Client;
-use tollway_node::process::{
-    durable::{self, Readers},
-    read_json,
-};
+use tollway_datadir::read_json;
+use tollway_host::durable::{self, Readers};
 use tollway_protocol::{ChainSpec, Hash, Order, TransferId};
 
 use super::{Trust, state_folders};

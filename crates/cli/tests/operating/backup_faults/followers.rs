@@ -6,7 +6,7 @@ use std::{
 };
 
 use tempfile::tempdir;
-use tollway_node::process::Config;
+use tollway_daemon::Config;
 use tollway_protocol::{Code, Height, api::Status};
 use tollway_rig::{
     funding::Funding,

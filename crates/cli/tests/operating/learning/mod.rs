@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use serde_json::Value;
 use tempfile::TempDir;
 use tollway_client::Client;
-use tollway_node::process::{read_json, secret_file};
+use tollway_datadir::{read_json, secret_file};
 use tollway_protocol::{
     AccountId, ChainSpec, SecretKey,
     api::{EPOCH_HEADER, NEWEST_EPOCH_HEADER},

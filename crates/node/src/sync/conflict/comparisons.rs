@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tollway_core::sync::Conflict;
+use tollway_host::Priority;
+use tollway_p2p::{PeerId, Request, Response};
 use tollway_protocol::{Epoch, Finality, Height};
 
 use super::Conflicts;
-use crate::{
-    Priority, limits,
-    p2p::{PeerId, Request, Response},
-};
+use crate::limits;
 
 const RETIRED_SIGNERS: &str = "a peer shows another chain that retired keys have signed. Either they are \
     stolen, or this chain is a second one: keep that peer's data, and call the other operators";

@@ -15,21 +15,20 @@ use std::{collections::BTreeSet, sync::Arc};
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::Mutex;
 use tollway_core::sync::{Choice, Conflict};
+use tollway_history::lineage::{self, Lineage};
+use tollway_host::{
+    Host, Priority, Watch,
+    disk::{Disk, read_small, stop},
+};
+use tollway_p2p::{PeerId, Peers, Request, Response};
 use tollway_protocol::{
     ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
 };
+use tollway_store::Store;
 
 use self::past::Past;
 pub use self::snapshots::{NO_HEADERS, Untied};
-use super::lineage::{self, Lineage};
-use crate::{
-    Host, Priority, Watch,
-    chain::ChainHandle,
-    disk::{Disk, read_small, stop},
-    limits,
-    p2p::{PeerId, Peers, Request, Response},
-    store::Store,
-};
+use crate::{chain::ChainHandle, limits};
 
 const FIRST_BLOCK_PARTITION: &str = "first-block";
 const FIRST_BLOCK_NAME: &[u8] = b"proof";

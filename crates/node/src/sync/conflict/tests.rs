@@ -2,13 +2,16 @@ use std::{future::ready, num::NonZeroU8};
 
 use commonware_macros::select;
 use futures::FutureExt;
+use tollway_host::{
+    disk::{File, Io, partition},
+    testing::Testbed,
+};
+use tollway_p2p::testing::{ScriptedPeers, ancestors_in};
 use tollway_protocol::Timestamp;
+use tollway_store::testing::store_with;
 
 use super::*;
-use crate::{
-    disk::{File, Io, partition},
-    testbed::{Testbed, ancestors_in},
-};
+use crate::testing::empty_chain;
 
 /// The simulated disk never makes a caller wait, and so never lets one be dropped.
 struct Slow(Host, Box<dyn Disk>);
@@ -38,7 +41,7 @@ fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
             hash: Hash::ZERO,
         };
         let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
-        let (peers, chain) = (bed.peers(|_, _| ready(None)), bed.chain());
+        let (peers, chain) = (bed.peers(|_, _| ready(None)), empty_chain(&bed));
         let folder = |name| partition(bed.context(), name);
         let conflicts =
             Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &chain, Some(choice));
@@ -61,14 +64,15 @@ fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
 fn a_conflict_met_just_before_a_snapshot_is_remembered_after_a_restart() {
     Testbed::run(4, 3, async |bed| {
         let [ours, theirs] = [0, 1].map(|fork| bed.headers(1, fork).remove(1));
-        let store = bed.store_with(std::slice::from_ref(&ours)).await;
+        let store = store_with(&bed, std::slice::from_ref(&ours)).await;
         let start = async |run| {
             let peers = bed.peers(|_, _| ready(None));
             // The first run's tasks live on, and a file can be open only once.
             let name = |name| if name == lineage::PARTITION { run } else { name };
             let slow = |it| Slow(bed.host.clone(), partition(bed.context(), name(it)));
             let folder = |name| Box::new(slow(name)) as _;
-            Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None).await
+            Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &empty_chain(&bed), None)
+                .await
         };
         let (node, carrier) = (start("first").await, bed.finality(theirs));
         select! {
@@ -89,12 +93,12 @@ async fn node_with(
     choice: Option<Choice>,
     chains: [Option<Vec<Header>>; 3],
 ) -> Conflicts {
-    let store = bed.store_with(std::slice::from_ref(ours)).await;
+    let store = store_with(bed, std::slice::from_ref(ours)).await;
     let peers = bed.peers(move |peer, request| {
         ready(chains[peer.index() - 1].as_ref().and_then(|chain| ancestors_in(chain, &request)))
     });
     let folder = |name| partition(bed.context(), name);
-    Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), choice).await
+    Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &empty_chain(bed), choice).await
 }
 
 /// The node has block 20 of chain 0. Any other chain is named by the height at which it leaves that one.
@@ -123,11 +127,11 @@ fn a_node_leaves_its_blocks_for_a_snapshot_only_if_hashes_lead_from_it_to_them()
 
 #[test]
 fn headers_that_come_only_now_and_then_still_tie_a_snapshot_to_the_nodes_blocks() {
-    const TOP: usize = 5 * limits::FETCH_ANCESTORS_MAX as usize;
+    const TOP: usize = 5 * tollway_history::limits::FETCH_ANCESTORS_MAX as usize;
     for (fork, expected) in [(0, Ok(())), (20, Err(Untied::OtherChain))] {
         Testbed::run(4, 3, async |bed| {
             let (chain, answers) = (bed.headers(TOP, fork), Watch::new(0));
-            let store = bed.store_with(&bed.headers(20, 0)[1..]).await;
+            let store = store_with(&bed, &bed.headers(20, 0)[1..]).await;
             let (carrier, left) = (bed.finality(chain[TOP].clone()), answers.clone());
             let peers = bed.peers(move |_, request| {
                 let answer = ancestors_in(&chain, &request);
@@ -135,9 +139,16 @@ fn headers_that_come_only_now_and_then_still_tie_a_snapshot_to_the_nodes_blocks(
                 ready(answer.or(Some(Response::Nothing)))
             });
             let folder = |name| partition(bed.context(), name);
-            let node =
-                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &bed.chain(), None)
-                    .await;
+            let node = Conflicts::start(
+                folder,
+                &bed.host,
+                &bed.spec,
+                &peers,
+                &store,
+                &empty_chain(&bed),
+                None,
+            )
+            .await;
             let mut outcomes = Vec::new();
             for _ in 0..5 {
                 answers.set(1);

@@ -1,12 +1,10 @@
 //! Whatever a peer reports, or the vote journal holds.
 
 use commonware_codec::Encode;
+use tollway_fuzz::{fuzz, is_one_in};
+use tollway_host::testing::{Testbed, block_in};
 
 use super::evidence::{Artifact, Evidence};
-use crate::{
-    fuzz::{fuzz, is_one_in},
-    testbed::{Testbed, block_in},
-};
 
 #[test]
 fn evidence_of_votes() {

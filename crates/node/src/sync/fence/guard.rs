@@ -5,12 +5,11 @@ use tollway_core::{
     sync::{VoteGuard, limits::FENCE_ROUND},
     term::TermLength,
 };
+use tollway_host::{Host, Watch};
+use tollway_p2p::{Peers, Request, Response};
 
 use super::Witness;
-use crate::{
-    Host, Watch, limits,
-    p2p::{Peers, Request, Response},
-};
+use crate::limits;
 
 /// Returns at once, with a guard that allows nothing until enough validators have answered.
 pub fn start_guard(host: &Host, peers: &Peers, witness: &Witness) -> Watch<VoteGuard> {

@@ -16,6 +16,10 @@ use tollway_core::{
     sync::{Choice, Kind, Signed, VoteLog},
     term::TermLength,
 };
+use tollway_host::{
+    Host, Runtime, data_files,
+    disk::{self, Cache, DiskError, File, is_damage, names, remove, stop},
+};
 use tollway_protocol::{ChainSpec, EngineFinalization, Hash, ValidatorIndex};
 
 use super::{
@@ -23,10 +27,7 @@ use super::{
     evidence::{Artifact, Evidence, participant},
 };
 use crate::{
-    Host, Runtime,
-    disk::{self, Cache, DiskError, File, is_damage, names, remove, stop},
     limits::JOURNAL_BUFFER_BYTES,
-    process::data_files,
     reclocked::Reclocked,
     vote_store::{self, VoteStore},
 };

@@ -7,9 +7,8 @@
 //! of a chain. The vote that it lacked may be another chain's, and no vote below a choice counts as lost.
 
 use commonware_runtime::Storage;
+use tollway_host::disk::{DiskError, names, remove};
 use tollway_protocol::{ChainSpec, Hash, PublicKey, ValidatorIndex, decode, encode};
-
-use crate::disk::{DiskError, names, remove};
 
 /// Says that a validator has signed nothing on a network above a view. It is an empty file, and this is its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -36,7 +35,7 @@ impl UnusedKey {
         Self { network: spec.id(), identity, above_view: view }
     }
 
-    pub(crate) fn identity(&self) -> PublicKey {
+    pub fn identity(&self) -> PublicKey {
         self.identity
     }
 

@@ -18,6 +18,8 @@ use tollway_core::{
     },
     term::TermLength,
 };
+use tollway_host::{Host, Priority, Runtime, Watch};
+use tollway_p2p::{PeerId, Peers, Request, Response, VoteReport};
 
 pub use self::{
     evidence::{Activity, Evidence},
@@ -26,10 +28,7 @@ pub use self::{
     mark::UnusedKey,
     witness::Witness,
 };
-use crate::{
-    Host, Priority, Runtime, Watch, limits,
-    p2p::{PeerId, Peers, Request, Response, VoteReport},
-};
+use crate::limits;
 
 /// Waits until enough validators have reported, and sets the journal aside if they show it to be old.
 /// If nobody knows of a block, it also waits for `may_begin`, or for others to finalize one.

@@ -6,22 +6,33 @@ use commonware_consensus::Viewable;
 use commonware_cryptography::certificate::Verifier;
 use commonware_runtime::{Blob, ReadOptions, Storage, WriteOptions};
 use commonware_storage::journal::segmented::variable;
-use tollway_protocol::Height;
-use tollway_protocol::ValidatorIndex;
+use tollway_host::{
+    disk,
+    testing::{Testbed, block_in, round},
+};
+use tollway_p2p::testing::{ME, ScriptedPeers};
+use tollway_protocol::{Height, ValidatorIndex};
 
 use super::{
     evidence::{Activity, Artifact},
     *,
 };
-use crate::{
-    disk,
-    testbed::{ME, Testbed, block_in, round},
-};
 
 const OTHERS: &[usize] = &[1, 2, 3];
 const WITH_ME: &[usize] = &[0, 1, 2];
 
-impl Testbed {
+trait Fences {
+    async fn write_journal(&self, artifacts: &[Artifact]);
+    async fn files(&self, partition: &str) -> Vec<(Vec<u8>, Bytes)>;
+    async fn journal(&self) -> Journal;
+    /// View 5010 is finalized, and this node has voted for everything since, up to view 5012.
+    fn history(&self) -> Vec<Artifact>;
+    /// Starts this node's fence, on the journal that its disk has.
+    async fn start_fence(&self, said: Said, may_begin: bool) -> Running;
+    async fn floor(&self, said: Said) -> Option<u64>;
+}
+
+impl Fences for Testbed {
     async fn write_journal(&self, artifacts: &[Artifact]) {
         let config = variable::Config {
             partition: Journal::PARTITION.into(),
@@ -55,7 +66,6 @@ impl Testbed {
         Journal::inspect(self.context(), &self.host, &self.spec, Some(ValidatorIndex(0))).await
     }
 
-    /// View 5010 is finalized, and this node has voted for everything since, up to view 5012.
     fn history(&self) -> Vec<Artifact> {
         vec![
             Artifact::Finalization(self.finalization(5010, block_in(5010))),
@@ -67,7 +77,6 @@ impl Testbed {
         ]
     }
 
-    /// Starts this node's fence, on the journal that its disk has.
     async fn start_fence(&self, said: Said, may_begin: bool) -> Running {
         let (said, may_begin, floor) = (Watch::new(said), Watch::new(may_begin), Watch::default());
         let (script, journal, context) = (said.clone(), self.journal().await, self.context());

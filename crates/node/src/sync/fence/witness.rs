@@ -7,15 +7,13 @@ use tollway_core::{
     sync::{Floor, SeenVotes},
     term::TermLength,
 };
+use tollway_host::Watch;
+use tollway_p2p::{PeerId, Response, VoteReport};
 use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, ValidatorIndex};
 
 use super::{
     Journal,
     evidence::{Activity, Evidence, participant},
-};
-use crate::{
-    Watch,
-    p2p::{PeerId, Response, VoteReport},
 };
 
 #[derive(Clone)]

@@ -2,13 +2,14 @@
 
 use commonware_macros::select;
 use tokio::sync::oneshot;
+use tollway_host::Watch;
 use tollway_ledger::State;
+use tollway_p2p::Peers;
 use tollway_protocol::{Finality, Height};
 
 use super::Snapshots;
 use crate::{
-    Watch, limits,
-    p2p::Peers,
+    limits,
     sync::conflict::{Conflicts, NO_HEADERS, Untied},
 };
 

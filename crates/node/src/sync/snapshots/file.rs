@@ -6,12 +6,10 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollway_host::disk::{Cache, Disk, DiskError, File};
 use tollway_protocol::{Finality, Hash, Height, decode, encode};
 
-use crate::{
-    disk::{Cache, Disk, DiskError, File},
-    limits,
-};
+use crate::limits;
 
 pub const PARTITION: &str = "snapshots";
 const FOOTER_BYTES: u64 = 40;

@@ -1,14 +1,14 @@
 //! Whatever a disk returns in place of a snapshot's file.
 
 use futures::FutureExt;
+use tollway_fuzz::fuzz;
+use tollway_host::{
+    disk::{Cache, partition},
+    testing::{Samples, Testbed},
+};
 use tollway_protocol::Height;
 
 use super::file::{PARTITION, Snapshot, Writer, remove};
-use crate::{
-    disk::{Cache, partition},
-    fuzz::{Samples, fuzz},
-    testbed::Testbed,
-};
 
 #[test]
 fn files_of_snapshots() {

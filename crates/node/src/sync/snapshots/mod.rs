@@ -19,7 +19,12 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tollway_host::{
+    Host, Priority, Runtime,
+    disk::{self, Disk, DiskError, stop},
+};
 use tollway_ledger::{Damaged, GenesisKeys, State};
+use tollway_p2p::{Response, SnapshotRequest};
 use tollway_protocol::{ChainSpec, Finality, Height};
 
 pub use self::fetch::Fetch;
@@ -28,12 +33,7 @@ use self::{
     recent::Recent,
     restorer::Restorer,
 };
-use crate::{
-    Host, Priority, Runtime,
-    disk::{self, Disk, DiskError, stop},
-    limits,
-    p2p::{Response, SnapshotRequest},
-};
+use crate::limits;
 
 #[derive(Clone)]
 pub struct Snapshots {

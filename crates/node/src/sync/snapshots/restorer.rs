@@ -10,14 +10,13 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use tollway_core::sync::fetch::{Piece, Purpose};
+use tollway_host::{Host, Priority};
 use tollway_ledger::{Chunk, GenesisKeys, Restore, State};
+use tollway_p2p::{PeerId, Peers, Request, Response, SnapshotRequest};
 use tollway_protocol::{ChainSpec, Finality, Hash, Height};
 
 use super::file::Snapshot;
-use crate::{
-    Host, Priority, limits,
-    p2p::{PeerId, Peers, Request, Response, SnapshotRequest},
-};
+use crate::limits;
 
 /// A state that a committed block carries, and the peers that say they have it.
 struct Offer {

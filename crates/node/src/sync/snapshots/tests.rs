@@ -4,13 +4,11 @@ use std::{
 };
 
 use commonware_runtime::{Blob, Storage, WriteOptions};
+use tollway_host::testing::Testbed;
+use tollway_p2p::{PeerId, Peers, Request, testing::ScriptedPeers};
 use tollway_protocol::{AccountId, Amount, Header, Rules};
 
 use super::*;
-use crate::{
-    p2p::{PeerId, Peers, Request},
-    testbed::Testbed,
-};
 
 /// Enough for five chunks.
 const ACCOUNTS: usize = 300_000;
@@ -21,8 +19,22 @@ fn keys() -> tollway_ledger::GenesisKeys {
     vec![0; ACCOUNTS * 32].into()
 }
 
-impl Testbed {
+trait SavedStates {
     /// A state whose balances differ from those at every other height.
+    fn settled(&self, height: u64) -> Settled;
+    async fn snapshots(&self) -> Snapshots;
+    async fn save(&self, heights: &[u64]) -> Snapshots;
+    async fn load(&self) -> Option<u64>;
+    async fn fetch(&self, peers: &Peers, above: u64) -> Option<u64>;
+    /// Peers that serve `snapshots`, and then pass each answer through `twist`.
+    fn serving(
+        &self,
+        snapshots: &Snapshots,
+        twist: impl Fn(PeerId, Response) -> Option<Response> + Clone + Send + Sync + 'static,
+    ) -> Peers;
+}
+
+impl SavedStates for Testbed {
     fn settled(&self, height: u64) -> Settled {
         let balances: Vec<_> = (0..ACCOUNTS as u64).map(|number| Amount(number + height)).collect();
         let next =
@@ -60,7 +72,6 @@ impl Testbed {
         restorer.fetch(peers, Height(above), |_| ()).await.map(checked_height)
     }
 
-    /// Peers that serve `snapshots`, and then pass each answer through `twist`.
     fn serving(
         &self,
         snapshots: &Snapshots,

@@ -5,10 +5,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::lanes::{Lanes, Load, Repair};
-use tollway_node::{
-    Node, Priority,
-    p2p::{Channel, PeerId, To},
-};
+use tollway_host::Priority;
+use tollway_node::Node;
+use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::{AccountId, Batch, SignedTransfer, Transfer, encode};
 
 use super::{Stage, last_chance, write};

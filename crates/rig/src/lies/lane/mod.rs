@@ -15,7 +15,8 @@ use std::{
 };
 
 use tollway_core::lanes::{Event, LaneBatch, ShortNumber, limits::FRAME_MEMORY};
-use tollway_node::{Node, p2p::PeerId};
+use tollway_node::Node;
+use tollway_p2p::PeerId;
 use tollway_protocol::{Batch, BatchHeader, Block, LaneTip, Timestamp};
 
 pub use self::fill::Filler;

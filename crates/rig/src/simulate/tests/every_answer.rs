@@ -4,7 +4,7 @@ use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use futures::future::join;
 use rand::seq::SliceRandom;
-use tollway_node::rpc::Privacy;
+use tollway_gateway::Privacy;
 use tollway_protocol::{
     AccountId, Action, Amount, Code, Leg, Legs, Payee, Position, Question, Reference, SecretKey,
     SignedTransfer, Tap, Transfer,

@@ -2,7 +2,8 @@
 
 use std::{num::NonZeroU8, ops::Range, time::Duration};
 
-use tollway_node::{Choice, Watch};
+use tollway_host::Watch;
+use tollway_node::Choice;
 use tollway_protocol::{Change, Edit, Limits};
 
 use super::{

@@ -3,7 +3,8 @@
 use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use futures::future::join;
-use tollway_node::{Choice, p2p::Channel};
+use tollway_node::Choice;
+use tollway_p2p::Channel;
 use tollway_protocol::{ChainSpec, Height, Rules, Transfer, stream::Event};
 
 use super::{

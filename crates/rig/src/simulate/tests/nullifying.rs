@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use tollway_node::{
-    limits::{CUT_REQUEST_TIMEOUT, NULLIFY_RETRY},
-    p2p::Channel,
-};
+use tollway_node::limits::{CUT_REQUEST_TIMEOUT, NULLIFY_RETRY};
+use tollway_p2p::Channel;
 use tollway_protocol::Rules;
 
 use super::{calm_network, scene::Scene};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use commonware_runtime::{Runner, deterministic};
 use tollway_core::term::Term;
-use tollway_node::p2p::Channel;
+use tollway_p2p::Channel;
 use tollway_protocol::Rules;
 
 use super::{calm_network, scene::Scene};

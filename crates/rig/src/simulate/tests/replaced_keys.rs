@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use tollway_node::{
-    limits::KEY_BLOCKS_UNSAVED_MAX,
-    rpc::{KEY_CHANGES_PARTITION, Privacy},
-};
+use tollway_gateway::{Privacy, limits::KEY_BLOCKS_UNSAVED_MAX};
+use tollway_node::KEY_CHANGES_PARTITION;
 use tollway_protocol::{
     AccountId, Code, Height, Payee, Rules, SecretKey, SignedTransfer, Transfer, stream::Event,
 };

@@ -3,10 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::{Runner, deterministic};
-use tollway_node::{
-    Leaders,
-    rpc::{Caller, Events, Gateway, Rejection, Source},
-};
+use tollway_gateway::{Caller, Events, Gateway, Rejection, Source};
+use tollway_node::Leaders;
 use tollway_protocol::{
     AccountId, Code, Payee, SignedTransfer, api,
     stream::{Event, Row},

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollway_node::p2p::Channel;
+use tollway_p2p::Channel;
 use tollway_protocol::Rules;
 
 use super::{calm_network, scene::Scene};

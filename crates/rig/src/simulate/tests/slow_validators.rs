@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollway_core::term::Term;
-use tollway_node::p2p::Channel;
+use tollway_p2p::Channel;
 use tollway_protocol::{Code, Rules};
 
 use super::{

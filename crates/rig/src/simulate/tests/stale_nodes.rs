@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tollway_node::rpc::Privacy;
+use tollway_gateway::Privacy;
 use tollway_protocol::{
     AccountId, Action, Code, Payee, Rules, SecretKey, SignedTransfer, Transfer,
 };

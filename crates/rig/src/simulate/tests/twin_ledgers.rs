@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tollway_node::rpc::Privacy;
+use tollway_gateway::Privacy;
 use tollway_protocol::{
     AccountId, Amount, Code, Payee, Question, SecretKey, SignedTransfer, Timestamp, Transfer,
     TransferId,

@@ -1,0 +1,209 @@
+//! `[access]` in `node.toml`, and the list of revoked credentials beside it.
+
+use std::{
+    collections::BTreeSet,
+    fmt,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+use tollway_core::access::{Policy, Privacy};
+use tollway_host::{
+    Watch,
+    durable::{NewFile, Readers},
+};
+use tollway_protocol::{Hash, PublicKey};
+use url::Url;
+
+use super::{Address, Config, reloads::Reloads};
+
+/// It is not in `data`, so that an empty or old copy of that takes no revocation back.
+const REVOKED_FILE: &str = "revoked.txt";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Access {
+    /// Unless it is set, a node is private if it is not of a test network.
+    pub private: Option<bool>,
+    /// Besides the node's own key.
+    pub issuers: Vec<PublicKey>,
+    /// The weight of all callers without a credential, together. It is 1 unless it is set.
+    pub anonymous_weight: Option<std::num::NonZeroU8>,
+    /// If there are none, those at which `api.listen` is reached directly.
+    pub origins: Vec<Origin>,
+    /// Empty by default, so that no page on the web can call a node inside a firewall. List the pages
+    /// that call this one. There is no gain to measure. See `journal/proxies.md`.
+    pub browser_origins: Vec<Origin>,
+}
+
+/// A scheme, a host and a port, as a browser writes them.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Origin(String);
+
+impl TryFrom<String> for Origin {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        let url = Url::parse(&text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = url.filter(|url| !url.authority().contains('*'));
+        let url = url.with_context(|| format!("`{text}` is not like https://pay.example:8443"))?;
+        Ok(Self(url.origin().ascii_serialization()))
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl Config {
+    pub fn privacy(&self) -> Privacy {
+        match self.access.private.unwrap_or(!self.test_network) {
+            true => Privacy::Private,
+            false => Privacy::Public,
+        }
+    }
+
+    fn origins(&self, me: PublicKey) -> Result<Vec<Origin>> {
+        if !self.access.origins.is_empty() {
+            return Ok(self.access.origins.clone());
+        }
+        let (ip, port) = (self.api.listen.ip(), self.api.listen.port());
+        let mut addresses = Vec::new();
+        if ip.is_unspecified() {
+            let validators =
+                self.validators.iter().map(|peer| (peer.identity, Some(&peer.address)));
+            let followers =
+                self.followers.iter().map(|peer| (peer.identity, peer.address.as_ref()));
+            let own = validators.chain(followers).find(|(identity, _)| *identity == me);
+            if let Some((_, Some(address))) = own {
+                addresses.push(Address::new(&address.host(), port)?);
+            }
+            addresses.push(SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into());
+            addresses.push(SocketAddr::from((Ipv6Addr::LOCALHOST, port)).into());
+        } else {
+            addresses.push(SocketAddr::new(ip, port).into());
+        }
+        if ip.is_unspecified() || ip.is_loopback() {
+            addresses.push(Address::new("localhost", port)?);
+        }
+        let scheme = if self.api.tls.is_some() { "https" } else { "http" };
+        addresses.iter().map(|address| format!("{scheme}://{address}").try_into()).collect()
+    }
+}
+
+/// The policy of the node in `dir`, which follows each of its two files whatever is wrong with the other.
+/// `running` is what the node was started with, and `me` is its own key.
+pub(super) fn load_policy(
+    dir: &Path,
+    running: &Config,
+    me: PublicKey,
+    reloads: &mut Reloads,
+) -> Result<Watch<Arc<Policy>>> {
+    let policy = Watch::<Arc<Policy>>::default();
+    let (latest, folder, running) = (policy.clone(), dir.to_owned(), running.clone());
+    reloads.apply("access", Config::path(dir), move || {
+        let config = running.with_latest_access(&folder)?;
+        latest.set(Arc::new(Policy {
+            origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
+            issuers: config.access.issuers.into_iter().chain([me]).collect(),
+            revoked: latest.get().revoked.clone(),
+            anonymous_weight: config.access.anonymous_weight,
+        }));
+        Ok(())
+    })?;
+    let (latest, list) = (policy.clone(), dir.join(REVOKED_FILE));
+    reloads.apply(REVOKED_FILE, list.clone(), move || {
+        let (_, revoked) = read_revoked(&list)?;
+        latest.set(Arc::new(Policy { revoked, ..Policy::clone(&latest.get()) }));
+        Ok(())
+    })?;
+    Ok(policy)
+}
+
+/// Adds a credential's id or a holder's key to the list of the node in `dir`. Returns whether it is new.
+pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
+    let config = Config::path(dir);
+    fs::metadata(&config).with_context(|| {
+        format!("--dir must be a node's folder: cannot read {}", config.display())
+    })?;
+    let path = dir.join(REVOKED_FILE);
+    let (path, _lock) =
+        lock_list(&path).with_context(|| format!("cannot open {}", path.display()))?;
+    let (text, revoked) = read_revoked(&path)?;
+    if revoked.contains(&id.0) {
+        return Ok(false);
+    }
+    let write = || {
+        let mut file = NewFile::begin(&path, Readers::Anyone)?;
+        text.lines().try_for_each(|line| writeln!(file, "{line}"))?;
+        writeln!(file, "{id} # {}", note.escape_debug())?;
+        file.replace()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(true)
+}
+
+/// Returns where the list really is: `path` may be a link to one that several nodes share, and must stay
+/// that. Without the lock, two commands at once would each write the list without the other's line.
+fn lock_list(path: &Path) -> io::Result<(PathBuf, File)> {
+    loop {
+        match File::create_new(path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+        let list = fs::canonicalize(path)?;
+        let file = File::open(&list)?;
+        file.lock()?;
+        // Whoever had the lock may have replaced the file.
+        if file.metadata()?.ino() == fs::metadata(&list)?.ino() {
+            return Ok((list, file));
+        }
+    }
+}
+
+/// The file's text, and what it lists: one entry to a line, and comments after `#`.
+fn read_revoked(path: &Path) -> Result<(String, BTreeSet<[u8; 32]>)> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
+            String::new()
+        }
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let mut revoked = BTreeSet::new();
+    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+        let entry = line.split_once('#').map_or(line, |(entry, _)| entry).trim();
+        if !entry.is_empty() {
+            let mistake = |_| anyhow!("line {number} of {} is no id or key", path.display());
+            revoked.insert(entry.parse::<Hash>().map_err(mistake)?.0);
+        }
+    }
+    Ok((text, revoked))
+}
+
+/// The table in `node.toml`, with a comment on every setting.
+impl fmt::Display for Access {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fn list(items: &[impl ToString]) -> toml::Value {
+            items.iter().map(ToString::to_string).collect::<Vec<_>>().into()
+        }
+        write!(
+            formatter,
+            include_str!("access.toml.template"),
+            private =
+                self.private.map_or("# private = true".into(), |it| format!("private = {it}")),
+            issuers = list(&self.issuers),
+            origins = list(&self.origins),
+            browser_origins = list(&self.browser_origins),
+        )
+    }
+}

@@ -1,0 +1,153 @@
+//! Metrics that are read when they are scraped.
+
+use std::{
+    fmt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric},
+    metrics::{counter::ConstCounter, gauge::ConstGauge},
+};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::task::spawn_blocking;
+use tollway_core::{history::DiskForecast, sync::links::BrokenLinks};
+use tollway_datadir::{
+    backup::{NodeFiles, Section},
+    share_folder,
+};
+use tollway_host::{Watch, os};
+use tollway_node::Node;
+use tollway_protocol::Height;
+
+use super::refusals::Refusals;
+use crate::limits;
+
+/// What the process uses, under the names that Prometheus tools expect.
+#[derive(Debug)]
+pub struct ProcessMetrics {
+    pub data: PathBuf,
+    pub started: Instant,
+}
+
+impl Collector for ProcessMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let time = clock_gettime(ClockId::ProcessCPUTime);
+        let cpu = ConstCounter::new(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9);
+        let (name, help) = ("process_cpu_seconds", "Time spent on any core");
+        cpu.encode(encoder.encode_descriptor(name, help, None, cpu.metric_type())?)?;
+
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let memory = |field: &str| {
+            let rest = status.lines().find_map(|line| line.strip_prefix(field))?;
+            Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
+        };
+        let free = os::free_bytes(&self.data);
+        let shares_free = os::free_bytes(&self.data.with_file_name(share_folder::FOLDER));
+        let uptime = self.started.elapsed().as_secs();
+        let gauges = [
+            ("process_resident_memory_bytes", "Memory in use", memory("VmRSS:")),
+            ("process_private_memory_bytes", "Memory that no file backs", memory("RssAnon:")),
+            ("tollway_disk_free_bytes", "Room left for the data folder", free),
+            ("tollway_shares_free_bytes", "Room left for a validator's shares", shares_free),
+            ("tollway_uptime_seconds", "Time since the node started", Some(uptime)),
+        ];
+        encode_gauges(&mut encoder, gauges)
+    }
+}
+
+/// Keeps `disk_days` of the node in `dir` up to date.
+pub async fn forecast_disks(node: Node, dir: PathBuf) {
+    let (files, started) = (NodeFiles::of(&dir), Instant::now());
+    let mut disks =
+        [Section::Blocks, Section::Shares].map(|it| (files.folder(it), DiskForecast::default()));
+    loop {
+        let mut fewest = Vec::new();
+        for (folder, forecast) in &mut disks {
+            let folder = folder.clone();
+            if let Ok(Some(free)) = spawn_blocking(move || os::free_bytes(&folder)).await {
+                fewest.extend(forecast.days_left(started.elapsed(), free));
+            }
+        }
+        node.history.disk_days.set(fewest.into_iter().min());
+        node.host.sleep(DiskForecast::INTERVAL).await;
+    }
+}
+
+/// Keeps `links` up to date, for `tollway_validators_voting`.
+pub async fn watch_links(node: Node, links: Watch<BrokenLinks>) {
+    loop {
+        links.set(node.broken_links().await);
+        node.host.sleep(limits::COMPARISON_INTERVAL).await;
+    }
+}
+
+/// What alert rules need to know of the network, so that they hold for any network.
+pub struct NetworkMetrics(pub Node, pub Refusals, pub Watch<BrokenLinks>);
+
+impl Collector for NetworkMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Self(node, refusals, links) = self;
+        let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
+        let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
+        let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
+        let (spec, is_validator) = (&node.spec, node.validator().is_some().into());
+        let voting = node.validators_voting_together(&links.get());
+        let losses = node.history.thresholds().losses();
+        let segments = node.history.shelves.segments();
+        let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
+        let missing = node.retention.missing_blocks() as usize;
+        let gauges = [
+            ("tollway_is_validator", "1 unless this is a follower", is_validator),
+            ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
+            ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
+            ("tollway_validators_voting", "Validators that vote and reach one another", voting),
+            ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
+            ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
+            ("tollway_peers_refusing", "Listed peers that refuse the handshake", refusals.count()),
+            ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),
+            ("tollway_history_spare_wanted", "Lost disks that history should survive", losses),
+            ("tollway_history_lowest_block", "The oldest block that is kept whole", lowest),
+            ("tollway_history_segments", "Segments of which the node has a share", segments),
+        ];
+        let gauges = gauges.map(|(name, help, value)| (name, help, Some(value as u64)));
+        let (spare, days) = (node.history.poll.spare(), node.history.disk_days.get());
+        for (name, help, value) in [
+            (
+                "tollway_history_spare",
+                "More disks that may be lost, if a poll is recent",
+                spare.map(f64::from),
+            ),
+            (
+                "tollway_disk_days",
+                "Days until a disk is full, if one is filling",
+                days.map(f64::from),
+            ),
+        ] {
+            let gauge = ConstGauge::new(value.unwrap_or(f64::NAN));
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+        encode_gauges(&mut encoder, gauges)
+    }
+}
+
+impl fmt::Debug for NetworkMetrics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("NetworkMetrics")
+    }
+}
+
+/// A figure that could not be read is left out.
+fn encode_gauges(
+    encoder: &mut DescriptorEncoder,
+    gauges: impl IntoIterator<Item = (&'static str, &'static str, Option<u64>)>,
+) -> fmt::Result {
+    for (name, help, value) in gauges {
+        if let Some(gauge) = value.map(|value| ConstGauge::new(value as i64)) {
+            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+        }
+    }
+    Ok(())
+}

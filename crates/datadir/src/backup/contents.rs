@@ -1,0 +1,253 @@
+//! What a file holds, as its own checksums, hashes and signatures show.
+
+use std::{fs, ops::Range, path::Path};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tollway_history::{ShareName, is_sound_share};
+use tollway_ledger::{GenesisKeys, Restore};
+use tollway_node::epochs::files::Name as EpochName;
+use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
+use tollway_store::{name::SegmentName, open::Label};
+
+use super::{
+    HEADER_BYTES, NodeFiles, OwnFile, Section,
+    blocks::{self, Blocks},
+    headers::Slots,
+    names_in,
+};
+use crate::Folder;
+
+/// Runs of heights, ascending.
+pub(super) type Heights = Vec<Range<u64>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockId {
+    pub height: Height,
+    pub hash: Hash,
+}
+
+impl BlockId {
+    pub(super) fn of(header: &Header) -> Self {
+        Self { height: header.height, hash: header.hash() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Contents {
+    /// It fails its check, or is unfinished.
+    Unsound,
+    /// A share, a file of epochs or the block log's label, which passes its check.
+    Sound,
+    Snapshot {
+        state: Height,
+        carrier: BlockId,
+    },
+    Headers(Heights),
+    Blocks(Blocks),
+}
+
+impl Contents {
+    /// The highest committed block that it names, which tells its chain.
+    pub fn last_block(&self) -> Option<BlockId> {
+        match self {
+            Self::Snapshot { carrier, .. } => Some(*carrier),
+            Self::Blocks(blocks) => blocks.last,
+            _ => None,
+        }
+    }
+
+    /// Whether any of the file fails its check, so that another read of the node's may give more.
+    pub fn shows_damage(&self) -> bool {
+        match self {
+            Self::Blocks(blocks) => blocks.layout.as_ref().is_some_and(|it| !it.holes.is_empty()),
+            _ => *self == Self::Unsound,
+        }
+    }
+
+    /// Whether it was found by a program that checked less.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self, Self::Blocks(Blocks { layout: None, .. }))
+    }
+
+    /// Whether it has every header or block that an earlier copy of the file had.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let has_all = |own: &Heights, wanted| includes(&RangeSet::from_iter(own.clone()), wanted);
+        match (self, earlier) {
+            (Self::Headers(own), Self::Headers(earlier)) => has_all(own, earlier),
+            (Self::Blocks(own), Self::Blocks(earlier)) => {
+                has_all(&own.committed, &earlier.committed) && has_all(&own.stored, &earlier.stored)
+            }
+            _ => *earlier == Self::Unsound,
+        }
+    }
+}
+
+pub(super) fn includes(heights: &RangeSet<u64>, wanted: &[Range<u64>]) -> bool {
+    wanted.iter().all(|run| heights.gaps(run).next().is_none())
+}
+
+/// Checks the files of one network.
+pub struct Examiner {
+    pub spec: ChainSpec,
+    pub(super) genesis_keys: GenesisKeys,
+}
+
+impl Examiner {
+    /// For the node in `dir`, with the epochs that it has saved. `network` is as in its `node.toml`.
+    pub fn of(dir: &Path, network: &Path) -> Result<Self> {
+        let folder = Folder::new(dir.join(network));
+        let spec = folder.spec()?;
+        let examiner = Self { genesis_keys: folder.account_keys(spec.genesis())?, spec };
+        examiner.learn_epochs(&NodeFiles::of(dir), Vec::new())?;
+        Ok(examiner)
+    }
+
+    /// Adds the epochs that the node's files and these others prove. Each is checked by the one before, so
+    /// a damaged file would otherwise make all later ones seem so.
+    pub fn learn_epochs(&self, node: &NodeFiles, mut files: Vec<Bytes>) -> Result<()> {
+        files.extend(readable_files(&node.folder(Section::Epochs))?);
+        let mut boundaries =
+            Vec::from_iter(files.iter().filter_map(|file| decode::<Boundary>(body_of(file)).ok()));
+        boundaries.sort_by_key(|boundary| boundary.signed.change.epoch);
+        for boundary in boundaries {
+            // One that fails is found unsound when it is examined.
+            let _ = self.spec.extend(boundary);
+        }
+        Ok(())
+    }
+
+    pub fn slots(&self) -> Slots {
+        Slots::of(&self.spec)
+    }
+
+    /// The file of headers is too long to hold in memory, and goes through a [`super::Merger`] instead.
+    pub fn examine(&self, section: Section, name: &str, file: &[u8]) -> Contents {
+        let body = body_of(file);
+        let contents = match (section, self.segment(section, name)) {
+            (_, Some(segment)) => Blocks::of(segment, body).map(Contents::Blocks),
+            (Section::Blocks, _) => Label::from_bytes(body).map(|_| Contents::Sound),
+            (Section::Snapshots, _) => self.snapshot(name, body),
+            (Section::Epochs, _) => self.is_sound_epoch(file).then_some(Contents::Sound),
+            (Section::Shares, _) => ShareName::parse(name.as_bytes())
+                .filter(|&name| is_sound_share(&self.spec, name, file))
+                .map(|_| Contents::Sound),
+            (Section::Headers, _) => None,
+        };
+        contents.unwrap_or(Contents::Unsound)
+    }
+
+    /// Whether a node could use the file, but not by this name, as when a bit of that has flipped.
+    pub fn is_misnamed(&self, section: Section, name: &str, file: &[u8], found: &Contents) -> bool {
+        let is_possible = |name: &str| match (section, hex::decode(name)) {
+            (Section::Shares, _) => true,
+            (Section::Epochs, Ok(bytes)) if hex::encode(&bytes) == name => match decode(&bytes) {
+                Ok(EpochName::Change(_)) => decode::<SignedChange>(body_of(file)).is_ok(),
+                Ok(EpochName::Boundary(_)) => decode::<Boundary>(body_of(file)).is_ok(),
+                Ok(EpochName::Handover(_)) => decode::<Finality>(body_of(file)).is_ok(),
+                Err(_) => false,
+            },
+            (_, bytes) => bytes.is_ok_and(|bytes| hex::encode(bytes) == name),
+        };
+        if *found != Contents::Unsound {
+            let is_misnumbered = |segment| blocks::is_misnumbered(segment, body_of(file));
+            return !is_possible(name) || self.segment(section, name).is_some_and(is_misnumbered);
+        }
+        let mut others = (0..8 * name.len()).filter_map(|bit| {
+            let mut other = name.as_bytes().to_vec();
+            other[bit / 8] ^= 1 << (bit % 8);
+            String::from_utf8(other).ok()
+        });
+        others.any(|it| is_possible(&it) && self.examine(section, &it, file) != Contents::Unsound)
+    }
+
+    /// Whether it is a file of the block log, of which two copies can be [united](Self::unite).
+    pub fn is_of_records(&self, section: Section, name: &str) -> bool {
+        self.segment(section, name).is_some()
+    }
+
+    /// A file of the block log with every sound record of both copies. `None` if `kept` has them all.
+    pub fn unite(&self, name: &str, kept: &[u8], offered: &Bytes) -> Option<Bytes> {
+        blocks::unite(self.segment(Section::Blocks, name)?, kept, offered)
+    }
+
+    /// The file as a node should get it: one of blocks claims none that it has lost.
+    pub fn corrected(&self, section: Section, name: &str, file: Bytes) -> Bytes {
+        self.segment(section, name).and_then(|it| blocks::correct(it, &file)).unwrap_or(file)
+    }
+
+    /// Whether the node's file may have records that cannot be read now, and that a copy of which so many
+    /// bytes are known to be whole lacks. It must then stay, since a node reads it again and again.
+    pub fn may_hide_more(&self, section: Section, name: &str, own: &OwnFile, whole: u64) -> bool {
+        self.is_of_records(section, name) && own.unread_end > whole
+    }
+
+    /// What should take the place of a node's `own` file, if the backup's copy has more.
+    pub fn mend(&self, section: Section, name: &str, own: &[u8], saved: &Bytes) -> Option<Bytes> {
+        if self.is_of_records(section, name) {
+            return self.unite(name, own, saved);
+        }
+        let is_sound = |file| self.examine(section, name, file) != Contents::Unsound;
+        (!is_sound(own) && is_sound(saved)).then(|| saved.clone())
+    }
+
+    fn segment(&self, section: Section, name: &str) -> Option<SegmentName> {
+        let name = SegmentName::from_bytes(&hex::decode(name).ok()?, self.spec.id());
+        name.filter(|_| section == Section::Blocks)
+    }
+
+    /// Checks each chunk against the root in the manifest.
+    fn snapshot(&self, name: &str, body: &[u8]) -> Option<Contents> {
+        let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
+        let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
+        let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
+        if Hash::of(&[manifest]) != hash {
+            return None;
+        }
+        let (Finality { header, .. }, ends): (Finality, Vec<u64>) = decode(manifest).ok()?;
+        let state = header.carried.height;
+        let restore =
+            Restore::new(header.carried, self.spec.version_at(state), self.genesis_keys.clone());
+        let mut start = 0;
+        for (number, &end) in (0..).zip(&ends) {
+            let chunk = body.get(start..end as usize)?;
+            restore.check(number, Bytes::copy_from_slice(chunk)).ok()?;
+            start = end as usize;
+        }
+        let is_whole = ends.len() == restore.chunks() as usize;
+        (is_whole && name == format!("{:016x}", state.0))
+            .then(|| Contents::Snapshot { state, carrier: BlockId::of(&header) })
+    }
+
+    fn is_sound_epoch(&self, file: &[u8]) -> bool {
+        let Some(body) = file.strip_prefix(&runtime_header()[..]) else { return false };
+        decode::<Boundary>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
+            || decode::<Finality>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
+            || decode::<SignedChange>(body).is_ok_and(|it| {
+                self.spec
+                    .ended_by(&it.change)
+                    .is_ok_and(|ended| it.verify(&self.spec, ended).is_ok())
+            })
+    }
+}
+
+pub(super) fn readable_files(folder: &Path) -> Result<Vec<Bytes>> {
+    let names = names_in(folder).with_context(|| format!("cannot list {}", folder.display()))?;
+    Ok(names.iter().filter_map(|name| fs::read(folder.join(name)).ok()).map(Bytes::from).collect())
+}
+
+/// What follows the runtime's header in a file of `data`.
+pub(super) fn body_of(file: &[u8]) -> &[u8] {
+    file.get(HEADER_BYTES as usize..).unwrap_or_default()
+}
+
+/// The runtime begins every file of `data` with these bytes: a magic word, two versions and a checksum.
+pub(super) fn runtime_header() -> Vec<u8> {
+    let mut header = b"CWIK\0\x01\0\0".to_vec();
+    header.extend(commonware_cryptography::Crc32::checksum(&header).to_be_bytes());
+    header.resize(HEADER_BYTES as usize, 0);
+    header
+}

@@ -1,0 +1,138 @@
+//! Which of a node's files go in a backup, and how restored ones are put in place.
+//!
+//! A backup has nothing that a validator signed, and nothing that says that it has not. So to the vote fence
+//! a restored folder is a wiped one. Restored files wait in folders of their own until no node is running.
+
+mod blocks;
+mod contents;
+mod headers;
+mod install;
+mod inventory;
+mod own_file;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rangemap::RangeSet;
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
+use serde::{Deserialize, Serialize};
+use tollway_history::ShareName;
+use tollway_host::data_files::HEADER_BYTES;
+use tollway_node::sync::Custody;
+
+pub use self::{
+    contents::{BlockId, Contents, Examiner},
+    headers::{HeaderFile, Merger, TwoChains},
+    install::ShareListing,
+    inventory::{Entry, Flaw, Inventory, Loss, Release},
+    own_file::{OwnFile, read_sectors},
+};
+use super::share_folder;
+
+/// In the order of copying. The blocks that a running validator prunes meanwhile are in its shares by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Section {
+    Snapshots,
+    Headers,
+    Blocks,
+    Epochs,
+    Shares,
+}
+
+impl Section {
+    pub const ALL: [Self; 5] =
+        [Self::Snapshots, Self::Headers, Self::Blocks, Self::Epochs, Self::Shares];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Snapshots => "snapshots",
+            Self::Headers => "headers",
+            Self::Blocks => "blocks",
+            Self::Epochs => "epochs",
+            Self::Shares => share_folder::FOLDER,
+        }
+    }
+}
+
+pub struct NodeFiles {
+    dir: PathBuf,
+    data: PathBuf,
+    shares: PathBuf,
+}
+
+impl NodeFiles {
+    /// Of the node whose folder is `dir`.
+    pub fn of(dir: &Path) -> Self {
+        let (data, beside) = (dir.join("data"), dir.join(share_folder::FOLDER));
+        let inside = data.join(share_folder::FOLDER);
+        let is_read_only =
+            matches!(access(dir, Access::WRITE_OK), Err(Errno::ACCESS | Errno::ROFS | Errno::PERM));
+        let is_inside = beside.symlink_metadata().is_err() && (inside.is_dir() || is_read_only);
+        Self { dir: dir.into(), data, shares: if is_inside { inside } else { beside } }
+    }
+
+    pub fn folder(&self, section: Section) -> PathBuf {
+        match section {
+            Section::Shares => self.shares.clone(),
+            _ => self.data.join(section.name()),
+        }
+    }
+
+    /// The files to copy. The marks beside shares are not among them.
+    pub fn names(&self, section: Section) -> Result<BTreeSet<String>> {
+        let folder = self.folder(section);
+        let mut names =
+            names_in(&folder).with_context(|| format!("cannot list {}", folder.display()))?;
+        if section == Section::Shares {
+            let is_share = |name: ShareName| name.is_sound(&BTreeSet::new());
+            names.retain(|name| ShareName::parse(name.as_bytes()).is_some_and(is_share));
+        }
+        Ok(names)
+    }
+
+    /// The heights that the node last saw the validators keep. None if its notes cannot be read.
+    pub fn kept_by_validators(&self) -> RangeSet<u64> {
+        let names = names_in(&self.data.join(Custody::PARTITION)).unwrap_or_default();
+        Custody::noted_in(names.iter().filter_map(|name| hex::decode(name).ok()))
+    }
+
+    pub fn headers(&self, examiner: &Examiner) -> Result<HeaderFile> {
+        HeaderFile::open(&self.folder(Section::Headers), examiner.slots())
+    }
+
+    /// The files of the block log that hold anything. A start alone leaves a label and empty files.
+    pub fn names_with_records(&self) -> Result<Vec<String>> {
+        let has_records = |name: &String| {
+            let file = self.folder(Section::Blocks).join(name).metadata();
+            blocks::number_of(name).is_some() && file.is_ok_and(|it| it.len() > HEADER_BYTES)
+        };
+        Ok(self.names(Section::Blocks)?.into_iter().filter(has_records).collect())
+    }
+}
+
+fn share_names(names: &BTreeSet<String>) -> BTreeSet<ShareName> {
+    names.iter().filter_map(|name| ShareName::parse(name.as_bytes())).collect()
+}
+
+fn names_in(folder: &Path) -> io::Result<BTreeSet<String>> {
+    let entries = match fs::read_dir(folder) {
+        // A link that leads nowhere is a volume that is not mounted.
+        Err(error) if error.kind() == ErrorKind::NotFound && !folder.is_symlink() => {
+            return Ok(BTreeSet::new());
+        }
+        entries => entries?,
+    };
+    let names: Vec<_> = entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+    Ok(names.into_iter().filter_map(|name| name.into_string().ok()).collect())
+}

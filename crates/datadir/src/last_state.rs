@@ -1,0 +1,433 @@
+//! The last state in a stopped node's data folder, for a chain that cannot go on.
+//!
+//! It needs no quorum and no secret key, and it changes nothing there.
+//!
+//! The disk is not believed: the snapshot is checked against its root, each block against a finalization,
+//! and each state against any root that is committed for it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    num::NonZeroUsize,
+    ops::ControlFlow,
+    path::Path,
+    sync::Arc,
+    thread,
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use commonware_consensus::Viewable;
+use commonware_runtime::{Runner, Supervisor, tokio as runtime};
+use tollway_core::{
+    chain::unsigned,
+    sync::{Choice, Conflict},
+};
+use tollway_history::{OfflineShares, lineage::header_file_ends};
+use tollway_host::{Host, Pools, Priority, Workers, data_files, os};
+use tollway_ledger::{GenesisKeys, State};
+use tollway_node::{
+    epochs::{self, files::Files},
+    sync::{Journal, Snapshots},
+};
+use tollway_protocol::{
+    Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash,
+    Header, Height,
+};
+use tollway_store::Store;
+
+use super::{
+    EPOCHS_FILE, Folder, add_saved_epochs, backup::NodeFiles, share_folder, stopped_journal,
+};
+
+pub struct LastState {
+    pub spec: Arc<ChainSpec>,
+    pub state: State,
+    /// The block that carries the state's root. Genesis has none, nor has a state that is not settled.
+    pub carrier: Option<Finality>,
+    /// The block that the state comes after, if the node has it.
+    pub block: Option<Finality>,
+    /// The indexes of that block's transfers that opened accounts, if the node has them.
+    pub openings: Option<Vec<u32>>,
+    /// The highest state whose root the node can show to be committed.
+    pub settled_height: Height,
+    /// The later blocks that the node could execute, each with its number of transfers.
+    pub later_blocks: Vec<(Height, u32)>,
+    /// The highest block that the node knows to be committed, whether or not it can execute it.
+    pub committed_height: Height,
+    /// Whether it has seen a later block committed, of which it lacks the contents or the proof.
+    pub lacks_later_block: bool,
+}
+
+/// The state after the block `through`, or else the last settled one. `network` and `choice` are as in `node.toml`.
+pub fn read(
+    dir: &Path,
+    network: &Path,
+    choice: Option<Choice>,
+    through: Option<Height>,
+) -> Result<LastState> {
+    let (folder, epochs_file) =
+        (Folder::new(dir.join(network)), dir.join(network).join(EPOCHS_FILE));
+    let spec = Arc::new(folder.spec()?);
+    let keys = folder.account_keys(spec.genesis())?;
+    let data = dir.join("data");
+    ensure!(
+        data.is_dir(),
+        "{} is not there. To export from shares alone, make it an empty folder",
+        data.display()
+    );
+    let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
+    ensure!(
+        !NodeFiles::of(dir).has_arrivals(),
+        "restored files are waiting for the node's next start: run `tollway restore` again to put them in place"
+    );
+    let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
+    // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
+    let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
+    let runtime = runtime::Config::new().with_storage_directory(scratch.path());
+    runtime::Runner::new(runtime).start(async |context| {
+        let host = Host::new(context.child("host"), workers);
+        host.data_folder().set(Some(data.clone()));
+        let read = async {
+            let folder_of = |partition: &str| data_files::read_only(data.join(partition));
+            let saved = Files(folder_of(epochs::files::PARTITION)).load(&spec).await?;
+            let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
+            let snapshots =
+                Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
+            let start = match snapshots.load().await {
+                Some((state, carrier)) => {
+                    ensure_own_chain(&store, &carrier).await?;
+                    (state, Some(carrier))
+                }
+                None => (genesis(&folder, &spec, keys)?, None),
+            };
+            let mut proofs = Proofs::default();
+            for files in stopped_journal::parts(&data.join(Journal::partition(&spec)), 0).await? {
+                let found = stopped_journal::finalizations_in(&files, scratch.path(), &context, &spec);
+                if proofs.add_journal(&spec, &store, &found.await?).await.is_break() {
+                    break;
+                }
+            }
+            let boundaries = spec.boundaries().map(|boundary| boundary.finality.clone());
+            for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
+                proofs.add_saved(&store, proof).await;
+            }
+            let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
+            let mut shares = shares.await.context("cannot list the node's shares")?;
+            let mut passed_over = None;
+            if let Some(choice) = choice {
+                ensure_chosen(choice, &store, start.1.as_ref()).await?;
+                passed_over = shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
+            }
+            let sealed = shares.compare_with(&store).await;
+            // One that cannot be used is like none, and the export says where it stops.
+            let checkpoint = spec.at_genesis();
+            let _ = add_saved_epochs(&epochs_file, &checkpoint);
+            let sources = Sources { store: &store, proofs: &proofs, shares, checkpoint };
+            let mut last = replay(&host, spec, sources, start, through).await?;
+            last.committed_height = last.committed_height.max(top).max(sealed.committed_height);
+            // The log cannot show that its newest file is gone.
+            for (height, header) in header_file_ends(folder_of, &host, &last.spec).await {
+                match cut_off_transfers(&store, header, last.committed_height).await {
+                    Some(transfers) => last.lacks_later_block |= transfers > 0,
+                    None => last.committed_height = last.committed_height.max(height),
+                }
+            }
+            last.lacks_later_block |= sealed.unverified_height > last.committed_height;
+            last.lacks_later_block |= choice.is_some_and(|it| it.height > last.committed_height);
+            if let Some(name) = passed_over.filter(|it| it.segment.last > last.committed_height) {
+                bail!(
+                    "shares/{name} goes beyond block {0}, and nothing here links it to the `choice` in \
+                     node.toml. If there was only one chain, or the validators refused that choice, remove \
+                     the line to include those payments. If they are an abandoned chain's, move aside the \
+                     files of shares/ that end above block {0}",
+                    last.committed_height
+                );
+            }
+            if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
+                bail!(
+                    "shares/{name} is damaged, unreadable or another network's, and may prove a later \
+                     block. Try again, or another node. To do without it, move it aside"
+                );
+            }
+            if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
+                bail!(
+                    "the snapshot of block {height} is damaged or cannot be read, and the rest only \
+                     reaches block {}. Try again, or another node. To do without it, move \
+                     data/snapshots/{:016x} aside",
+                    last.settled_height,
+                    height.0
+                );
+            }
+            Ok(last)
+        };
+        tokio::select! {
+            reason = host.failure() => Err(anyhow!(reason)),
+            result = read => result,
+        }
+    })
+}
+
+/// A power cut can keep a commit's header, and lose its proof. No client has heard of such a block from
+/// this node, and no node may be able to export it, so it must not be named as the one to export through.
+///
+/// If the log has every block from `proved` up to that header, this returns their number of transfers.
+async fn cut_off_transfers(store: &Store, header: Option<Header>, proved: Height) -> Option<u64> {
+    let (mut hash, mut transfers) = (header.filter(|it| it.height > proved)?.hash(), 0);
+    loop {
+        let header = store.compact(hash).await?.header;
+        transfers += u64::from(header.transfers);
+        if header.height == proved.next() {
+            return Some(transfers);
+        }
+        hash = header.parent;
+    }
+}
+
+/// What the finalizations outside the log prove. A start would commit the stored blocks from them.
+#[derive(Default)]
+struct Proofs {
+    /// The stored blocks that the log has no proof of.
+    of_stored: BTreeMap<Height, Finality>,
+    /// The highest block that they prove, stored or not.
+    height: Height,
+    /// The latest view that finalized a block which is not stored.
+    lacking_view: Option<u64>,
+}
+
+impl Proofs {
+    /// Takes the latest views first, and breaks once it has reached what the log proves.
+    async fn add_journal(
+        &mut self,
+        spec: &ChainSpec,
+        store: &Store,
+        journal: &[EngineFinalization],
+    ) -> ControlFlow<()> {
+        for decoded in journal.iter().rev() {
+            let finalization = Finalization::from(decoded);
+            let Ok(hash) = spec.sitting().finalized(&finalization) else {
+                continue;
+            };
+            self.add_stored(store, hash, VecDeque::new(), &finalization).await?;
+            if self.of_stored.is_empty() {
+                self.lacking_view.get_or_insert(decoded.view().get());
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// For a verified proof from `data/epochs` or a snapshot.
+    async fn add_saved(&mut self, store: &Store, proof: Finality) {
+        self.height = self.height.max(proof.finalized_header().height);
+        let mut headers = VecDeque::from_iter(proof.descendants.iter().cloned());
+        headers.push_front(proof.header);
+        while let Some(header) = headers.pop_front() {
+            let _ =
+                self.add_stored(store, header.hash(), headers.clone(), &proof.finalization).await;
+        }
+    }
+
+    /// Goes down from the block with this hash, and breaks at one that the log proves.
+    async fn add_stored(
+        &mut self,
+        store: &Store,
+        mut hash: Hash,
+        mut descendants: VecDeque<Header>,
+        finalization: &Finalization,
+    ) -> ControlFlow<()> {
+        while let Some(CompactBlock { header, .. }) = store.compact(hash).await {
+            if self.of_stored.contains_key(&header.height) {
+                break;
+            }
+            if store.finality(header.height).await.is_some() {
+                return ControlFlow::Break(());
+            }
+            let finality = Finality {
+                header: header.clone(),
+                descendants: descendants.iter().cloned().collect(),
+                finalization: finalization.clone(),
+            };
+            self.of_stored.insert(header.height, finality);
+            self.height = self.height.max(header.height);
+            hash = header.parent;
+            descendants.push_front(header);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Where blocks and their proofs may be.
+struct Sources<'a> {
+    store: &'a Store,
+    proofs: &'a Proofs,
+    shares: OfflineShares,
+    /// What `epochs.json` has. It may be of another chain.
+    checkpoint: ChainSpec,
+}
+
+/// Whether `spec` has the changes that the block has recorded, once it has taken the block's own from the checkpoint.
+fn learn_change(spec: &ChainSpec, checkpoint: &ChainSpec, block: &CompactBlock) -> bool {
+    if !spec.agrees_with(block)
+        && let Some(boundary) = checkpoint.boundaries().find(|it| Some(it.mark()) == block.mark())
+    {
+        // One that does not follow is left out.
+        let _ = spec.extend(boundary.clone());
+    }
+    spec.agrees_with(block)
+}
+
+/// The node itself refuses to start on such blocks.
+async fn ensure_chosen(choice: Choice, store: &Store, carrier: Option<&Finality>) -> Result<()> {
+    let top = store.history().map_or(Height::GENESIS, |kept| *kept.end());
+    let stored = store.header(top).await.map(|(header, _)| header);
+    let mut committed = stored.iter().chain(carrier.map(|proof| &proof.header));
+    if let Some(header) = committed.find(|header| choice.abandons(header)) {
+        bail!(
+            "`data` has block {}, which the `choice` in node.toml gives up. Use a node of the chosen \
+             chain. To export this one all the same, remove that line",
+            header.height
+        );
+    }
+    Ok(())
+}
+
+/// A snapshot's proof holds on any chain that the same validators have signed.
+async fn ensure_own_chain(store: &Store, carrier: &Finality) -> Result<()> {
+    let (height, mut ours) = (carrier.header.height, Vec::new());
+    let stored = store.history().map_or(Height::GENESIS, |kept| *kept.end());
+    for height in Conflict::heights_to_compare(height, height, stored) {
+        ours.extend(store.header(height).await.map(|(header, _)| header));
+    }
+    let file = format!("data/snapshots/{:016x}", carrier.header.carried.height.0);
+    ensure!(
+        Conflict::find(ours, &[(carrier.header.clone(), None)]).is_none(),
+        "{file} is of another chain than this node's blocks: move it aside"
+    );
+    ensure!(
+        stored == Height::GENESIS || stored.next() >= height,
+        "{file} is ahead of this node's blocks, so nothing shows that they are of one chain. Use another \
+         node, or move aside the one that you do not want: that file, or data/blocks"
+    );
+    Ok(())
+}
+
+pub(super) fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {
+    let bytes = folder.account_balances(spec.genesis())?;
+    let balances = bytes.as_chunks().0.iter().map(|bytes| Amount(u64::from_le_bytes(*bytes)));
+    let state = State::genesis(&Vec::from_iter(balances), keys);
+    ensure!(
+        *state.summary() == spec.genesis().state,
+        "accounts.balances is not the file that genesis was made from: copy it again from any operator"
+    );
+    Ok(state)
+}
+
+/// Executes blocks on a settled state, up to the first that is missing, damaged or without a proof.
+async fn replay(
+    host: &Host,
+    spec: Arc<ChainSpec>,
+    Sources { store, proofs, mut shares, checkpoint }: Sources<'_>,
+    mut settled: (State, Option<Finality>),
+    through: Option<Height>,
+) -> Result<LastState> {
+    let proof = async |height| {
+        let logged = store.finality(height).await.filter(|it| it.verify(&spec).is_ok());
+        logged.or_else(|| proofs.of_stored.get(&height).cloned())
+    };
+    let first_height = settled.0.height();
+    let mut state = settled.0.clone();
+    let mut wanted = (through == Some(first_height)).then(|| settled.clone());
+    let (mut unsettled, mut executed) = (VecDeque::new(), Vec::new());
+    let mut last = store.header(first_height).await.map(|(header, _)| header);
+    let mut settled_block_proof = proof(first_height).await;
+    let mut wanted_block_proof = settled_block_proof.clone();
+    loop {
+        let (block, finality) = if let Some(finality) = proof(state.height().next()).await
+            && let Some(block) = block_of(store, &finality.header, last.as_ref()).await
+        {
+            (block, finality)
+        } else if let Some(parent) = &last
+            && let Some((block, finality)) = shares.block_after(parent).await
+            && learn_change(&spec, &checkpoint, block.compact())
+        {
+            (block, finality)
+        } else {
+            break;
+        };
+        let (height, header) = (block.height(), block.header().clone());
+        ensure!(finality.header == header, "block {height} is not the one that is committed");
+        // A commit may be on disk before the change that its block records, as the proof of an earlier one.
+        let has_changes = learn_change(&spec, &checkpoint, block.compact());
+        if wanted.is_some() && !has_changes {
+            break;
+        }
+        ensure!(
+            has_changes,
+            "data/epochs lacks a change that block {height} has recorded. Try another node"
+        );
+        let rules = *spec.epoch_at(height).rules();
+        let execute = move || {
+            let after = state.execute(&rules, block.header().time, &unsigned(&block));
+            after.map(|after| after.salted_by(rules.version, block.transfers()))
+        };
+        let after = host.compute(Priority::Background, execute).await;
+        state = after.with_context(|| format!("cannot execute block {height}"))?;
+        executed.push((height, header.transfers));
+        last = Some(header.clone());
+        unsettled.push_back((state.clone(), finality.clone()));
+        if through == Some(height) {
+            wanted_block_proof = Some(finality.clone());
+            wanted = Some((state.clone(), None));
+        }
+        if let Some((carried, own)) =
+            unsettled.pop_front_if(|(it, _)| it.height() == header.carried.height)
+        {
+            ensure!(*carried.summary() == header.carried, "block {height} carries another root");
+            (settled, settled_block_proof) = ((carried, Some(finality)), Some(own));
+            if through == Some(header.carried.height) {
+                wanted = Some(settled.clone());
+            }
+        }
+    }
+    let (settled_height, last_height) = (settled.0.height(), state.height());
+    ensure!(
+        through.is_some() || !store.may_have_lost(last_height.next()),
+        "block {} is damaged or cannot be read. Try again, or another node. To do without it and all \
+         later ones, add --through {last_height}",
+        last_height.next()
+    );
+    let stored = store.history().map(|kept| *kept.end());
+    let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
+    let last_view = last.map_or(0, |header| header.view);
+    let (state, carrier) = match through {
+        None => settled,
+        Some(_) => wanted.with_context(|| {
+            format!("this node has the states after blocks {first_height} to {last_height} only")
+        })?,
+    };
+    executed.retain(|&(height, _)| height > state.height());
+    Ok(LastState {
+        block: if through.is_some() { wanted_block_proof } else { settled_block_proof },
+        committed_height: committed_height.unwrap_or_default().max(proofs.height).max(last_height),
+        lacks_later_block: proofs.lacking_view.is_some_and(|view| view > last_view),
+        openings: store.block_at(state.height()).await.map(|block| openings_in(&block)),
+        later_blocks: executed,
+        settled_height,
+        carrier,
+        state,
+        spec,
+    })
+}
+
+fn openings_in(block: &Block) -> Vec<u32> {
+    let openings = (0..).zip(block.transfers()).filter(|(_, it)| it.transfer.opens_account());
+    openings.map(|(index, _)| index).collect()
+}
+
+/// The committed block at the header's height, or else the header's own if it follows `parent`.
+async fn block_of(store: &Store, header: &Header, parent: Option<&Header>) -> Option<Arc<Block>> {
+    if let Some(block) = store.block_at(header.height).await {
+        return Some(block);
+    }
+    let follows = parent.is_some_and(|parent| parent.hash() == header.parent);
+    store.block(header.hash()).await.filter(|_| follows)
+}

@@ -1,0 +1,141 @@
+//! Balances. Each is checked against the state's root before it is given out.
+
+use std::sync::Arc;
+
+use tollway_ledger::{Hold, Profile, State};
+use tollway_node::{Node, Tip};
+use tollway_protocol::{
+    AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId, PublicKey,
+    api::{self, Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
+};
+
+use super::{ReadLimiter, tips};
+
+/// The account and the tip that it was read from. `spendable` does not allow for pending transfers.
+pub async fn read(
+    node: &Node,
+    account: AccountId,
+    query: AccountQuery,
+) -> Result<(Account, Arc<Tip>), Code> {
+    let (tip, state, finality) = fresh_state(node, query).await?;
+    let path = state.prove(account).map_err(|damage| damaged(node, damage))?;
+    let key = state.key(account).map_err(|damage| node.report_damaged_key(damage));
+    let key = key.map_err(|()| Code::NotReady)?;
+    let (Some(path), Some(balance), Some(key)) = (path, state.balance(account), key) else {
+        return Err(Code::UnknownAccount);
+    };
+    let settled_height = tip.settled.as_ref().map_or(Height::GENESIS, |(state, _)| state.height());
+    let prove = |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
+    let profile = state.profile(account).map_err(|damage| damaged(node, damage))?;
+    let answer = Account {
+        account,
+        key,
+        balance,
+        height: state.height(),
+        settled: state.height() <= settled_height,
+        spendable: tip.reserve.available(account).unwrap_or_default(),
+        proof: finality.map(prove).map(Hex),
+        profile: (profile != Profile::default()).then(|| describe(account, &profile)),
+    };
+    Ok((answer, tip))
+}
+
+pub async fn read_many(
+    node: &Node,
+    limiter: &ReadLimiter,
+    BalancesQuery { numbers, min_height, proof }: BalancesQuery,
+) -> Result<Balances, Code> {
+    let (_, state, finality) = fresh_state(node, AccountQuery { min_height, proof }).await?;
+    if numbers.0.iter().any(|account| account.0 >= state.accounts()) {
+        return Err(Code::UnknownAccount);
+    }
+    let read = move || {
+        let mut answer = Balances { balances: Vec::new(), proofs: Vec::new() };
+        for account in numbers.0 {
+            let found = state.prove(account).map_err(|damage| damage.to_string())?;
+            let (path, balance) = found.zip(state.balance(account)).expect("the state has it");
+            answer.balances.push(Balance { account, balance, height: state.height() });
+            let prove =
+                |finality| BalanceProof { finality, leaf: path.leaf, siblings: path.siblings };
+            answer.proofs.extend(finality.clone().map(prove).map(Hex));
+        }
+        Ok(answer)
+    };
+    limiter.compute(read).await.map_err(|damage: String| damaged(node, damage))
+}
+
+/// For a proof it is a settled state, with the block that carries it.
+async fn fresh_state(
+    node: &Node,
+    query: AccountQuery,
+) -> Result<(Arc<Tip>, State, Option<Finality>), Code> {
+    let state_of = |tip: &Tip| match query.proof {
+        true => tip.settled.clone().map(|(state, finality)| (state, Some(finality))),
+        false => Some((tip.executed.clone(), None)),
+    };
+    let height_of = |tip: &Tip| state_of(tip).map(|(state, _)| state.height());
+    let tip = tips::fresh(node, query.min_height.unwrap_or_default(), height_of).await?;
+    let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
+    Ok((tip, state, finality))
+}
+
+fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
+    let hold = |&Hold { position, payee, amount, until, is_inherited }| api::Hold {
+        hold: HoldId { payer, payee, position },
+        amount,
+        until,
+        inherited: is_inherited,
+    };
+    api::Profile {
+        controller: profile.controller,
+        frozen: profile.is_frozen,
+        key_replaced: profile.key.is_some(),
+        tap_counter: profile.taps.highest,
+        holds: profile.holds.iter().map(hold).collect(),
+    }
+}
+
+/// Whether `key` is the account's, as far as any block that this node could tell of. Only a fresh state can show
+/// that it is not.
+pub async fn has_key(node: &Node, account: AccountId, key: PublicKey) -> Result<bool, Code> {
+    let key_in = |tip: Arc<Tip>| {
+        let found = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
+        found.map_err(|()| Code::NotReady)
+    };
+    if key_in(tips::caught_up_with_itself(node).await?)? == Some(key) {
+        return Ok(true);
+    }
+    Ok(key_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)? == key)
+}
+
+/// Signs the account's balance in each of the tip's states that has it.
+pub fn attest(
+    node: &Node,
+    validator: u16,
+    tip: &Tip,
+    account: AccountId,
+) -> Result<Attestation, Code> {
+    let mut balances = Vec::new();
+    for state in &tip.recent {
+        state.prove(account).map_err(|damage| damaged(node, damage))?;
+        balances.extend(state.balance(account).map(|balance| (state.height(), balance)));
+    }
+    Ok(Attestation::sign(&node.spec, validator, &node.identity, account, balances))
+}
+
+/// The state after the highest executed block, hashed afresh to show that it is undamaged.
+pub async fn whole_state(node: &Node, limiter: &ReadLimiter) -> Result<State, Code> {
+    let state = tips::executed(node).await?.executed.clone();
+    for number in 0..state.chunks() {
+        let state = state.clone();
+        let chunk = limiter.compute(move || state.chunk(number));
+        chunk.await.map_err(|damage| damaged(node, damage))?;
+    }
+    Ok(state)
+}
+
+/// Has the node rebuild its state, and returns what to tell the client meanwhile.
+pub fn damaged(node: &Node, damage: impl ToString) -> Code {
+    node.report_damage(damage);
+    Code::NotReady
+}

@@ -1,0 +1,19 @@
+//! The machine that a node runs on, real or simulated: its clock, tasks, cores and disks.
+
+pub mod data_files;
+pub mod disk;
+pub mod disk_waits;
+pub mod durable;
+mod host;
+pub mod limits;
+pub mod os;
+pub mod pools;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
+pub mod turns;
+pub mod watch;
+
+pub use disk::{Disk, partition};
+pub use host::{Host, Priority, Runtime, Workers};
+pub use pools::Pools;
+pub use watch::Watch;
