@@ -1,4 +1,4 @@
-"""Clients that race splits, holds, lost cards, cancels and taps, by docs/fares.md."""
+"""Clients that race splits, holds, lost cards, cancels and taps, by docs/use/fares.md."""
 
 import asyncio
 import random

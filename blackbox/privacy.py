@@ -1,4 +1,4 @@
-"""Checks who a private network answers, by docs/access.md and docs/wire.md.
+"""Checks who a private network answers, by docs/use/access.md and docs/wire.md.
 
 privacy.py --bin BIN --out RUN --port PORT        writes RUN/verdicts.json, as check.py does
 """

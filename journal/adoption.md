@@ -3,7 +3,7 @@
 **Problem.** [Among 100](runs/full-network.md) at 90,000/s with 33 out, one needed machine lost over four of its eight cores, and executed 66,000 to 70,000/s. The chain went at that speed:
 the p99 was 11 s after a crash, and 59 s under `scatter`. No sharing of lanes can help a machine that cannot execute the honest load.
 
-**Decision.** Such a node takes the state from a peer's write set, and checks it against a root that f + 1 validators computed. [docs/adoption.md](../docs/adoption.md) has the rules.
+**Decision.** Such a node takes the state from a peer's write set, and checks it against a root that f + 1 validators computed. [docs/adoption.md](../docs/design/catching-up.md#adopting-states) has the rules.
 
 ## Choices
 
@@ -73,3 +73,35 @@ endorsed. We kept the term for a backlog that all share, since a fill of 98% wou
 
 **200,000/s was not reached, and no control law would reach it on those machines.** At 150,000/s the median one had 1.4 idle cores, not the 2.8 that we had supposed, and two thirds could execute about
 178,000/s. Under overload the same block took a fifth longer. The second run ordered 133,000/s on slower machines, where most nodes verified four fifths of the signatures.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### When a node adopts
+
+`core/adoption` decides, and `node/executor` runs it.
+
+- **It is behind.** Once two blocks await execution, it fetches their write sets. It uses one that it has when the block's turn comes, and gives up an
+  execution for one when the next vote needs the state. This is also how a returning node replays.
+- **It rests.** An execution is *slow* if it took over 80% of an interval, and f + 1 others endorsed the block in under 80% of that time. After two in a row the node
+  leaves its cores to its votes. It adopts the next 4 blocks, then 16, then 64 at a time. It executes one in between, and any that is small enough.
+
+A resting node that took 1½ times as long as the others is one that a bare quorum would wait for. It goes off duty for signatures, and gives an execution up after an interval.
+With k of 3 or more it also applies each write set only once the next block is committed, so that this falls between two rounds of votes.
+
+Its budget goes only by what it executes.
+
+### What liars can do
+
+| They | It costs |
+|---|---|
+| Endorse a false root | Nothing: they are only f |
+| Never endorse | Nothing, if f + 1 honest validators keep up. Otherwise the chain goes at the speed of the slowest of the fastest f + 1 |
+| Endorse until a node rests, and then stop | That node waits one interval, or up to k - 1 if it is far slower, once, and then executes |
+| Endorse, and do not serve | 80 ms and a round trip, after which twice as many are asked. Each liar then goes to the back of the queue |
+| Serve a false write set | A hash. Where only a committed block tells the root, one try at applying it, and then executing that block |
+| Ask for write sets | A copy from memory, within their share of the link |
+
+Adopting takes the time in which f + 1 validators execute, about two round trips, and the time to apply. With k = 1 that is seldom within a block's time.
+It saves only the work beyond updating the state's tree, so with no burn it saves little.

@@ -78,3 +78,31 @@ that could not be opened for a moment counted as damaged.
   demand, if peers asked for old blocks by height rather than by hash.
 - Damage in a sealed segment is found when something reads it. Nothing goes looking.
 - A spoiled header of the runtime's own, the first 4 KiB of a file, loses that whole segment.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Damaged and foreign files
+
+A failed write, sync or removal stops the node with a message. Damage is mostly repaired. It is found only by reading: a
+start checks only the block log's catalogues, and only shares are read just to check them. A file may be the only
+copy of its blocks, so only pruning removes one (`store/load.rs`).
+
+| What the node finds | What it does |
+|---|---|
+| `data/owner` names another key | Exits before it changes anything, so that two swapped volumes lose nothing. A folder with no owner becomes the node's |
+| `data/owner` or the log's label is unreadable | Writes it again from its copy, which is the name of an empty file in `data/owner-copy` or `data/blocks-label`. If that is missing too, the log's records and the votes have to show that the folder is the node's |
+| `accounts.keys` is damaged | Stops. The operator has a copy |
+| A block is damaged, or fails three reads | Counts it as a gap, notes that in `data/blocks-damaged` for the next start, and fetches it. It keeps trying its own copy too. A file that was unreadable at the start is not pruned |
+| One of the vote journal's two files is damaged | Each holds a whole copy, and they are written in turn. It takes the other, which lacks one sync at most. With both damaged or one missing, the journal is set aside |
+| The vote journal is unreadable | Counts it as lost, but tries it every second (`unreadable_journal.rs`). It takes it back if it reads well, and sets it aside once the validator has passed its fence |
+| The file in `data/headers` does not open for 5 s | Moves it to `data/headers-set-aside`, and fills a new one from the log, from peers, and from the old file whenever that reads well. No node removes the old file. A new `choice` is refused while its end cannot be read |
+| Block 1's proof is damaged or unreadable | Leaves the file until it has another proof to write |
+| A snapshot is damaged or unreadable | Does without it, and tries it again whenever no peer supplies what it needs instead |
+| The runtime's header of a file of blocks, of headers or of a snapshot is damaged | Writes it again, since it holds nothing of the ledger |
+| A stray name, such as `lost+found` | Ignores it |
+| Another network's file of blocks | Leaves it alone, and logs its name. The network's id is part of every record's check |
+| Its whole log is overwritten | Knows the log for its own by `data/blocks-label`, leaves the files alone, and fetches its blocks again |
+| Two copies of a log in one folder | Reads both, even where file numbers coincide, and compares hashes where files meet. Blocks below a gap are compared with the headers, for which a follower waits up to 3 s before it serves. Two chains stop the node |
+| Statements are damaged, or of another chain | Rebuilds them, and serves none until they are checked. After an I/O error it only reopens them, unless errors go on for a minute |

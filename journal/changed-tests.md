@@ -31,7 +31,7 @@ differences themselves as well as the authors' lists. Only the mempool's tests w
 | `only_a_leaders_first_proposal_of_a_view_counts…` | A stranger's proposal is ignored, and so is a leader's second | Nothing | The rule moved to the node's deriver | **Rejected.** A cut is not signed, so without this rule one liar could spoil every view. **Closed** by `only_the_first_cut_from_a_views_leader_counts`, which sends the deriver a stranger's cut, the leader's, and the leader's second. It fails without either half of the rule |
 | `a_till_waits_only_a_few_blocks…`, second case | A fare that an attacker brought first is queued a second time, and still goes in the till's turn | The same steps, but the fare is never queued again | Copies no longer hold up their batch | **Rejected.** The code that serves a repeat after a retry remains, and has lost this test. **Closed** by two more cases, in which the fare's batch expires, with the same two blocks. One fails if a repeat is not served after a retry, and the other if it is served only once |
 | `bury` under the verdict on waiting | The liars crowd honest batches out of reports | The same plan, but the lie now drops or buries what is forwarded | There are no reports | **Rejected.** The plan has no follower and too little load for a gateway to forward, so what is left of the lie is a flood of junk. **Closed.** The plan has a follower, which takes payments like any node, and the test demands that the follower took some back. A count over all nodes would not do: with 16 validators and no follower it is 38. The test on real nodes now counts only those taken back, not all that were queued again |
-| `a_client_that_sends_only_copies…`, and `a_copy_puts_its_address_in_debt…` | 401 to 600 copies are spread in 48 blocks, and their address is in debt | 150 in every block, which is half of the lane, and nobody is blamed | [A lying lane can make a copy of anyone's transfer](forwarding.md), and the debt cost honest clients their shares | Ending the blame is **accepted.** The new number is about 14 times the old, and is a real loss that [the threats](../docs/threats.md) admit. **Open,** with the next row |
+| `a_client_that_sends_only_copies…`, and `a_copy_puts_its_address_in_debt…` | 401 to 600 copies are spread in 48 blocks, and their address is in debt | 150 in every block, which is half of the lane, and nobody is blamed | [A lying lane can make a copy of anyone's transfer](forwarding.md), and the debt cost honest clients their shares | Ending the blame is **accepted.** The new number is about 14 times the old, and is a real loss that [the threats](../docs/design/threats.md) admit. **Open,** with the next row |
 | `junk_and_copies_are_not_named_and_paying_batches_take_their_room`, and `a_long_spare_batch_of_junk_does_not_end_the_block` | Junk takes no room from paying transfers | Junk is in no block, but takes its part of the cut | A leader no longer judges what it names | **Not as strict.** What remains is a fair share, which keeps P6. Nothing shows T7. **Open.** With copies raced through every gateway from several addresses, at twice the honest rate, the honest p99 must stay within 50 ms of a run without them. `--junk-kinds copies,overspends` makes that load, and the run needs separate machines. In 0.2.0 junk still takes its part of the cut, so it cannot pass |
 | Racing gateways, in `load/waste.rs` | Blocks store at most 1.5 left-out transfers for each ordered | Cuts name at most 3 refused for each ordered. With 1.5 it failed, at 1.9 to 2.7. Also, a fare is in one of the next 3 blocks, and a bulk client keeps 80% of its half | Blocks store none, and the review asked for a bound on the cost to honest clients | The two bounds on that cost are **accepted.** The 3 is **rejected as a defence:** four gateways allow no more, so it passes if every copy is spread. It shows only that none is spread twice. **Closed:** their names now say that, and not "take little space" |
 | `batches_scattered_over_different_quorums…` | Blocks of the default size, and 5,000 batches of one transfer | Blocks of 4,000, and 200 longer batches. The load and the 5 s are the same | The lie now fills blocks, and 31 nodes on one machine cannot check them at the default size | **Accepted** for one machine. It does not show T4, since repair is hardest with large blocks. That takes a run on separate machines |
@@ -532,6 +532,6 @@ The last changes were read by another model that wrote none of them, except the 
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
 | `scripts/test-known-bugs` and `known-bugs/` | Ran a list of scripts, which was empty | Deleted | It tested nothing. Open bugs have `known_bug_` tests | Verdict: pending |
-| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bug-batch-id-loses-its-zeros.md) | None |
+| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be the program's version | Its first section other than "Unreleased" has to be | Changes are listed before the version is raised | Verdict: pending |
 | `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`, now `an_id_stays_taken_though_a_bit_of_its_expiry_flips` | Expected to fail, for one bit | Must pass, for each of the 64 bits | [The expiry has check bits](bugs/bug-damaged-live-id.md) | Verdict: pending |

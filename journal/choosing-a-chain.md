@@ -24,7 +24,7 @@ its votes make every sound journal look old. Its nullifications are worse: they 
 | **Leap to a view that no chain has reached** | Chosen. |
 
 After the leap, "before the choice" is a comparison of two numbers, and the engine makes it by itself. The engine cannot leap, but it
-starts from any finalization, so validators sign one outside it. [docs/recovery.md](../docs/recovery.md#after-a-choice-of-one-chain) has the rule.
+starts from any finalization, so validators sign one outside it. [docs/recovery.md](../docs/design/vote-safety.md#after-a-choice-of-one-chain) has the rule.
 
 - **A new empty block, not the named block again.** A second finalization of the named block would be in another view than its
   header says, and catching up and joining both rely on those being equal.

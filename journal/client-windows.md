@@ -52,3 +52,35 @@ On overloaded cores, where the load tool itself was late, it was 1,400, 1,276 an
 unless one is a hot sender's and the other riders'. Near gateways are not preferred.
 
 **Tests.** `senders.rs`, `outages.rs` and `uplink.rs` there, and `a_hot_senders_new_fares_do_not_pass_its_backlog_at_gateways_that_lag`.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Under overload
+
+A gateway's queue is a few blocks deep, and shared by credential, address, connection and busy sender. It refuses
+the rest as `overloaded`, and they wait in your client. Shares are for each gateway, so a client that knows only one
+gets only a share of that one.
+
+The clients send a new transfer at once, and send the refused again in order of expiry. So give a flow of transfers one
+lifetime, long enough for the worst backlog, and it drains first in, first out. They keep busy senders and the rest
+apart, so that a flood of one does not hold up the other, and put what has expired last.
+
+They also keep each sender's transfers in order. While an older one waits for funds, or a busy sender's for room, it is sent in
+place of a newer one. So a sender with a thin float is slowed, and its oldest debits do not expire. A smaller debit may
+still pass a larger one that lacks funds, and gateways may reorder those under way by a few blocks.
+
+- A capture or a tap costs its signer only the fee, so neither waits behind a payment that lacks funds. An empty card's tap holds up only that card's.
+- A decline is always a node's word on that very transfer. So if the older one is declined again, the newer follows it once, except in a pipeline.
+- A tap waits while the client has one of the same card pending that is 128 or more below it, unless that has been declined twice.
+
+| If | The client |
+|---|---|
+| A node is full | Goes to others that have room, without waiting out the hint. It does so after a first `sender_throttled` or `id_pending` too |
+| Most are full | Resends as fast as certificates arrive or, if none does, sends a small probe as often as the hints allow. New transfers gather for up to 20 ms and share a request |
+| The link is slow | Gives each node a window: as many unanswered transfers as it answered in the last 2 s, and at first its part of 1,024. A steady flow with nothing before it waits for none. A silent node holds up only its own. Transfers that were refused for their own sake get a ninth of a full link. That suits links down to 0.1 Mbit/s |
+
+In Rust, `Policy::capacity` bounds how many transfers wait. Beyond it `Intake::send` waits, and a transfer's timeout
+begins only once there is room. For another transport or a simulation, `tollway_client::submitter` is the retry logic
+with no I/O, and `AnswerChecker` verifies a node's answers.

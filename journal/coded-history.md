@@ -93,3 +93,111 @@ fifths of the time.
 ## Not done
 
 - A full disk does not shorten the `retention` by itself.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### The rules
+
+They are in `crates/core/src/history`, and `crates/node/src/history` carries them out.
+
+1. **Seal.** A *segment* ends at each multiple of 1,024 heights, or once it has 2^20 transfers. Each validator codes it
+   into 2n shares, of which any f + 1 decode. The validator in *seat* i keeps shares i and n + i. The *manifest* commits to them all.
+2. **Answer.** A validator gives a manifest's hash only once it has synced both shares and read them back.
+3. **Drop.** It deletes whole blocks only if it has its own shares and n - f validators, itself included, give its hash.
+   It deletes its second share at n - f + w. If n - f give another hash, it codes the segment again.
+4. **Rebuild.** A validator that lacks a share has it made again, and follows rules 2 and 3. The worst
+   held go first. It votes meanwhile.
+5. **Scrub.** It reads all its shares every 30 days, and at least one a minute. A share that is damaged or unreadable
+   is a gap, until it reads well or is made again.
+6. **List.** Every 2 s it lists `shares`, and takes note of its own files that have gone or come. Above 10,000 segments
+   it does so less often, and at once if a share picked at random is missing. While the folder itself is not there, it
+   logs that, claims no share and makes none.
+
+Of the n - f that let blocks go, at least f + 1 are honest, with two shares each. After w losses they still have f + 1.
+Of the n - f + w that let second shares go, f + 1 honest ones are left after w losses. A model visits every state of a
+segment among 4 to 13 validators, with the node's own rule deciding each deletion (`model.rs`).
+
+### Spare
+
+Every 2 s a node asks each peer which heights it holds. A *holder* of a height is a validator with its header, and its
+block or a share. `spare` in `/v1/status` is the holders of the worst held height, less 2f + 1: f may lie, and f + 1 are
+needed. Second shares do not count. Once a change of validators is recorded, it is the lower of the figures before and
+after that change. Voting never waits for history. Wiping a disk
+waits for `spare`.
+
+`disk_days` in the status is how long the disks of `data` and `shares` will last, at the rate of the last day. The metrics are
+`tollway_history_spare` and `tollway_disk_days`, and there are alerts for a low spare and a disk that
+will be full in 30 days.
+
+### Rebuilding
+
+Each peer computes the two shares of another segment, so a rebuild downloads 2 / (f + 1) of the history: a seventeenth
+among 100. The validator checks them against a manifest that n - f - 1 others give, and tries up to f + 1 peers. A
+validator decodes at most 16 MB of segments a second for all its peers together.
+
+Among fewer than 7, or if too few hold the segment, the validator downloads the blocks, checks them against the headers
+and codes them itself.
+
+### When the validators change
+
+Seats follow from the committees alone (`seating.rs`).
+
+- **A validator keeps its seat,** and a joiner takes a leaver's and rebuilds its shares. To save that, copy the leaver's
+  `shares` folder to the joiner before the change.
+- **When n changes, new segments get a code with n seats.** So do the last 1,024 to 2,048 blocks.
+- **Older segments keep their code** while it leaves a `spare` of at least w, and at least 1. That is from 3 to 6
+  validators for a code of 4, 9 or from 11 to 21 for one of 16, and from 66 to 135 for one of 100. A validator with no seat
+  in a code keeps nothing of those segments.
+- **Beyond that they are coded again,** for which most validators download all of them. The old shares go when whole
+  blocks would, and reads use either code meanwhile.
+- **A leaver counts as a lost disk.** A change is safe if no height's `spare` would fall below 0 among the new
+  validators, with their f, and no coding is under way that it could interrupt. So after one change, the next waits for
+  the joiner's shares, and a small network that keeps only shares grows in steps.
+
+### Reading
+
+A node fetches only the rows that it needs, from the first f + 1 shares that prove themselves against the manifest. An
+old certificate takes five round trips: the index, and the block's entries and the batch, once to find it and once to
+prove it. A node without the manifest needs two more. Short reads ask 2f + 1 holders at once, so liars cannot lengthen
+them. Long ones share the window with other downloads.
+
+- **Other validators' files in `shares`** are read first, and never changed or claimed. With those of f + 1 seats, a
+  validator reads everything alone.
+- **Only headers prove blocks.** The liars' own shares are enough to forge a segment and its manifest.
+- **An absence needs a manifest that the node computed, or that f + 1 validators gave or wrote,** since no header commits to the
+  index. A read that fails is `not_ready`.
+- **A follower with a `retention`** deletes blocks by age, once 2f + 1 validators have sealed them, or hold them whole below
+  a later sealed segment. So does a validator, at heights for which it has no seat. A follower does not fetch expired blocks that it
+  lacks. It says `pruned` of those that are not sealed, and of a transfer whose search needs both those and unsealed ones. It takes the validators' answers to show that a block is
+  not sealed, so after a start or in a cut it says `not_ready`. Its statements expire with its blocks.
+
+### Limits
+
+- To rebuild a lost `shares` folder, the validators together read all history, which is 113 TB for each year at
+  30,000/s. Back it up, above all in a small network.
+- Whole blocks in a code that was made for another n may stay while f validators are silent.
+- A validator counts a share only once it has compared it with the headers. So after `data` is emptied it is no
+  holder until those are back.
+- The block log is pruned only from the bottom. If blocks are lost for good and older
+  ones are not, the segment that they leave incomplete stops all pruning.
+- Each segment costs a file and about 100 bytes of memory. At 30,000/s there are 900,000 a year.
+
+### Pruning
+
+`retention` says how long a node keeps whole blocks: `"forever"`, or a time such as `"90 minutes"` or `"6 months"`.
+`"6m"` is refused, since it could be either. Every validator also keeps a share of all history, from
+which any node reads older blocks. So nodes need not agree on a value, and none loses a block. A node keeps at least three of a transfer's longest lifetimes.
+
+`init` and `join` give a validator an hour if there are at least 16. Smaller networks and followers get `"forever"`.
+
+- A block expires once the chain's time has moved on by the `retention`, and as many blocks have followed as fit in that
+  time. A validator keeps it beyond that until a quorum has sealed it, and a follower until 2f + 1 validators have sealed it
+  and hold all its earlier ones. Either can take 1,024 blocks. `tollway_history_lowest_block` shows how far
+  pruning has got, and `tollway_history_segments` counts the segments sealed.
+- Headers are never pruned: `data/headers` grows by 302 bytes a block, or 52 MB a day. A returning node needs them to
+  prove that it is on its peers' chain. If `activity` says that no peer has them, start a node that does, or move the
+  waiting node's `data/` aside.
+- A node never removes a file of blocks that it cannot recognize. If such files were overwritten, move them off the
+  disk, or it may fill as the blocks are fetched again.

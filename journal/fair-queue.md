@@ -148,7 +148,7 @@ Our first guess was the client, whose backlog keeps hot senders and riders apart
 - Attack 13: an address is charged for the transfers that it holds in the lane, but the window is charged at least 236 for a batch among four validators. So 36 copies a block,
   sent one at a time, left 52,032 of 120,000 free in a table test. Charging a refused batch's whole cost to its addresses has not been tried.
 - The price of 11: an attacker needs only 16,384 repeats to have its own address refused more, and about 15 addresses to have everyone refused.
-- Attack 8 remains at one fee for a request, and a till at an attacker's address waits for up to one round of its requests: see [threats.md](../docs/threats.md).
+- Attack 8 remains at one fee for a request, and a till at an attacker's address waits for up to one round of its requests: see [threats.md](../docs/design/threats.md).
 
 
 The fairness test fails on a starved machine. At a load average of 280, four runs at once lost 37 to 40 of their 40 fares, and in one the bulk

@@ -44,3 +44,24 @@ A genesis made from an export had the default fee of 1, and `join` expected that
 `proof.json` now records the rules, and both commands start from them. Each operator has its own export, so the assembler is still not trusted. For an export without rules I considered
 a warning, but a fee cannot be changed later, so both fees must be given. The burn is never inherited: it is for benchmarks, and a real network of 0.1.0 most likely has it by accident.
 Dropping the burn at first counted as a change of pace, so block sizes that the operators had chosen were reset too. A size now stays if it is not the one that the old pace gives.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### The accounts
+
+`accounts.csv` has the header `key,balance`, then a row for each account from 0. Account 0 collects the fees.
+`tollway new-key` makes an account's key.
+
+- With a column `account` (or `id`, `number`, `account no` and the like), rows may be in any order, and must number the
+  accounts from 0 with no gap.
+- Without one, any other column that has a different whole number in each row is refused, unless it counts the rows
+  from 0.
+- This file and the funding file of `init` are UTF-8, separated by commas, semicolons, tabs or bars. Columns may be in
+  any order and case. A title, empty rows and other columns are ignored.
+- Numbers are digits alone, in minor units: `1,000`, `5.00` and `1E+11` are refused.
+- A row may leave out ignored columns at its end. If that lets it be read in two ways, as `12,5` can under
+  `balance,zone`, it is refused. Quotes around the number settle it.
+- A file that stops inside a quote or before a row's last column is refused. So is one that ends in an unquoted number
+  or id with no line break after it. One that is cut between rows looks whole.

@@ -4,7 +4,7 @@
 90,000. And with lanes only for validators, a follower has no way to submit at all.
 
 **Choice.** A gateway hands the excess to other validators, as if it were their client, and learns the result by watching their lanes. There are no answers, so there is nothing
-for a liar to falsify, and the receiver needs no new machine. [docs/lanes.md](../docs/lanes.md#forwarding) has the rules.
+for a liar to falsify, and the receiver needs no new machine. [docs/lanes.md](../docs/design/lanes.md#forwarding) has the rules.
 
 It worked at once in a calm network. Under overload it failed in three ways, all found by the simulation's verdicts.
 
@@ -124,3 +124,42 @@ waiting behind forgeries. The records of only three of the five load machines we
 | All six kinds, with races through 16 gateways | 723, 734, 734 | |
 
 So the gateway's checks are not the cause, and neither try was kept. In most runs a few honest transfers waited 1.4 to 2.6 s, though none was forwarded or queued again. That is not explained.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Forwarding
+
+One link of 1 Gbit/s can send about 11,000 transfers a second to 99 peers, so one lane cannot serve a large client. A
+gateway hands what its lane cannot send by its next frame to other validators. A follower has no lane and hands over
+everything, as does a validator whose lane is closed or waiting after a start.
+
+- **Each frame offers room.** That is what is left of the validator's own equal part, so in an overload there is none
+  and validators forward nothing. A full lane still offers a node that has no lane the few transfers that would soon
+  have their turns, however many others have queued there. Whatever it offers, a forwarder leaves with it no more than
+  an empty lane would have spare.
+- **A validator gets little but the spare room that was offered.** It has a lane of its own, so its transfers wait in a
+  queue apart from the receiver's clients. They cannot take the lane much past its equal part, which even a full block
+  takes. In a full lane all validators together have 1/n of that part, which is for those whose own lanes are not open.
+  Followers have no lanes, and together are one more caller among the clients, though spare room that was offered is
+  kept for them too. The receiver checks what it is handed, keeps the forwarder's order, does not forward it again, and
+  answers nothing.
+- **A forwarder's light clients have their own turns.** It marks the transfers of flows that one turn emptied, and the
+  receiver queues those apart from that forwarder's backlog.
+- **Copies leave room for others.** If a block refuses over a third of what one validator forwarded to a lane, that
+  validator is a *copier* there for 16 blocks. Copiers together hold only as much of the spare room as they leave free,
+  plus what the last block ordered for them. They are not shut out, since a lying lane can make copies of anyone's
+  transfers.
+- **A validator forwards its backlog,** and keeps for its own lane any client whose transfers fit in one turn. Several
+  forwarders can take up the same offer, so its own lane is surer.
+- **There is one review for each block,** half an interval after the block's time, or when it commits if that is later.
+  The forwarder takes back what it handed over before that time and is not ready in the receiver's lane, or lies deeper
+  than a full block would reach. It also takes back what was ready at the last review, and has missed a block since. The
+  receiver drops what it has not written by then. So a validator that drops or buries a transfer costs it one block, and
+  while the chain stalls nothing is sent twice.
+- **While blocks are behind most lanes, reviews are too.** If most lanes still hold a batch that arrived over half an
+  interval before the block's time, only what was handed over half an interval before those batches is taken back. A
+  copy would wait as long elsewhere, and on full cores would take the time that the backlog needs.
+- **The forwarder tries first the validators that have failed it least,** and gives nothing to the f that have failed it
+  most.

@@ -66,7 +66,7 @@ In the seed, the request was 5.5 s old and the joiner had learnt of its change 6
 
 ## What the tool refuses
 
-A valid change can still stop the chain, stop a node that lacks the version, or lose [history](../docs/history.md). None of that can be a rule of validity, since nodes see it differently.
+A valid change can still stop the chain, stop a node that lacks the version, or lose [history](../docs/design/history.md). None of that can be a rule of validity, since nodes see it differently.
 On a private network the status hides who is down, so the tool sends the approved change as a dry run, and gives up if over f of the first 2f + 1 answers name a risk.
 
 ## Rolling upgrades

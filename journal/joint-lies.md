@@ -1,7 +1,7 @@
 # Lies that the liars tell together
 
 The tests of lies ran 10 validators with no delay, and their liars broke rules that got them caught. Five attacks
-that break no rule went unseen. They are now [lies](../docs/testing.md#lying-validators), with three more suspects.
+that break no rule went unseen. They are now [lies](../crates/rig/README.md#lying-validators), with three more suspects.
 
 **They begin with the first batch that a liar sees.** Begun at launch, `scatter` could stop the chain before the
 load started. A control file would not work in the simulation, and a fixed delay would have to guess the launch time.

@@ -30,7 +30,7 @@ On 16 real processes, terms took it from 4,671 to 759.
 
 ## Where the code departs from the design that followed the trial
 
-[docs/leaders.md](../docs/leaders.md) has the rules as they are.
+[docs/leaders.md](../docs/design/leaders.md) has the rules as they are.
 
 | The design had | The code has | Because |
 |---|---|---|
@@ -140,3 +140,80 @@ So full cores are not all that makes withheld votes dear. We have not found the 
 - We thought of the deadline as a bound on each wait, and forgot that a leader also sets the chain's pace and its clock.
 - We expected repair to be what makes an honest leader late under `scatter`. Waiting for batches took a voter 2 ms on average. It was the cores.
 - We took a commit to need three syncs, one for each message. The engine also syncs each certificate before it acts on it.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### The rules
+
+1. **Terms.** A leader serves a *term* of 1,000 views, which is a little over eight minutes. Terms go round the
+   validators in an order fixed by genesis. `tollway-rig leaders` prints it.
+2. **Owed work.** A batch is *owed* from when a quorum has called it ready until it is committed, expires or its lane is
+   closed. More than f of that quorum are honest and told the leader too, so it could have cut the batch. Each commit
+   also makes the next one owed, which covers an idle chain. Once the bound is half a batch's lifetime, a batch can
+   expire before its deadline. A lane is then also overdue once its owed batches have expired three times under one
+   leader, unless blocks in between took as many transfers as had just expired.
+3. **The deadline.** The oldest owed work must be committed within one block interval and the *bound*. What strikes
+   have added to the bound counts in place of the interval, if it is more. A new leader has
+   at least one bound from when its first cut is due. Lateness adds up: a commit counts as made no later than an
+   interval and a twentieth after its leader's last (or a bound, if that is longer), and no later than a bound after its
+   block's date.
+4. **Full blocks.** No leader can do better than a full block that is fair. So a full block resets a lane's deadline, if
+   no other lane got more than a batch beyond that lane. *Full* is within a batch of the floor, or of the least budget
+   that this validator has reported since the last commit, if that is less.
+5. **Execution.** The deadlines pause while this validator has yet to execute what it needs for the next block. They do
+   not pause for a leader that has made a block over both the floor and 1¼ budgets. A block gets no vote at all if it is
+   over the floor and over 1¼ of the largest budget that more than f validators report, since no honest leader's is. Up to 1½
+   floors, one validator's report is enough.
+6. **The bound** is 150 ms and three round trips to a quorum. With k = 0 it is an interval more. With round trips of up
+   to 30 ms it is about 230 ms.
+7. **Complaints.** Past the deadline a validator says so in every frame, until 2 s after the deadline is met again. If
+   it has voted to end the term, it goes on until that view commits after all. It also complains of a leader that has
+   sent no frame as a voter for 250 ms and the bound, or about 2 s if that is less. So dead leaders in a row are
+   passed over at once. A complaint is not signed, stored or passed on.
+8. **Eviction.** While a majority is complaining, a validator votes to end the term. If the leader has sent a cut that
+   is not committed yet, it first gives that up to one more bound, as the bound stood when the majority formed, unless
+   the leader is silent or has yet to commit the work that it inherited.
+9. **Failed terms raise the bound,** so a network that is slow for any reason soon stops evicting.
+10. **A new leader's first cut is due 75 ms before its block can get a vote,** or at once if that is past. Like any
+    other, that block is an interval after its parent, and may be dated ahead by the clocks' tolerance. Work that
+    becomes owed between that cut and the block's date is owed from the date.
+11. **On a slow chain the leader waits for batches.** If the last committed block is a batch's lifetime old (for a
+    term's second block, its first), every batch would expire before a cut could name it. So within its own term the
+    leader first lets the parent commit, and gateways write their batches again. After that commit it waits for at most
+    half its bound.
+12. **A leader does not run ahead.** After its first block, it builds on at most one that is not finalized. Otherwise
+    liars that vote only to notarize could leave a slow validator, which every commit then needs, ever further behind.
+
+### Why these
+
+| Rule | Without it |
+|---|---|
+| A majority, not f + 1 | The liars and one slow honest validator could evict anyone |
+| A complaint is not a vote, and a validator that is catching up or lacks the cut just waits | While f are silent, one honest vote to end a term stops every commit in it |
+| A complaint lasts 2 s | A leader could be late for half of the validators at a time. If it lasted for ever, rare delays would add up to a majority |
+| The deadline is for the commit, not the proposal | A leader could propose on time to all but one validator, while its allies withhold their votes |
+| Lateness adds up | Full blocks could come an interval and a bound apart, or the chain's time fall behind until no transfer was admitted |
+| No vote for a block far over the budget | Its leader would be evicted, but every transfer would wait for it to be executed |
+| Deadlines pause for execution, and are not reset | A leader could censor for ever on a network that waits for execution in every interval |
+| A new leader's wait for its block's time does not count | A liar could leave a block that is dated ahead, and have its honest successor evicted |
+
+### What a liar can still do
+
+- **Stay just inside the deadline** for its whole term. No wait is then longer than an interval, the bound, and the time
+  that a batch takes to become owed.
+- **Take a twentieth of the capacity,** by making every block that much late, and keep every block to the floor.
+- **Make blocks a little larger than honest validators can execute,** if its allies boast and pay for them, until it is late.
+- **Use up a bound** and a few round trips when its turn comes, or two bounds if it is the first of a row. If it leaves
+  a block, its successor has to wait an interval too. Three in a row hold payments up for about 3 s, and
+  all 33 of 100 for nearly two minutes.
+- **Make an honest leader late,** if its allies withhold their votes and load the network. Every commit then waits for
+  the slowest honest validator. Such evictions are cheap, but they are strikes, and a liar that leads afterwards has the
+  longer bound for some minutes.
+- **On slow disks,** use all of a bound that is seconds long, and let a lane's batches expire twice before it takes them.
+  If it votes only to end terms, payments pause until the bound has grown to fit the slowest honest disk. That
+  takes as long as three such views, or minutes among 100.
+
+The journal has the measurements of terms and [the backoff](one-backoff.md), and Operating says how
+to read evictions.

@@ -22,7 +22,7 @@ It held admissions only against a node's own status, only for validators, and wa
 | Our own batches being ordered | Needs traffic and honest leaders |
 | A read's round for each submission | A round trip on every payment, and a second to be refused |
 | Asking a sample of validators | Cannot tell q reachable from q - 1 |
-| **Asking every validator, three times a term** | Chosen. [recovery.md](../docs/recovery.md#refusing-submissions) has the rule |
+| **Asking every validator, three times a term** | Chosen. [recovery.md](../docs/design/vote-safety.md#fresh-reads) has the rule |
 
 Only the last was built. The others fail on paper.
 
@@ -60,3 +60,37 @@ The two *rules* cannot be one, so an idle validator's cost is as it was:
 
 The old rule also turned away the clients of a node whose clock was over 5.5 s ahead. The lease knows nothing of
 clocks, so such a node now passes `/v1/ready`.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Refusing submissions
+
+A submission waits for such a round too, which costs it a round trip to a quorum. It is admitted only if the node has
+executed block H - k, or H - 1 if k = 0, for which it waits up to an interval. Since H counts votes, submissions are
+refused while over k blocks have votes to finalize and no commit.
+
+A node also keeps a *lease*, so that it can refuse at once when it is cut off or far behind. A *period* is k block
+intervals, and at least one second. Three times a period, and with each round for a read, the node asks every validator
+for its highest committed block. An answer counts for one period from when the question left, by the monotonic clock.
+The node holds the lease while q answers count, its own included if it is a validator that has joined.
+
+Let C be the lowest height that q of those answers do not exceed, or the top of the node's own disk if that is higher.
+
+| The node | A submission gets |
+|---|---|
+| Has no lease, or its chain is more than k below C | `not_ready`, and `/v1/ready` fails |
+| Has the blocks, but has executed none within k of C | `overloaded` |
+
+- An answer needs both directions, so a node that hears but is not heard loses its lease. If round trips take over two
+  thirds of a period, it loses it some of the time.
+- The honest validators are a quorum, so liars can neither take a lease away nor raise C above every honest answer. They
+  cannot give one either, since f + 1 of the q answers are honest.
+- The lease needs no commit, so gateways go on admitting while leaders stall, until their queues are full.
+- With k = 0, a node is behind its own disk while it syncs a commit. A submission then waits for that block, up to an
+  interval. Forwarded transfers do not wait, since nobody is told that they were taken.
+- Each answer also says whether the validator is voting, for `tollway_validators_voting`, and how many strikes it
+  has, for the leader's bound.
+- Every second, a node also asks each validator which others answer it. `tollway_validators_voting` leaves out one end of
+  each broken link. A link between two validators of 0.2.0 is not seen.

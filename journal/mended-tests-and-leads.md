@@ -57,4 +57,4 @@ The documents were also read against the known issues. A few sentences in the pa
 | Clients' power cuts | No bug, from reading. `pay` syncs its file and folder before it sends, `fares.py` commits with `synchronous = EXTRA`, and `every_command_syncs…` tests the first |
 | Clients over TLS | No bug. By hand, `pay` and the Python client paid through four HTTPS nodes. With an untrusted certificate neither did, and neither called the payment failed |
 | Threads that share Python's `ChainSpec` | [A bug, fixed](bugs/bug-python-threads-share-a-spec.md) |
-| `fares.py` stalls with a wrong clock | No false answer. By hand, with six errors from -1 h to +1 h, no fare was charged twice. Beyond half a lifetime it leaves the fare open and exits with 1. A fare dated an hour ahead stays open for that hour, as it must, since it can still be ordered. [Integrating](../docs/integrating.md#choosing-a-lifetime) now says so |
+| `fares.py` stalls with a wrong clock | No false answer. By hand, with six errors from -1 h to +1 h, no fare was charged twice. Beyond half a lifetime it leaves the fare open and exits with 1. A fare dated an hour ahead stays open for that hour, as it must, since it can still be ordered. [Integrating](../docs/use/integrating.md#choosing-a-lifetime) now says so |

@@ -3,7 +3,7 @@
 **Problem.** Five things adjusted the leader's bound or the engine's timeouts: strikes, reported sync times, a belief in the slowest report, a doubling of the engine's timeouts, and the long terms of an outage.
 The general ones stopped at 11 and 4 times, so each slower case got its own detector, and [liars found the gaps between them](bugs/bug-slow-disks-outlast-every-view.md).
 
-**Decision.** Strikes set both, and may go on to half a minute. [The rules](../docs/leaders.md#the-backoff) know nothing of disks. The long terms of an outage stay, since they bound memory and judge no leader.
+**Decision.** Strikes set both, and may go on to half a minute. [The rules](../docs/design/leaders.md#the-backoff) know nothing of disks. The long terms of an outage stay, since they bound memory and judge no leader.
 
 Each row adds to the one before, and was run against the simulated scenes of slow disks and outages.
 
@@ -76,3 +76,45 @@ To end the pause beside a very slow disk sooner, the bound could be at least som
 | A third | 25 s | 8 s | 141 s | 99 minutes |
 
 A seventh would pass `known_bug_among_a_hundred_liars_beside_a_very_slow_disk_pause_payments_for_minutes`, but every fare would still expire, and a row of liars could pause payments for over twice as long. Only a third is within a fare's life.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### The backoff
+
+A term is a *strike* if its leader was evicted, or if it ended early and was *late*: votes for its blocks were still
+coming after its deadline, and its leader was not silent. An eviction for expired batches is no strike, since a lying gateway can arrange those.
+
+Three strikes are free, since a short row of liars says nothing about the network. Each further one multiplies the bound
+by 1.5. Beyond the ninth it takes at least f + 1 to quadruple it, since f liars can lead in a row. The part of a
+round trip beyond 30 ms is not multiplied, or slow links would count twice.
+
+- **Ceilings.** The bound stops at about 2 s. Late terms take it on to about half a minute, once three terms have ended
+  with no quick commit.
+- **Skipping ahead.** Liars can keep a term with no commit going for a bound and an interval past its deadline. If two
+  late ones in a row last longer, the honest validators are slow even to end a term. The bound then becomes at least
+  four times what the quicker took beyond its deadline and a bound.
+- **Falling.** The bound falls by a third in each minute without a strike. A strike also lasts for about ten bounds,
+  since a network that is still slow loses a term each time that one is forgiven.
+- **Sharing.** A validator allows as many strikes as a majority say that they have, so a restart forgets nothing.
+
+The engine's own timeout, an interval and 1.5 s, is only a backstop. Once three terms have ended with no quick commit,
+it is stretched to outlast an interval and two bounds. After 64 terms without a finalization,
+terms get ever longer. A leader that knows that it cannot lead gives its term up at
+once, in the first n terms after a finalization. After those it is evicted or times out, so that terms cannot race by in
+an outage.
+
+### When nothing commits
+
+With over f faulty, say a liar and a crash, blocks can be notarized that no quorum finalizes. Once 32 are uncommitted,
+each new leader proposes the last of them again (`core/voter/repeat.rs`), and the first finalization of such a *repeat*
+commits them all. So no proof needs more than 31 headers, and a returning validator has at most 32 blocks to fetch.
+
+The engine keeps every view since the last finalization, in memory and in each copy of its journal
+(`vote_store/`). To slow that growth, validators stop evicting after 64 terms without a finalization, and terms double
+in length with every 16 more (`core/leaders/rest.rs`). A day then has about 230 terms, and a century under 1,000.
+
+When any validator begins to vote again, a round of terms has the usual length, so its return or restart ends the outage
+at once. If the fault ends in another way, the chain may wait for the term's end, which is about a twentieth of the
+outage.

@@ -11,7 +11,7 @@ call all expired, and 1,000 receipts took 21 s where Rust took 1.4 s. Every new 
 | WebAssembly for JavaScript | Not built. It would need a second transport, and the toolchain that the project pins was not at hand for that target |
 | **JSON messages over one shared crate** | Chosen. Each native module is under 100 lines and passes only strings. Values have the HTTP API's shapes, so a new kind of transfer needs no Rust |
 
-The aim was half of Rust's speed in bulk, and [Python misses it](../docs/interfaces.md): 100,000 orders take 2.5 to 3.2 s where Rust takes 0.9 to 1.0. TypeScript meets it for paying and
+The aim was half of Rust's speed in bulk, and [Python misses it](runs/figures-of-0.2.0.md#the-interfaces-compared): 100,000 orders take 2.5 to 3.2 s where Rust takes 0.9 to 1.0. TypeScript meets it for paying and
 opening, and is near it for reads. Profiled alone, turning 100,000 outcomes into dataclasses took 1.3 s, and 0.67 s with the garbage collector off. Parsing the feed's JSON took 0.38 s, about as long as Rust's
 whole read, so no tuning in Python reaches the aim. Native classes with lazy fields might, and were not tried.
 

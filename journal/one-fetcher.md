@@ -75,3 +75,99 @@ Judging each round of catching up was tried first. The rounds grow geometrically
 - If no peer supplies one piece of a block, that block's other pieces are dropped. Whole blocks are kept.
 - `upkeep.rs` still has its own rounds of offers, and its pace of 40 MB a second.
 - A wiped validator still votes only once it has every old block. Its `voting` is what tells an operator that the next disk may go, so voting sooner needs another signal first.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Catching up
+
+A node that is behind starts on each new block as soon as it is finalized (`catch_up.rs`). It is *current* once it has
+checked every root up to a block that was the latest a second ago. On a slow link that is eight round trips ago, and at
+most 6 s. Meanwhile it adopts the states of blocks that would take long to execute. From then on it derives blocks as the others do.
+
+No vote or answer rests on that age. Reads and submissions ask a quorum, a vote needs the proposal's parent and its
+root, and a starting validator casts none while it is over four blocks behind.
+
+#### Downloading
+
+Headers, blocks and snapshots all come through one state machine (`core/sync/fetch`), which fits the requests to the
+node's link.
+
+| | |
+|---|---|
+| How much | A window of what the link has lately delivered in two round trips and 100 ms. Headers, new blocks, a snapshot and old blocks share it equally. A block is asked for in pieces of an eighth of the window. |
+| From whom | Any holder, at random. A peer that takes ten times as long is chosen about a tenth as often, and one that has refused, lied or been late far less often. |
+| Asking again | Only once a later request has had a true answer and this one has taken twice as long, or when nobody answers at all. A full link delays every answer alike, so it causes no second copies. |
+| Giving up | Once every holder has refused, lied or timed out. A peer has 4 s more than the link needs, or 0.8 s if it has been silent since its last timeout. |
+| What is not fetched | Batches that gateways send meanwhile. The node keeps the newest four windows of each lane, at most 270 MB in all, and uses one only if a notarized block names its digest. |
+
+A block that a vote or a client is waiting for does not go this way. One more peer is asked for it every 80 ms
+(`p2p/fetch.rs`), so that liars cannot lengthen the wait.
+
+#### Snapshots
+
+A snapshot is a settled state, with the proof that a committed block carries its root. Each of its chunks of 512 KiB
+proves itself against that root (`snapshots/`).
+
+- **Saving.** Chunks are hashed afresh, so a balance corrupted in memory is never saved. A pause follows each chunk's
+  sync, since votes use the same disk. The manifest goes last, so an unfinished file is recognized and removed. The
+  latest two are kept.
+- **From memory.** Four times in each `snapshot_interval`, a node also offers its settled state without saving it, so
+  that a returning node has only seconds to replay. It keeps the newest, and two older ones while peers fetch them. A
+  node whose link is too slow for these takes a saved one.
+- **Loading.** If a chunk fails its check, the node tries the older snapshot, and then its peers. The file stays until a
+  later state is saved. With no snapshot it begins from genesis or, if `accounts.balances` is damaged, waits for a
+  peer's.
+- **When to fetch one.** When the node is over one `snapshot_interval` behind, and the missing blocks are twice as many
+  bytes, take longer to burn than the snapshot to fetch, or number over 2,048.
+- **Which.** The newest state that f + 1 validators offer, since a liar may offer what it will not supply. Failing that,
+  one that fewer offer. The node asks for offers again every 8 s. Unless f + 1 holders still have that state, it chooses
+  afresh and keeps its chunks.
+- **Meanwhile,** after 2 s, it tries to catch up by blocks as well, and takes whichever ends first. So a liar cannot
+  hold it back with a slow snapshot.
+- **Afterwards** it replays the rest. Each time that the replay has lost 16 s on the chain, the node logs `cannot catch up`
+  and looks for a newer snapshot. It needs more cores or a faster link.
+
+#### Gaps in history
+
+A snapshot skips blocks, and damage on disk loses them. A node has to keep its unexpired blocks
+from `first_height` up, and a validator a share of the rest (`retention.rs`). What it lacks are its
+*gaps*. Voting waits for none of them.
+
+- **Filling** (`backfill.rs`). Each round cuts a gap by three random peers' claims, and each part is fetched by
+  itself: headers from the top down, each proved by its child or by a finalization, and then blocks from the bottom up.
+  What no peer has whole is decoded from shares. The block log is the only record of progress, so a crash loses none.
+- **A validator fetches even below its `first_height`,** so that no setting loses what its peers still have.
+- **Proofs** (`proofs.rs`). A block with no finalization of its own is proved through the headers above it, which makes
+  its certificates longer. So the node asks a random peer each second for finalizations within any run of more than 8
+  such blocks, until an answer brings none.
+- **Answers.** A block in a gap, its page of the feed, and a search that it could decide are `not_ready`. Only what the
+  node will not fetch is `pruned`. A transfer is called absent only if every block that could hold it was searched.
+- **Statements** of the last k blocks below a gap wait for it, since it carries their roots. Once the gap is given up,
+  their receipts are worked out from the blocks before them.
+
+A node that has not caught up, such as a validator started alone, still serves the committed blocks on its disk, with
+their feed and certificates. They cannot go stale.
+
+### A slow validator
+
+A view takes a sync for each vote, for its block and for its commit, so a validator with a slow disk falls behind. Two things bound its lag:
+
+- It skips views. Only eight messages wait in order, and behind those each finalization replaces all that came before
+  it.
+- Once it is over four blocks behind, up to 32 blocks share about two syncs. None is published before its commit is
+  durable.
+
+It [stays behind](bugs/bug-slow-validator-falls-ever-further-behind.md) by about ten blocks with syncs of 600 ms, and thirty
+with 2 s. If a quorum then needs it, payments wait for about 20 of its syncs. Blocks of over 32,000 transfers go only four to a group. With those, and
+syncs of over two block intervals, it falls ever further behind.
+
+A validator says `voting` only while its votes count, and otherwise votes for no block (`core/voter/hindrance.rs`,
+`consensus/standing.rs`). It stops while:
+
+- f + 1 validators have committed over four blocks, and 2 s of blocks, beyond any that it has;
+- the last committed block is ahead of its clock by over a second more than the tolerance;
+- a write that a vote needs has taken 10 s, and has not ended;
+- no quorum has answered it for 10 s; or
+- no quorum answers it, and it has had no block to vote for in two view timeouts.

@@ -72,3 +72,33 @@ That tells a stranger who fills its own share that an account is busy. It should
 The proof that another transfer holds an id shows that transfer to whoever has a second one that the sender signed with the id.
 It was first withheld where the payees differed, unless the sender's token came too. But a client that is not shown it sends
 its transfer again, which is paid once the holder has expired. Paying twice is worse than this leak, which takes a sender that reuses an id.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Replaced keys
+
+A replaced key reads nothing of the account. However often the key has changed since, it still learns the fate of each transfer that it
+could have had ordered: one that expires no later than a longest lifetime after the replacement.
+
+| It shows a transfer that it signed, and | `/v1/certificates` answers |
+|---|---|
+| That was ordered, or expired with its id free | The certificate, or an absence |
+| The id was taken before the replacement, or by a cancel of this very transfer | `duplicate`, with that certificate |
+| A later key took the id | `duplicate`, with no certificate or position. The present key can read the payment |
+| It expires over a longest lifetime after the replacement | `pending`, and after the expiry `wrong_key`, whatever became of the id. Clients end with `Unknown` |
+
+So a thief can learn whether a guessed id was used in the two lifetimes after the replacement. Without that, a transfer that was in flight could be paid twice.
+A gateway refuses a tap by a card's replaced key as `wrong_key`, even if its counter is used.
+
+Each node keeps an index of the changes of key in `data/key-changes`, at 56 bytes each. It is derived, and needs no backup. The node reads the blocks that
+the index lacks when a request needs them, newest first and from shares if need be. Meanwhile it gives a replaced key its own certificates, and otherwise says
+`not_ready`, or after the expiry `pruned` if those blocks are gone, whatever became of the id. Such an answer takes one read of a block longer if the id was used. A present key never waits for the index.
+
+### Guessing from roots
+
+Every header is public, and holds a hash of all balances. From protocol version 3, that hash is salted with the signatures
+of all transfers so far. On an earlier version, someone who can guess *every* balance can try payments until the next hash fits, and so follow a quiet network.
+Below version 4, someone with a list of public keys can find in the same way which of them each new account has.
+New networks have version 4, so raise the version of an older one. Headers from before the change stay as they are.

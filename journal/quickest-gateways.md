@@ -38,3 +38,26 @@ A margin of 10 or 20 ms on misses, or twice the memory, changed nothing in calm.
 
 **Costs.** If the 20 nearest all fall silent at once, few requests are left to overtake theirs, and the worst wait at the onset is 1.6 s where it was 1.2.
 A client that offers the whole floor by itself must use every gateway, so liars can still delay it. One that pays less than twice a block has nothing to compare, and goes round as before.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Slow and lying gateways
+
+List every node. The client compares them with one another, and never gives up on more than half.
+
+- New transfers go to the nodes whose certificates come soonest, which are usually the nearest: a fifth of them, at least
+  four, and enough that none gets more than its equal part of the floor. A node that is 10 ms slower gets one request in
+  about 25 rounds. Retries go to all, and so does everything in a full network.
+- A request is **late** once one that left 100 ms after it has been certified for 100 ms: a fifth of a block interval
+  each. Its transfers then go to a node that has worked, and its own node is passed over for 256 rounds. So is a node
+  that refuses what another then takes.
+- Each node says how long its queue is. The client allows twice the median on top, and passes over a node whose queue is
+  far longer. At half of a transfer's life, or with four intervals left, it goes to another node in any case. In a full
+  network a node is used again as soon as it brings any certificate.
+- If nothing is certified for 2.5 intervals, one transfer goes to 2, then 5, 14 and 41 nodes in all, but at that pace
+  only to f + 1. So a first payment is certified within 4 s though the first 33 of 100 nodes lie.
+
+A lying gateway can therefore add 200 ms to a wait if the client pays too seldom to compare, or so much that it needs every node. In a full network it can hold chosen transfers for half of
+their life. A new client can lose 3 s more to the first liars that it tries.

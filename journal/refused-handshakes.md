@@ -24,3 +24,26 @@ A wrapper around the library's handshake sees both directions. That matters, bec
 still begins again if the old node is down throughout. One that `init` wrote again from the same seed does so even if it is up: to listen would add 3 s to the first start of every test network.
 
 **Tests.** `no_restart_begins_a_real_network_again`, `validators_that_look_unused_begin_beside_a_refusing_peer_only_if_the_operator_insists`, `wiped_validators_are_not_begun_until_a_peer_that_refused_their_handshake_has_connected` and `a_wiped_test_network_does_not_begin_again_while_a_follower_refuses_its_handshake`.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### Beginning
+
+**Never put `begin` in a script or a unit, or run it for a genesis that has had a chain.** The old certificates stay
+valid, and any one of them halts the new chain. To start afresh, make a genesis with another `--name`.
+
+The node keeps `begin` only in memory, so no restart can begin the chain again, and a validator that restarts before the
+first block has to be told again. A node with `test_network = true`, which `init` writes, needs no `begin`.
+
+`begin` exits with 0 when there is nothing more to do. With `--json`, `outcome` is then `told`, `told_already` or
+`chain_has_begun`. It exits with 1 if the node is not running, is still starting or is not a real network's validator,
+and where the chain may have run before:
+
+| The validator | `begin` |
+|---|---|
+| Has a vote in `progress/` that its `data/` lacks | Is always refused. So is `join --first-time` |
+| Has neither votes nor the note from `join` in `data/`, as after a wipe or with a copied key | Needs `--first-time`. Give it only if this genesis has never had a chain |
+| The same, and a listed peer has refused its handshake | Is refused until that peer connects, or the validator restarts. The peer may run another version, and have the chain. A test network waits too |
+| Has that note or votes, and a listed peer has refused its handshake | Needs `--first-time`, since its `data/` may be an old copy. Ask that peer's operator first. A test network does not wait |

@@ -1,7 +1,7 @@
 # Sealed votes
 
 **Problem.** [The vote guard](vote-guard.md) holds each *finalize* until a quorum has entered the next view. That is a fourth message delay in every commit, and with a third down it is one more wait for the slowest voter.
-[Recovery](../docs/recovery.md#sealed-votes) has the rule that was built.
+[Recovery](../docs/design/vote-safety.md#sealed-votes) has the rule that was built.
 
 ## Options
 

@@ -157,3 +157,65 @@ need that rule with f faults, and the fence's own table of cases covers it.
 Ten more were put into the rules for terms, and the routine searches caught nine. The tenth takes s from the term of c + 1, and is no fault:
 it differs only when c ends a term, and then refuses one more view. `next-term-not-excluded` among the planted bugs keeps one such fault. Only the model is run against it,
 since a seed would have to wipe the one validator that has seen s notarized.
+
+## The rules in full at 0.3.0
+
+The manual has the main rules. These are all of them, as they stood in that release.
+
+### The vote fence
+
+A validator that can tell that it has lost votes does more: until the others have gone on without it, it signs nothing
+and its answers do not count. So more than f lost disks stop the chain, and do not fork it.
+The engine starts only after these steps (`fence/`).
+
+1. Read the journal. Set it aside if it is damaged, holds another network's signatures, or holds a vote without the
+   certificate that the vote rests on. It moves to `data/votes-set-aside-N`, which no node reads or removes. If it holds
+   another validator's votes, stop.
+2. Ask every other node for a *report*, until q - 1 validators have given one. A report shows the highest certificate
+   that its sender holds, and the latest that the asker signed. Verify the signatures. Followers do not count towards
+   the q - 1, but their evidence does, as do the finalizations in the asker's own blocks and snapshots.
+3. If someone shows a signature of ours, above the journal's last finalization, for a vote that the journal lacks, the
+   journal is old. Set it aside.
+4. If the journal is still in place, start the engine.
+5. Otherwise let c be the view of the highest certificate shown, and s the first view of the term after c's. Wait for a
+   finalization **in view c + 2 or later, other than s** (`floor.rs`). Start the engine from that one or a later one. It
+   signs nothing at or below the view that it starts from.
+6. If nobody knows of a finalization, the engine would start from genesis. On a real network, wait for `tollway begin`
+   or for any node to show a finalization, and then repeat from step 2.
+
+The argument is the one above. The reports can be one certificate behind the network, in view c + 1 or s, and a lost
+vote one step beyond that. Any other finalization above c is at or above them all, so the wait is three blocks at most.
+A liar cannot raise c, nor have a sound journal set aside, since either takes a forged signature.
+
+- **If every validator lost power,** each reports from its journal before its own engine starts, so the first q to
+  return can start.
+- **On a new network** c = 0, so every lost vote is a *nullify* in a blank term, which is harmless to sign twice. A
+  validator signs nothing in step 6, so its empty journal then counts as in place. Operators can therefore `begin` in
+  any order, and days apart. That is only a guess until the fence is passed, so it carries over no handover.
+- **A validator that first starts late** looks like a wiped one, and would wait for a finalization that may need its own
+  vote. So `init`, a new key's first `join` and `join --first-time` leave a mark in `data/not-voted`, which stands for a
+  whole journal until the first vote. A follower that lacks one writes it once a quorum shows that a committee without it
+  still sits. A false mark hides a loss from the fence, and leaves only the guard.
+
+#### The model check
+
+`crates/rig/tests/fence_model` uses Stateright to visit every state of a small network,
+with the node's own state machines deciding each start. Certificates form in any order and from any quorum. Terms have
+one, two or three views.
+
+| Search | Covers | Must always hold |
+|---|---|---|
+| The guard, alone | Four validators that lose up to three disks in turn. Seven that lose two at once, or in turn beside a liar | No vote conflicts with a forgotten one. Any sound quorum may end its term and vote two terms later, whichever of it restarts |
+| The fence, alone | Four validators on intact, wiped and old disks, late starters, and seven with a wiped disk beside a liar | No conflict after a loss that shows. An intact validator is never fenced. Three finalizations let a fenced one in |
+
+Other tests each weaken one rule, and must find a counterexample. The journal lists them, for
+[the guard](vote-guard.md#the-model) and the fence.
+
+```sh
+cargo nextest run --workspace -E 'binary(fence_model)'                     # about two minutes
+cargo nextest run --workspace -E 'binary(fence_model)' --run-ignored only  # the fence, at larger bounds
+```
+
+It is a search of a few views, not a proof. The engine's rules are transcribed from its source, with no blocks, leaders,
+signatures or files. A to C are assumed, and a round of questions is one step. The simulation
+runs the real engine on old disks, and through power cuts.

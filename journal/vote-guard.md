@@ -1,7 +1,7 @@
 # The vote guard
 
 **Problem.** A validator on an old disk [could sign twice](bugs/bug-old-disk-signs-twice.md), and no rule for starting can prevent that while each vote
-leaves as soon as its own disk has it. [Recovery](../docs/recovery.md#never-signing-twice) has the rule that was built.
+leaves as soon as its own disk has it. [Recovery](../docs/design/vote-safety.md#never-signing-twice) has the rule that was built.
 
 ## Options
 

@@ -4,7 +4,7 @@
 validators and no bound on time but a minute to recover, and its liars gave themselves away.
 
 **Choice.** A second kind of plan: no faults, 31 validators, f liars, 20 ms round trips, and a bound of 5 s on every commit gap and every
-rider's wait. [docs/testing.md](../docs/testing.md#the-verdict-on-waiting) has the definition and the figures. A bound under the usual faults
+rider's wait. [docs/testing.md](../crates/rig/README.md#the-verdict-on-waiting) has the definition and the figures. A bound under the usual faults
 would have needed an allowance for each fault.
 
 ## The order of leaders

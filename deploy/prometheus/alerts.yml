@@ -1,4 +1,4 @@
-# docs/operating.md says what each alert means and what to do.
+# docs/operate/monitoring.md says what each alert means and what to do.
 # increase() misses an event between a node's start and its first scrape, so rare ones also go by its uptime.
 groups:
   - name: tollway

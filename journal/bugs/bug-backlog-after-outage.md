@@ -26,7 +26,7 @@ Whether 6 cores carry this load without junk was not tried. Four do not.
 
 **The main cause,** found by sampling each node's threads and metrics every 2 s. The budget is what a node executes in a block's time by the wall clock, and checks go before execution. Each liar's lane was verified at five equal parts
 a block, and the longer cut then named it all. So just after an outage a node verified 20,000 to 35,000 signatures a second to order about 6,000 fares, and its budget fell accordingly. The earlier try had bounded
-a lane by two cuts, which is hardly less than that pace. Now [a lane that wastes is verified only as far as its equal part](../../docs/lanes.md#junk). In one pair of runs on 6 cores each, that alone took most such
+a lane by two cuts, which is hardly less than that pace. Now [a lane that wastes is verified only as far as its equal part](../../docs/design/lanes.md#who-shares-a-block). In one pair of runs on 6 cores each, that alone took most such
 samples to under 9,000 a second, and the junk in an idle chain's cuts from 14,500 a second to 3,900.
 
 | Fares starved, on 8 quiet cores without IFMA, two runs at a time, alternately | |

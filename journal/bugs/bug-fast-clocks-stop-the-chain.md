@@ -21,7 +21,7 @@ for that hour. A fix would have to do one of four things:
 4. **Date it after B, ahead of the clocks.** A1 forbids that too. Every transfer signed by a right clock would be expired in it, since none lives over a minute, so payments would still stand. Clients would have to
    sign by the chain's time instead, and an expiry would no longer limit for how long signed bytes can be spent by anyone's clock.
 
-The next block is dated either before B or after it, so there is no fifth way within one chain. Outside it there is [a new genesis](../../docs/operating.md#the-last-resort-a-new-genesis), which keeps every balance.
+The next block is dated either before B or after it, so there is no fifth way within one chain. Outside it there is [a new genesis](../../docs/operate/disasters.md#the-last-resort-a-new-genesis), which keeps every balance.
 
 Meanwhile every validator says that it is not voting, `activity` gives the reason and the wait, and `ClockBehind` fires. Nothing is lost.
 

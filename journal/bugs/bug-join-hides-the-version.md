@@ -6,7 +6,7 @@ Found by the independent test of the operators' tools. It broke S14 and S7.
 
 **Cause.** It checked only the fees, and the version is not among the rules that it printed.
 
-**Fix.** `join` shows the version, takes every option for rules that `genesis` has, and [checks each rule](../../docs/operating.md#joining). One that is left out
+**Fix.** `join` shows the version, takes every option for rules that `genesis` has, and [checks each rule](../../docs/operate/setup.md#starting-a-real-network). One that is left out
 may be in a harmless range, so a ceremony that only chose a block interval works as before. A node that joins later is warned and not refused, since the
 network is running by then.
 

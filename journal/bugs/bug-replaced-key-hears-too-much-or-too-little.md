@@ -1,6 +1,6 @@
 # A replaced key learns that an id is taken, and gets no certificate of it
 
-Found by reading, with the design of [what a replaced key may read](../../docs/access.md#replaced-keys). It breaks S7, C3 and C7. It is open, and no fix keeps all three.
+Found by reading, with the design of [what a replaced key may read](../../docs/use/access.md#replaced-keys). It breaks S7, C3 and C7. It is open, and no fix keeps all three.
 
 **How it shows.** On a private network, a key is replaced and its successor pays.
 

@@ -7,7 +7,7 @@ Found by an outside tester. It broke P1, D1 and O4.
 **Cause.** A wiped validator voted as soon as it had a snapshot, and fetched its old blocks afterwards. `HistoryMissing` ignored validators.
 
 **Fix.** A validator that has lost data starts its engine only once it has no gaps, and `activity` counts the blocks down. So `voting` keeps its one meaning. It does not wait
-for blocks that nobody supplies, nor while the chain stands still without it. [Recovery](../../docs/recovery.md#gaps-in-history) has both rules. In those two cases it votes with `gaps` in its
+for blocks that nobody supplies, nor while the chain stands still without it. [Recovery](../../docs/design/catching-up.md#gaps-in-history) has both rules. In those two cases it votes with `gaps` in its
 status, the guide says to wipe no other, and `HistoryMissing` fires.
 
 **Cost.** A wiped validator counts among the f for longer: a second for each 40 MB of history, or two hours for a day at 30,000 transfers a second. Small blocks are

@@ -8,6 +8,7 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | The peak, before and after the fixes since 0.2.0 |
 | [what-the-fixes-cost.md](what-the-fixes-cost.md) | Every format, protocol and default that fixing the bugs below changed, and what that did to speed |
 | [baseline.md](baseline.md) | The first version's figures, and its commit |
+| [figures-of-0.2.0.md](figures-of-0.2.0.md) | The targets, the roofline and the clients' calls, as the manual had them before 0.3.0 was measured |
 | [figures-up-to-0.1.0.md](figures-up-to-0.1.0.md) | Every measurement before the first release |
 | [one-box.md](one-box.md) | Where a validator's CPU goes, on one machine |
 | [hundred-validators.md](hundred-validators.md) | The full network on separate machines |

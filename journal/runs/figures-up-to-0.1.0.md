@@ -5,7 +5,7 @@ The figures of the commits before the first release, against the targets of that
 T1 to T17 are the project's targets. **Most are not met,** and on 100 separate machines some attacks still take the p99 past a second.
 
 Their conditions: 12 million accounts, 500 ms blocks, k = 3, a 25 µs burn, a signature on every transfer, and votes and blocks synced to disk.
-The *peak* is 90,000 transfers a second for 60 s or more. Traffic is open loop and uneven, as [measuring.md](../../docs/measuring.md) describes, and a p99 is the worse
+The *peak* is 90,000 transfers a second for 60 s or more. Traffic is open loop and uneven, as [measuring.md](../../crates/rig/README.md) describes, and a p99 is the worse
 of the riders' and the hot sender's. A wait includes the time lost at lying gateways. The *full network* is [100 validators](#100-validators) on separate machines.
 
 ## Where each target stands
@@ -34,7 +34,7 @@ Unless a figure names its commit, it is one run at `4b02750`, by someone who wro
 
 ### The new lanes against the old
 
-Most of the table above is of the old lanes, and not of [the new ones](../../docs/lanes.md). These runs had 16 validators of 8 cores in five sites, with their
+Most of the table above is of the old lanes, and not of [the new ones](../../docs/design/lanes.md). These runs had 16 validators of 8 cores in five sites, with their
 delays and 1 Gbit/s each. Old and new took turns on the same machines, with 20 s of load unless it says otherwise. A p99 is the worst of five load machines.
 
 | | Old, `b7ebfdc` | New, `2768800` | |
@@ -59,7 +59,7 @@ The full network at the peak, at `4b02750`, with 33 validators telling the same 
 | Flood the honest validators | 10.0 s | The backlog grows, so a longer run would be worse |
 | Lead as slowly as they can | 13.1 s | The backlog grows here too |
 
-With the new lanes, [terms](../../docs/leaders.md) and the new client, at `331b068`. The first three leaders are among the liars. One audited run each, of 24 to 32 s where T4 asks for 70. The burn
+With the new lanes, [terms](../../docs/design/leaders.md) and the new client, at `331b068`. The first three leaders are among the liars. One audited run each, of 24 to 32 s where T4 asks for 70. The burn
 came to 22 µs on the median machine, and not 25.
 
 | The liars | p99 from second 10, ms | Longest commit gap, ms | Longest wait, ms |
@@ -116,7 +116,7 @@ That plot is of `de37e0d`. Here are the two minutes of T1 and T2 at `a53e1bd`:
 ![Rate, wait and lag while 33 validators fail and recover](failure.svg)
 
 To repeat these, run `tollway burn` on each machine, and make the network with `tollway init --validators 100 --hosts
-... --burn-rounds` the median. Then follow "On many" in [measuring.md](../../docs/measuring.md) with `--plan 60:90000,60:180000`,
+... --burn-rounds` the median. Then follow "On many" in [measuring.md](../../crates/rig/README.md) with `--plan 60:90000,60:180000`,
 and give `report` each minute with `--from-second` and `--until-second`. Liars are `tollway-rig node --lie mixed
 --allies ...`. `tollway-rig plot latency` and `plot timeline` draw the reports.
 

@@ -1,6 +1,6 @@
 # Fault runs and simulations up to 0.1.0
 
-What was run as the first release was built, and what it found. Each entry names its commit. [Testing](../../docs/testing.md) has the methods.
+What was run as the first release was built, and what it found. Each entry names its commit. [Testing](../../docs/design/testing.md) has the methods.
 
 ## What was run on one machine
 

@@ -5,7 +5,7 @@ With a third out, every quorum needs the slowest honest machine, and `bench` had
 
 **Decision.** `tollway-rig model` keeps the ratios and drops the count. Ten validators have one core each in place of eight, an eighth of the accounts, the floor and the link,
 and the whole burn. The rate, 11,760/s, fills the honest lanes' equal parts to 89.6%, as 90,000/s does among 67 of 100. A round trip of 50 ms makes a calm commit as long as among 100.
-Each scenario is a plain `bench` command, so any of it can be changed. [docs/measuring.md](../../docs/measuring.md#the-full-network-in-small) is the manual.
+Each scenario is a plain `bench` command, so any of it can be changed. [docs/measuring.md](../../crates/rig/README.md#the-full-network-in-small) is the manual.
 
 ## Choices
 

@@ -39,7 +39,7 @@ Nothing was measured with 100 validators, or on separate machines.
 ## Formats and protocols
 
 What clients sign is unchanged, all that they verified still holds, and genesis is still of version 2. Nodes of c475940 and of today refuse one another and one another's `data/`, so upgrading takes
-[a new genesis](../../docs/operating.md#the-last-resort-a-new-genesis).
+[a new genesis](../../docs/operate/disasters.md#the-last-resort-a-new-genesis).
 
 | What | Change |
 |---|---|

@@ -1,4 +1,4 @@
-//! Transfers of the kinds in `docs/fares.md`, ready to sign. They are delivered like any other.
+//! Transfers of the kinds in `docs/use/fares.md`, ready to sign. They are delivered like any other.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! What a key may learn of the transfers that it has signed, once its account has another.
 //!
 //! A key speaks for its own time: for a transfer that it could have had ordered, and of the holders of
-//! that transfer's id that were ordered before it was replaced. `docs/access.md` has the reasons.
+//! that transfer's id that were ordered before it was replaced. `docs/use/access.md` has the reasons.
 
 use std::time::Duration;
 

@@ -3,13 +3,13 @@
 /** Bytes, in hexadecimal. */
 export type Hex = string;
 
-/** Why something was refused, such as `insufficient_reserve`. `docs/api.md` lists them. */
+/** Why something was refused, such as `insufficient_reserve`. `docs/use/api.md` lists them. */
 export type Code = string;
 
 /** An account's number, the public key of one to open, or the terms of another kind of transfer. */
 export type Payee = number | { new: Hex } | Terms;
 
-/** `docs/fares.md` has the kinds. A sender whose key has been replaced must name it in `key`. */
+/** `docs/use/fares.md` has the kinds. A sender whose key has been replaced must name it in `key`. */
 export type Terms = { reference?: Hex; key?: Hex } & (
   | { kind: "pay"; to: number }
   | { kind: "open"; owner: Hex; controller: number | null }

@@ -1,4 +1,4 @@
-//! `tollway change`, as `docs/changes.md` gives it.
+//! `tollway change`, as `docs/operate/changes.md` gives it.
 
 use std::{
     fs,

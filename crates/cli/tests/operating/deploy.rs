@@ -1,4 +1,4 @@
-//! What is in `deploy/` and `docs/operating.md` must match what a node really serves.
+//! What is in `deploy/` and `docs/operate/` must match what a node really serves.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +8,13 @@ use crate::{program::running_network, traffic};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/tollway.json");
-const GUIDE: &str = include_str!("../../../../docs/operating.md");
+const GUIDE: &str = concat!(
+    include_str!("../../../../docs/operate/setup.md"),
+    include_str!("../../../../docs/operate/monitoring.md"),
+    include_str!("../../../../docs/operate/backup.md"),
+    include_str!("../../../../docs/operate/changes.md"),
+    include_str!("../../../../docs/operate/disasters.md"),
+);
 
 fn metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
@@ -45,6 +51,6 @@ fn every_alert_is_explained() {
         ALERTS.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     assert!(!alerts.is_empty());
     for alert in alerts {
-        assert!(GUIDE.contains(&format!("`{alert}`")), "{alert} is not in docs/operating.md");
+        assert!(GUIDE.contains(&format!("`{alert}`")), "{alert} is not in docs/operate/");
     }
 }

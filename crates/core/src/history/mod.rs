@@ -1,5 +1,5 @@
 //! Who holds which part of the history, and what a validator may therefore delete.
-//! `docs/history.md` has the argument.
+//! `docs/design/history.md` has the argument.
 
 mod forecast;
 pub mod format;

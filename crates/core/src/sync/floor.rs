@@ -1,5 +1,5 @@
 //! Which finalizations a validator that has lost votes may start its engine from. The engine signs
-//! nothing at or below the view that it starts from. `docs/recovery.md` has the proof.
+//! nothing at or below the view that it starts from. `docs/design/vote-safety.md` has the proof.
 
 use crate::term::TermLength;
 

@@ -1,5 +1,5 @@
 //! What a node may do and say when it may have lost data, fallen behind or met another chain.
-//! `docs/recovery.md` has the proofs.
+//! `docs/design/vote-safety.md` has the proofs.
 //!
 //! Nothing here checks a signature. The node does that first, and passes in views and heights.
 

@@ -1,4 +1,4 @@
-//! The kinds of transfer beyond a plain payment or opening. `docs/fares.md` says how to use them.
+//! The kinds of transfer beyond a plain payment or opening. `docs/use/fares.md` says how to use them.
 
 mod cancel;
 mod hold;

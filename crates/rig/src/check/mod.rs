@@ -1,7 +1,7 @@
 //! The checker: a [`History`] in, a verdict on each promise out.
 //!
 //! It is written from the promises and the wire format alone, and its model shares no code with the
-//! ledger that nodes run. `docs/testing.md` lists what each verdict covers.
+//! ledger that nodes run. `crates/rig/README.md` lists what each verdict covers.
 
 mod admissions;
 mod answers;

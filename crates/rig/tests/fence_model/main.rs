@@ -1,5 +1,5 @@
 //! Searches every state of a small network for a validator that signs two conflicting votes across
-//! a restart. `docs/recovery.md` has the rule and its proof, and says what the model leaves out.
+//! a restart. `docs/design/vote-safety.md` has the rule and its proof, and says what the model leaves out.
 //!
 //! This file's searches are of the fence alone, which acts only on a loss that it has noticed. Those
 //! in `guard` are of the rule that covers the rest.

@@ -29,7 +29,7 @@ class Account:
     height: int
     #: The most that one node says it would accept from the account now, fee limits included.
     spendable: int
-    #: That node's word of its holds, controller and freeze, as `docs/api.md` has it.
+    #: That node's word of its holds, controller and freeze, as `docs/use/api.md` has it.
     profile: Any = field(default=None, compare=False)
 
 

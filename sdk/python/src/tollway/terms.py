@@ -1,4 +1,4 @@
-"""The kinds of transfer in `docs/fares.md`. Give one in place of a payee."""
+"""The kinds of transfer in `docs/use/fares.md`. Give one in place of a payee."""
 
 import json
 from collections.abc import Iterable

@@ -122,7 +122,7 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     if let Some(loss) = loss {
         bail!(
             "the backup has all that is sound in the node, but would need peers to restore: {loss}. \
-             Have the node fetch that again, as docs/operating.md says, and back up again. {result}"
+             Have the node fetch that again, as docs/operate/backup.md says, and back up again. {result}"
         );
     }
     Ok(result)

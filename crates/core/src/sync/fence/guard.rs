@@ -10,7 +10,7 @@
 //!   latest, or in the first view of the next term. So it neither notarizes nor finalizes until a view
 //!   above E is finalized, or the term after E's has ended.
 //!
-//! `docs/recovery.md` has the proof.
+//! `docs/design/vote-safety.md` has the proof.
 
 use crate::{sync::Kind, term::TermLength};
 

@@ -1,4 +1,4 @@
-//! What keeps a validator from signing twice after it has forgotten votes. `docs/recovery.md` has the proofs.
+//! What keeps a validator from signing twice after it has forgotten votes. `docs/design/vote-safety.md` has the proofs.
 //!
 //! [`VoteGuard`] and [`HeldVotes`] do so for up to f such validators, whether or not they notice.
 //!
