@@ -191,7 +191,7 @@ pub(super) async fn report_loss(node: Node) {
             view,
             "the others have not gone on without this validator. If a third or more have lost data, the \
              network waits for its operators: see \"When more than f validators lose their data\" in \
-             docs/operating.md"
+             docs/operate/backup.md"
         );
     }
 }

@@ -1,5 +1,5 @@
 //! The history that the validators keep together, each as one share of an erasure code.
-//! `docs/history.md` has the promise, and `tollway_core::history` the rules and the format.
+//! `docs/design/history.md` has the promise, and `tollway_core::history` the rules and the format.
 //!
 //! | Part | Job |
 //! |---|---|

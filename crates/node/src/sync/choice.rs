@@ -115,7 +115,7 @@ pub async fn stop_if_sealed_further(
     if let Some(name) = shares.undone_by(choice, &last, store).await {
         host.fail(format_args!(
             "`choice` gives up blocks as far as {}, which shares/{name} still has. To keep their payments, \
-             remove the line and take the last resort in docs/operating.md. If they are of the other \
+             remove the line and take the last resort in docs/operate/disasters.md. If they are of the other \
              chain, or are to be undone, move the files that reach above block {} out of shares/",
             name.segment.last, choice.height
         ));

@@ -1,5 +1,5 @@
 //! Committing what is finalized, and coming back from a crash, a lost disk or a divergence.
-//! `docs/recovery.md` has the arguments.
+//! `docs/design/vote-safety.md` has the arguments.
 
 mod backfill;
 mod catch_up;
