@@ -92,7 +92,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |
 | [privacy.md](privacy.md) | Credentials, tokens and attested balances, and the indirect ways in which a gateway told of an account |
 | [proxies.md](proxies.md) | Finding out what a proxy speaks, and how many requests it takes |
-| [gateway-crate.md](gateway-crate.md) | Why the gateway is a module of the node, and not a crate |
+| [gateway-crate.md](gateway-crate.md) | Why the gateway was first kept a module of the node |
+| [eight-crates.md](eight-crates.md) | How the node is split into eight crates, and the edges that were cut |
 
 | Testing | |
 |---|---|
