@@ -95,7 +95,7 @@ median machine, and took 23 to 28 µs on the others. Only at `b5a76da` was it le
 (a) It was 681 ms at `de37e0d`, and 765 ms at `b5a76da` with the slower burn.
 (b) In the minute straight after T1's, with 6.6 of 8 cores busy. No higher rate was tried. Both earlier networks
 did worse, with 1,073 ms and with no more than 165,000/s committed, and so did the later one above.
-[journal/hundred-validators.md](hundred-validators.md) has the story.
+[journal/runs/hundred-validators.md](hundred-validators.md) has the story.
 (c) 17 were killed and 16 paused. Cutting 33 off was tried only on small machines at 30,000/s: a gap of 1.05 s.
 (d) Four runs, with blocks limited so that the load was half the capacity, as the peak is. With one fixed leader timeout they gave
 3.8 to 14.4 s. [journal/stalling-leaders.md](../stalling-leaders.md) has the command.
@@ -205,7 +205,7 @@ One figure for each run, at `a53e1bd` unless it says otherwise. To repeat one, `
 | T13 | p99 150 ms on 8 cores | EPYC: 86, 84, 87 ms | met | `--cores 8 --block-interval-ms 50 --burn-us 0 --rate 30000 --seconds 15` |
 
 Run alternately with those of T9, the baseline `93b2e70` had p99s of 818, 806 and 805 ms, and used 66 to 68 µs of CPU a
-transfer against 54 ([journal/baseline.md](baseline.md)).
+transfer against 54 ([journal/runs/baseline.md](baseline.md)).
 
 (a) Two runs of 60 s were stopped, one far behind and one with no report after 150 s. Two of 12 s committed 206,000/s and
 291,000/s. A build from before [the changes to threads](../sharing-the-cores.md), run in turn with them, committed
@@ -255,7 +255,7 @@ processor with IFMA, before the system was built.
 | **Whole** | **5.4** | **11.0** | | |
 
 A low rate costs more for each transfer: batches of signatures are smaller, and fewer changes share a
-path in the tree. [journal/one-box.md](one-box.md) and
+path in the tree. [journal/runs/one-box.md](one-box.md) and
 [journal/sharing-the-cores.md](../sharing-the-cores.md) have what was tried.
 
 ## Attacks, old lanes and new

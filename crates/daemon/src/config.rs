@@ -64,13 +64,13 @@ pub struct Api {
     pub listen: SocketAddr,
     /// Off by default. It hides clients' requests on the way, and shows them which node answers. It is off
     /// because it needs a certificate, and proofs hold without it. Turn it on wherever clients come over a
-    /// network that you do not control. Its cost was not measured. Only `journal/bug-tls-key-in-log.md`
+    /// network that you do not control. Its cost was not measured. Only `journal/bugs/bug-tls-key-in-log.md`
     /// concerns it.
     pub tls: Option<TlsFiles>,
     /// Off by default. With it, each client behind a proxy has its own share of the gateway. Without
     /// it they take turns in one address's share, and one can use up its limits for all. It is off because
     /// whoever is listed can claim any address. Turn it on if clients come through an HTTP proxy that
-    /// you run. See `journal/bug-shared-connection.md`.
+    /// you run. See `journal/bugs/bug-shared-connection.md`.
     pub proxies: Option<Proxies>,
 }
 

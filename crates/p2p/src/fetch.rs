@@ -217,7 +217,7 @@ mod tests {
         Request::Batches { block: Hash::ZERO, height: Height(1), wanted: vec![0] }
     }
 
-    /// Each answer is half a megabyte, at 10 Mbit/s. See `journal/bug-large-blocks-never-cross-a-thin-link.md`.
+    /// Each answer is half a megabyte, at 10 Mbit/s. See `journal/bugs/bug-large-blocks-never-cross-a-thin-link.md`.
     #[test]
     fn large_blocks_are_fetched_over_a_thin_link() {
         Testbed::run(4, 3, async |bed| {
