@@ -535,3 +535,8 @@ The last changes were read by another model that wrote none of them, except the 
 | `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be the program's version | Its first section other than "Unreleased" has to be | Changes are listed before the version is raised | Verdict: pending |
 | `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`, now `an_id_stays_taken_though_a_bit_of_its_expiry_flips` | Expected to fail, for one bit | Must pass, for each of the 64 bits | [The expiry has check bits](bugs/bug-damaged-live-id.md) | Verdict: pending |
+| Every drawn seed, as in `the_first_seeds_keep_every_promise_and_reach_every_rare_path` | Four seeds in five ran protocol version 2, and the fifth the newest | Four in five run the newest. The fifth draws one of all the older ones, from 1 up. Seeds, faults and verdicts are the same, but a version is part of genesis, so most seeds have another order of leaders and another schedule | No new network has version 2 | Verdict: pending |
+| Every scene of `crates/rig/src/simulate` that names no version, and `f_liars_hold_up_no_commit_and_no_payment_for_five_seconds` | Version 2 | The newest. `known_bug_below_version_4_a_first_key_that_is_put_back_need_not_be_named` now names version 2 | The same | Verdict: pending |
+| The 51 stored plans | Version 2, by default | Version 2, in a field that every plan must have | They must repeat. Two were compared with 0.3.0, and give its digests | Verdict: pending |
+| `a_leader_that_censors_is_replaced_though_every_disk_is_slow` | At version 2, an honest run showed who leads once the disks are slow. That validator then lied, and had to be the leader again | At version 2 and at the newest, each of the four validators is the liar in turn. At least one must lead, and each that does meets the old assertions. The seed and the times are the same | At version 4 it failed before any lie, at "the liar has to lead". A run with a liar has another schedule than an honest one, so the old form held only by chance | Verdict: pending |
+| `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |

@@ -17,6 +17,8 @@ use tollway_rig::{
 /// How many seeds each written plan is run with.
 const PLAN_SEEDS: u64 = 4;
 
+const FIRST_SEEDS: Range<u64> = 0..200;
+
 /// The path and the text of each file in a folder of this crate.
 fn files_in(folder: &str) -> Vec<(PathBuf, String)> {
     let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(folder)).unwrap();
@@ -33,7 +35,7 @@ fn reached_by(plan: &str) -> impl Iterator<Item = &str> {
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
     let liars_led = Mutex::new(Vec::new());
-    let tally = simulate((0..200).map(Plan::draw), None, |Outcome { seed, events, .. }| {
+    let tally = simulate(FIRST_SEEDS.map(Plan::draw), None, |Outcome { seed, events, .. }| {
         if !Plan::draw(*seed).liars.is_empty() {
             liars_led.lock().push(events.contains_key("liar_led"));
         }
@@ -45,6 +47,15 @@ fn the_first_seeds_keep_every_promise_and_reach_every_rare_path() {
     let (plans, mut missed) = (files_in("tests/plans"), tally.missed_paths());
     missed.retain(|&path| !plans.iter().any(|(_, text)| reached_by(text).any(|it| it == path)));
     assert!(missed.is_empty(), "missed {missed:?}\n{tally}");
+}
+
+#[test]
+fn most_of_the_first_seeds_run_the_newest_version_and_some_run_each_older_one() {
+    let seeds_at = |version| FIRST_SEEDS.filter(|&it| Plan::draw(it).version == version).count();
+    assert_eq!(seeds_at(Version::NEWEST), 160);
+    for older in (Version::FIRST.0..Version::NEWEST.0).map(Version) {
+        assert!(seeds_at(older) >= 3, "version {older} has {} seeds", seeds_at(older));
+    }
 }
 
 #[test]
@@ -62,8 +73,9 @@ fn every_promise_is_kept_under_faults_and_lies_while_validators_come_and_go() {
 fn no_second_signer_is_told_that_a_paid_id_expired_under_faults_and_lies() {
     let plans = (200..219).map(Plan::draw).map(|plan| {
         let lifetime_max_ms = plan.rules.lifetime_max_ms.min(8000);
-        let rules = Rules { version: Version::SALTED, lifetime_max_ms, ..plan.rules };
-        Plan { rules, is_salted: plan.seed % 2 == 0, has_second_signers: true, ..plan }
+        let rules = Rules { lifetime_max_ms, ..plan.rules };
+        let version = if plan.seed % 2 == 0 { Version::NEWEST } else { Version::SALTED };
+        Plan { version, rules, has_second_signers: true, ..plan }
     });
     let vacancies = Mutex::new(0);
     let tally = simulate(plans, None, |Outcome { events, .. }| {

@@ -44,6 +44,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
+use tollway_protocol::Version;
 use tracing_subscriber::EnvFilter;
 
 pub use self::{
@@ -133,6 +134,9 @@ impl Simulate {
         let plan_of = |seed| {
             let mut plan = without_fares(seed);
             plan.workload.fares = self.fares.unwrap_or(plan.workload.fares);
+            if plan.workload.fares > 0 {
+                plan.version = plan.version.max(Version::FARES);
+            }
             plan
         };
         if self.print_plans {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tollway_core::lanes::limits::HEARTBEAT;
 use tollway_node::{Leaders, limits::least_retention};
 use tollway_p2p::{Channel, PeerId};
-use tollway_protocol::{Rules, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::{Rules, Version, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
     overload::{Bulk, Overload},
@@ -41,6 +41,8 @@ pub struct Plan {
     /// Transfers a second in each of the liars' floods.
     #[serde(default = "light_flood")]
     pub flood_rate: u32,
+    /// The protocol version at genesis. It is here because `rules` are written and read without theirs.
+    pub version: Version,
     pub rules: Rules,
     pub snapshot_interval: u64,
     #[serde(with = "humantime_serde")]
@@ -59,9 +61,6 @@ pub struct Plan {
     /// Further followers. If there are any, the changes add them as validators, and remove honest ones.
     #[serde(default)]
     pub joiners: usize,
-    /// Whether it begins at the newest version, whose roots are salted.
-    #[serde(default)]
-    pub is_salted: bool,
     /// Whether some ids are signed twice, so that the clients wait for a vacancy, as they do by default.
     #[serde(default)]
     pub has_second_signers: bool,
@@ -77,6 +76,18 @@ pub struct Plan {
 /// Under faults a flood's weight means nothing, only what it is made of.
 pub fn light_flood() -> u32 {
     10
+}
+
+/// Four seeds in five run the newest version, as new networks do. The fifth runs an older one, as
+/// a network does until its operators raise it.
+fn version_of(seed: u64) -> Version {
+    if seed % 5 != 1 {
+        return Version::NEWEST;
+    }
+    // A stream of its own, so that a new version changes nothing else in a plan.
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(1);
+    Version(rng.random_range(Version::FIRST.0..Version::NEWEST.0))
 }
 
 /// The rates are for each block interval.
@@ -258,6 +269,7 @@ impl Plan {
             lies: Vec::new(),
             lies_from: None,
             flood_rate: light_flood(),
+            version: version_of(seed),
             rules,
             snapshot_interval: draw.one_of([1, 2, 3, 4, 8, 32]),
             segment_heights: (seed % 4 == 3).then_some(8),
@@ -275,7 +287,6 @@ impl Plan {
             notice_max: (seed % CHANGING_ONE_IN == 2)
                 .then(|| 1 + (seed / CHANGING_ONE_IN % 6) as u32),
             joiners: 0,
-            is_salted: seed % 5 == 4,
             has_second_signers: false,
             storm: rules.block_interval() * draw.rng.random_range(20..=50) + WARM_UP,
             episodes: Vec::new(),

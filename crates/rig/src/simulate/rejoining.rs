@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use commonware_runtime::{Runner, deterministic};
 use tollway_node::Leaders;
-use tollway_protocol::Rules;
+use tollway_protocol::{Rules, Version};
 
 use super::{
     Plan,
@@ -38,7 +38,8 @@ enum Restart {
 /// `None` if it cast none within a phase.
 fn blocks_missed(restart: Restart, seed: u64) -> Option<usize> {
     let (twins, liars, rules) = (Group::new(), Group::new(), Rules::default());
-    let plan = Plan { validators: 4, has_follower: false, twins, liars, rules, ..Plan::draw(seed) };
+    let drawn = Plan { version: Version::NEWEST, ..Plan::draw(seed) };
+    let plan = Plan { validators: 4, has_follower: false, twins, liars, rules, ..drawn };
     let config = deterministic::Config::new().with_seed(seed).with_start_time(start_time());
     deterministic::Runner::new(config.with_cycle(Duration::from_micros(10))).start(
         async |context| {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IteratorRandom};
-use tollway_protocol::Rules;
+use tollway_protocol::{Rules, Version};
 
 use super::plan::{Plan, Workload};
 use crate::{
@@ -104,6 +104,7 @@ impl Attack {
             lies,
             lies_from: Some(LIES_FROM),
             flood_rate: FLOOD_RATE,
+            version: Version::NEWEST,
             rules: Rules::default(),
             snapshot_interval: 32,
             retention: None,
@@ -120,7 +121,6 @@ impl Attack {
             overload: None,
             notice_max: None,
             joiners: 0,
-            is_salted: false,
             has_second_signers: false,
             // Time for any row of liars to be evicted, and for the next leader to be attacked.
             storm: LIES_FROM + Duration::from_secs(validators as u64),

@@ -76,11 +76,15 @@ pub fn spec_of(plan: &Plan) -> ChainSpec {
     let (seed, balances, keys) =
         (test_seed(plan), payers::first_balances(plan), genesis_keys(plan));
     let secret = |number: usize| ValidatorSecret::from_seed(seed.node_seed(number as u16));
-    let version = if plan.is_salted { Version::NEWEST } else { plan.rules.version };
+    assert_eq!(
+        plan.rules.version,
+        Version::default(),
+        "set `Plan::version`, not that of its rules"
+    );
     let genesis = Genesis {
         version: PROTOCOL_VERSION,
         name: "simulation".into(),
-        rules: Rules { version, ..plan.rules },
+        rules: Rules { version: plan.version, ..plan.rules },
         validators: (0..plan.validators).map(|number| secret(number).public()).collect(),
         account_keys: Hash::of(&[&keys]),
         supply: Amount(balances.iter().map(|balance| balance.0).sum()),

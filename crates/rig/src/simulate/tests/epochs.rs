@@ -126,8 +126,8 @@ fn a_leader_that_does_not_record_a_change_is_replaced() {
 
 #[test]
 fn a_network_goes_on_at_a_later_version_and_its_nodes_stop_before_one_that_they_lack() {
-    let rules = Rules { version: Version::FIRST, ..Rules::default() };
-    Scene::play(calm_network(0, rules), async |scene @ Scene(world)| {
+    let plan = Plan { version: Version::FIRST, ..calm_network(0, Rules::default()) };
+    Scene::play(plan, async |scene @ Scene(world)| {
         scene.change(0, Vec::new()).await;
         scene.change(0, vec![Edit::Version(Version::FARES)]).await;
         assert!(scene.pays_within(LIMIT, 0).await);

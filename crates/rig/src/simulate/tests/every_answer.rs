@@ -157,7 +157,7 @@ enum Trouble {
 }
 
 fn every_answer_is_true_or_not_ready_and_that_ends(seed: u64) {
-    let plan = Plan { joiners: 2, is_salted: true, ..plan(seed) };
+    let plan = Plan { joiners: 2, ..plan(seed) };
     Scene::play(plan, async |scene @ Scene(world)| {
         assert!(scene.pays_within(PATIENCE, 0).await);
         let fates = scene.one_of_each_kind().await;

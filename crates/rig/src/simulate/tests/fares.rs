@@ -83,7 +83,7 @@ fn a_wiped_validator_gets_the_holds_with_its_snapshot() {
 /// The wiped validator fetches its snapshot before it has heard of the change.
 #[test]
 fn a_running_network_takes_terms_from_the_boundary_of_version_2() {
-    Scene::play(pruning(Rules { version: Version::FIRST, ..Rules::default() }), async |scene| {
+    Scene::play(Plan { version: Version::FIRST, ..pruning(Rules::default()) }, async |scene| {
         scene.change(0, Vec::new()).await;
         assert_eq!(scene.submit(0, scene.hold()).await, Said::Refused(Code::NotEnabled));
         scene.change(0, vec![Edit::Version(Version::FARES)]).await;

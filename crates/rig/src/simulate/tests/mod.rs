@@ -31,7 +31,7 @@ mod voters;
 
 use std::time::Duration;
 
-use tollway_protocol::{Rules, Timestamp};
+use tollway_protocol::{Rules, Timestamp, Version};
 
 use super::{
     Plan,
@@ -51,6 +51,7 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         lies: Vec::new(),
         lies_from: None,
         flood_rate: light_flood(),
+        version: Version::NEWEST,
         rules,
         snapshot_interval: 32,
         retention: None,
@@ -60,7 +61,6 @@ pub(super) fn calm_network(seed: u64, rules: Rules) -> Plan {
         overload: None,
         notice_max: None,
         joiners: 0,
-        is_salted: false,
         has_second_signers: false,
         storm: Duration::from_secs(6),
         episodes: Vec::new(),

@@ -5,7 +5,8 @@ use std::time::Duration;
 use tollway_gateway::{Privacy, limits::KEY_BLOCKS_UNSAVED_MAX};
 use tollway_node::KEY_CHANGES_PARTITION;
 use tollway_protocol::{
-    AccountId, Code, Height, Payee, Rules, SecretKey, SignedTransfer, Transfer, stream::Event,
+    AccountId, Code, Height, Payee, Rules, SecretKey, SignedTransfer, Transfer, Version,
+    stream::Event,
 };
 
 use super::{
@@ -269,7 +270,8 @@ fn known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_chan
 #[test]
 #[should_panic(expected = "the account's own key is called wrong")]
 fn known_bug_below_version_4_a_first_key_that_is_put_back_need_not_be_named() {
-    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+    let plan = Plan { version: Version::FARES, ..calm_network(0, Rules::default()) };
+    Scene::play(plan, async |scene @ Scene(world)| {
         let (first, second) =
             (&world.seed.account_key(AccountId(5)), &SecretKey::from_seed([2; 32]));
         assert!(scene.pays_within(PATIENCE, 0).await);

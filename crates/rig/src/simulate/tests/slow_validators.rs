@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_core::term::Term;
 use tollway_p2p::Channel;
-use tollway_protocol::{Code, Rules};
+use tollway_protocol::{Code, Rules, Version};
 
 use super::{
     Plan, calm_network,
@@ -224,31 +224,38 @@ fn every_gateway_is_served_and_the_leader_stays_while_a_quorum_needs_a_disk_that
 /// Each batch that it leaves out expires before the leader's deadline.
 #[test]
 fn a_leader_that_censors_is_replaced_though_every_disk_is_slow() {
-    let leader_once_slow = async |scene @ Scene(world): &Scene| {
+    for version in [Version::FARES, Version::NEWEST] {
+        // Terms end by chance as the disks slow down, so only a run shows who leads after that.
+        let liars_that_led = (0..4).filter(|&liar| censor_on_slow_disks(version, liar)).count();
+        assert!(liars_that_led > 0, "at version {version} no liar led");
+    }
+}
+
+/// Returns whether the liar led once the disks were slow. If it did, it must be replaced.
+fn censor_on_slow_disks(version: Version, liar: usize) -> bool {
+    let (liars, lies, lies_from) = ([liar].into(), vec![Lie::Censor], Some(seconds(40)));
+    let plan = Plan { version, liars, lies, lies_from, ..calm_network(0, Rules::default()) };
+    let mut has_led = false;
+    Scene::play(plan, async |scene @ Scene(world)| {
         for machine in &world.machines {
             machine.ailments.lock().sync_delay = Duration::from_millis(400);
         }
         world.sleep(seconds(30)).await;
-        scene.by_turn()[0]
-    };
-    let (honest, mut liar) = (calm_network(0, Rules::default()), 0);
-    Scene::play(honest.clone(), async |scene| liar = leader_once_slow(scene).await);
-    let (lies, lies_from) = (vec![Lie::Censor], Some(seconds(40)));
-    Scene::play(
-        Plan { liars: [liar].into(), lies, lies_from, ..honest },
-        async |scene @ Scene(world)| {
-            assert_eq!(leader_once_slow(scene).await, liar, "the liar has to lead");
-            world.sleep(seconds(15)).await;
-            assert_eq!(scene.by_turn()[0], liar, "an idle chain owes nothing");
-            let gateway = (liar + 1) % 4;
-            let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
-            while scene.submit(gateway, fare).await != Said::Certified {
-                assert!(world.elapsed() < deadline, "the fare was left out for good");
-                world.sleep(world.interval()).await;
-            }
-            assert_ne!(scene.by_turn()[0], liar);
-        },
-    );
+        has_led = scene.by_turn()[0] == liar;
+        if !has_led {
+            return;
+        }
+        world.sleep(seconds(15)).await;
+        assert_eq!(scene.by_turn()[0], liar, "an idle chain owes nothing");
+        let gateway = (liar + 1) % 4;
+        let (fare, deadline) = (scene.fare(), world.elapsed() + seconds(50));
+        while scene.submit(gateway, fare).await != Said::Certified {
+            assert!(world.elapsed() < deadline, "the fare was left out for good");
+            world.sleep(world.interval()).await;
+        }
+        assert_ne!(scene.by_turn()[0], liar);
+    });
+    has_led
 }
 
 /// The liar says that it votes and that its disk is quick, so no quorum seems to need the slow one.
