@@ -51,6 +51,14 @@ impl<T> Watch<T> {
         result
     }
 
+    /// For a value that changes often, and seldom in a way that anyone waits for.
+    pub fn update_and_wake_if(&self, change: impl FnOnce(&mut T) -> bool) {
+        let is_news = change(&mut self.0.value.lock());
+        if is_news {
+            self.0.changed.notify_waiters();
+        }
+    }
+
     /// Waits until `find` finds something, trying now and after every change.
     pub async fn find<R>(&self, mut find: impl FnMut(&T) -> Option<R>) -> R {
         loop {

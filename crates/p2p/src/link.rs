@@ -32,7 +32,8 @@ pub enum Channel {
     Certificates,
     /// The engine's requests for certificates that it missed, and their answers.
     Repairs,
-    /// A leader's [`Cut`](tollway_core::lanes::Cut).
+    /// A leader's [`Cut`](tollway_core::lanes::Cut), and each validator's word that it has
+    /// [`Saved`](tollway_core::voter::Saved) the block.
     Cuts,
     /// Each validator's [`Frame`](tollway_core::lanes::Frame)s.
     Frames,

@@ -39,11 +39,16 @@ impl Join {
         *self != Self::Asking
     }
 
-    /// A height at or above every *finalize* vote from before this start. `open` has the height of
+    /// A height at or above every *finalize* vote from before this start. `open` has, by view, the height of
     /// each block that the journal has such a vote for and no finalization, if the block is stored.
+    ///
+    /// A block that got the vote [unsaved](crate::voter::Support::may_finalize) has a parent that is committed
+    /// or earlier in `open`, and no view takes the chain more than one block further.
     pub fn voted_height(ordered: Height, open: &[Option<Height>]) -> Height {
-        let highest_possible = ordered.plus(open.len() as u64);
-        open.iter().map(|height| height.unwrap_or(highest_possible)).fold(ordered, Height::max)
+        open.iter().fold(ordered, |highest, stored| match stored {
+            Some(height) => highest.max(*height),
+            None => highest.next(),
+        })
     }
 }
 
@@ -78,7 +83,9 @@ mod tests {
         let [low, high] = [9, 11].map(|height| Some(Height(height)));
         assert_eq!(
             [voted(&[]), voted(&[low]), voted(&[high, low]), voted(&[low, None])],
-            [10, 10, 11, 12]
+            [10, 10, 11, 11]
         );
+        // A term's first block can be far above the last commit, with no vote for those between.
+        assert_eq!(voted(&[Some(Height(15)), None, None]), 17);
     }
 }

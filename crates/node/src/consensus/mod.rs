@@ -6,16 +6,19 @@
 //! - to **verify** a proposal. A yes is its *notarize* vote, which vouches for the block's contents
 //!   and for the root that it carries;
 //! - to **certify** a block that a quorum notarized. A yes is its *finalize* vote, which says that
-//!   the block is on its disk.
+//!   the block is on disk.
 //!
+//! For either vote it may [follow](tollway_core::voter::Support) a majority that has done the work sooner.
 //! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed by
 //! `sync`, on validators and followers alike.
 
 mod deriver;
 mod engine;
+mod following;
 mod holder;
 mod proposer;
 mod relay;
+mod saver;
 mod sealing;
 mod signer;
 mod standing;
@@ -29,6 +32,7 @@ pub use self::{
     deriver::Deriver,
     engine::Consensus,
     proposer::Proposer,
+    saver::Saver,
     standing::Standing,
     voter::{Voter, view_timeout},
     watchdog::Oversight,

@@ -2,6 +2,7 @@
 
 mod changes;
 mod derivation;
+mod following;
 
 use std::time::SystemTime;
 

@@ -114,7 +114,7 @@ impl Journal {
     }
 
     /// The blocks above the highest finalization that this node voted to finalize, or that the
-    /// engine may vote to finalize without asking again.
+    /// engine may vote to finalize without asking again, in the order of their views.
     pub fn open_votes(&self) -> Vec<Hash> {
         let certified = self.certified_views();
         let proposals = self.artifacts.iter().filter_map(|artifact| match artifact {
@@ -148,7 +148,7 @@ impl Journal {
         self.lost_vote
     }
 
-    /// The views whose notarized blocks this node has saved.
+    /// The views whose notarized blocks this node or a majority has saved.
     pub(super) fn certified_views(&self) -> BTreeSet<u64> {
         let certified = |artifact: &Artifact| match artifact {
             Artifact::Certification(round, true) => Some(round.view().get()),

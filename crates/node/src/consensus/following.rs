@@ -1,0 +1,59 @@
+//! Keeps the [`Support`] of recent blocks, and waits until it lets this validator follow.
+
+use bytes::Bytes;
+use commonware_macros::select;
+use tollway_core::{
+    chain::Chain,
+    voter::{Saved, Support},
+};
+use tollway_host::Watch;
+use tollway_p2p::{PeerId, Peers};
+
+use crate::{chain::ChainHandle, sync::fence::Evidence};
+
+#[derive(Clone)]
+pub struct Following {
+    peers: Peers,
+    chain: ChainHandle,
+    /// The view that consensus is in.
+    view: Watch<u64>,
+    support: Watch<Support>,
+}
+
+impl Following {
+    pub fn new(peers: Peers, chain: ChainHandle, view: Watch<u64>) -> Self {
+        let support = Watch::new(Support::new(peers.epoch().validators().len()));
+        Self { peers, chain, view, support }
+    }
+
+    /// Only for a vote that came on `peer`'s own connection. False shares may open a sealed vote as anything.
+    pub fn hear_vote(&self, peer: PeerId, vote: Bytes) {
+        if let Some(voter) = self.peers.index_of(peer)
+            && let Some(vote) = Evidence::leading_vote(vote)
+            && let Some(block) = vote.block_to_notarize()
+        {
+            let (view, own_view) = (vote.signed.view, self.view.get());
+            self.support
+                .update_and_wake_if(|support| support.note_vote(voter, view, block, own_view));
+        }
+    }
+
+    pub fn hear_saved(&self, peer: PeerId, word: Saved) {
+        if let Some(saver) = self.peers.index_of(peer) {
+            let own_view = self.view.get();
+            self.support.update_and_wake_if(|support| support.note_saved(saver, word, own_view));
+        }
+    }
+
+    /// Waits until `decide` gives something.
+    pub async fn find<T>(&self, decide: impl Fn(&Support, &Chain) -> Option<T>) -> T {
+        loop {
+            let chain = self.chain.snapshot();
+            // The chain is read afresh, so that no decision rests on one that has diverged since.
+            select! {
+                () = self.chain.changed(&chain) => {},
+                found = self.support.find(|support| decide(support, &self.chain.snapshot())) => return found,
+            }
+        }
+    }
+}

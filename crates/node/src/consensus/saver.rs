@@ -1,0 +1,105 @@
+//! Writes the blocks that this validator votes for to its disk, and tells the others when they are there.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::join_all;
+use tollway_core::{
+    chain::Chain,
+    voter::{Saved, majority},
+};
+use tollway_host::{Host, Watch};
+use tollway_p2p::{Channel, Peers, To};
+use tollway_protocol::{Block, Hash};
+use tollway_store::Store;
+
+use crate::{chain::ChainHandle, epochs::Epochs, limits};
+
+#[derive(Clone)]
+pub struct Saver {
+    host: Host,
+    chain: ChainHandle,
+    epochs: Epochs,
+    store: Store,
+    peers: Peers,
+    /// The block that [`Self::start_saving`] is writing.
+    saving: Watch<Option<Hash>>,
+    /// The blocks with transfers that it has written and that were not seen notarized, and their weights.
+    unclaimed: Watch<BTreeMap<Hash, u64>>,
+    /// The last block that it has told the others of.
+    announced: Watch<Option<Hash>>,
+}
+
+impl Saver {
+    pub fn new(host: Host, chain: ChainHandle, epochs: Epochs, store: Store, peers: Peers) -> Self {
+        let (saving, unclaimed, announced) = Default::default();
+        Self { host, chain, epochs, store, peers, saving, unclaimed, announced }
+    }
+
+    /// Writes a block of the tree while the votes to notarize it travel. It stops once lying leaders have
+    /// wasted too much room that way.
+    pub fn start_saving(&self, hash: Hash) {
+        let chain = self.chain.snapshot();
+        let wasted: u64 = self.unclaimed.read(|blocks| blocks.values().sum());
+        // Only a notarized block's change is saved, and that has to come first.
+        if let Some((block, ancestors)) = with_uncommitted_ancestors(&chain, hash)
+            && wasted < limits::EARLY_SAVE_WASTE_MAX
+            && chain.spec().agrees_with(block.compact())
+            && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
+        {
+            if block.weight() > 0 {
+                self.unclaimed.update(|blocks| blocks.insert(hash, block.weight()));
+            }
+            let saver = self.clone();
+            self.host.spawn("save_early", async move {
+                saver.write(block, ancestors).await;
+                saver.saving.set(None);
+            });
+        }
+    }
+
+    /// Returns a notarized block once it is on disk. `None` if the tree does not have it.
+    pub async fn save(&self, hash: Hash) -> Option<Arc<Block>> {
+        let (block, ancestors) = with_uncommitted_ancestors(&self.chain.snapshot(), hash)?;
+        self.note_notarized(hash);
+        self.saving.until(|&saving| saving != Some(hash)).await;
+        self.write(block.clone(), ancestors).await;
+        Some(block)
+    }
+
+    /// Saving this block early was no waste.
+    pub fn note_notarized(&self, hash: Hash) {
+        self.unclaimed.update(|blocks| blocks.remove(&hash));
+    }
+
+    async fn write(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) {
+        for uncommitted in ancestors.iter().chain([&block]) {
+            self.epochs.save_change(uncommitted.compact()).await;
+        }
+        let puts = ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it));
+        self.store.disk_waits().during(join_all(puts)).await;
+        self.announce(&block);
+    }
+
+    /// Nothing is said of a committee's last block. Whoever votes to finalize that has to know that it is the
+    /// last, after a restart too, and its header does not show it.
+    fn announce(&self, block: &Block) {
+        let Self { peers, epochs, announced, .. } = self;
+        let can_be_followed = majority(peers.epoch().validators().len()) < peers.epoch().quorum();
+        if can_be_followed
+            && !epochs.ends_committee(block.compact())
+            && announced.replace(Some(block.hash())) != Some(block.hash())
+        {
+            let others = peers.validators().filter(|&peer| peer != peers.me());
+            let word = Saved(block.header().clone());
+            peers.send(To::Some(others.collect()), Channel::Cuts, word.to_bytes());
+        }
+    }
+}
+
+/// The ancestors commit with the block, and this node may not have voted on them.
+fn with_uncommitted_ancestors(chain: &Chain, hash: Hash) -> Option<(Arc<Block>, Vec<Arc<Block>>)> {
+    let is_uncommitted =
+        |block: &Arc<Block>| chain.ordered().is_some_and(|top| block.height() > top.height);
+    let mut blocks = chain.ancestry(hash).map(|entry| entry.valid.block.clone());
+    Some((blocks.next()?, blocks.take_while(is_uncommitted).collect()))
+}
