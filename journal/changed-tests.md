@@ -540,3 +540,5 @@ The last changes were read by another model that wrote none of them, except the 
 | The 51 stored plans | Version 2, by default | Version 2, in a field that every plan must have | They must repeat. Two were compared with 0.3.0, and give its digests | Verdict: pending |
 | `a_leader_that_censors_is_replaced_though_every_disk_is_slow` | At version 2, an honest run showed who leads once the disks are slow. That validator then lied, and had to be the leader again | At version 2 and at the newest, each of the four validators is the liar in turn. At least one must lead, and each that does meets the old assertions. The seed and the times are the same | At version 4 it failed before any lie, at "the liar has to lead". A run with a liar has another schedule than an honest one, so the old form held only by chance | Verdict: pending |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |
+| `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | Verdict: pending |
+| `no_flipped_bit_loses_a_vote_unnoticed` | The journal ended with a *notarize* in the view after its own *finalize* | It also has a *nullify* in that view, which the peers show. The same bits are flipped | That *notarize* is [no longer synced](following.md#the-first-votes-sync), so its loss alone is no sign of damage | Verdict: pending |

@@ -9,7 +9,8 @@ use tollway_protocol::{Hash, Header, Height, StateSummary, Timestamp, ValidatorI
 
 use crate::{assert_broken, assert_sound};
 
-const DERIVED: &str = "a notarized block was derived by more honest validators than may lose their disks";
+const DERIVED: &str =
+    "a notarized block was derived by more honest validators than may lose their disks";
 const SURVIVES: &str = "a finalized block is on more honest disks than may be lost";
 
 #[derive(Clone, Copy, Debug)]
@@ -101,10 +102,13 @@ impl Model for Network {
             }),
         ];
         if self.old == 0 {
-            all.push(Property::sometimes("the honest commit, though one has only signed", |_, honest| {
-                count(honest, |it| !it.has_notarized || !it.has_finalized) == 0
-                    && count(honest, |it| !it.has_derived && !it.has_saved) > 0
-            }));
+            all.push(Property::sometimes(
+                "the honest commit, though one has only signed",
+                |_, honest| {
+                    count(honest, |it| !it.has_notarized || !it.has_finalized) == 0
+                        && count(honest, |it| !it.has_derived && !it.has_saved) > 0
+                },
+            ));
         }
         all
     }

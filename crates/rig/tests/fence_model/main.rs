@@ -2,11 +2,12 @@
 //! a restart. `docs/design/vote-safety.md` has the rule and its proof, and says what the model leaves out.
 //!
 //! This file's searches are of the fence alone, which acts only on a loss that it has noticed. Those
-//! in `guard` are of the rule that covers the rest.
+//! in `guard` are of the rule that covers the rest, and those in `following` of what a certificate proves.
 //!
 //! `--no-capture` shows the size of each search, and the steps of each counterexample.
 
 mod engine;
+mod following;
 mod guard;
 mod network;
 mod properties;
@@ -110,6 +111,11 @@ mod sound {
     #[test]
     fn on_an_intact_disk_beside_a_liar() {
         assert_sound(Network { liars: 1, ..four(5) });
+    }
+
+    #[test]
+    fn when_a_crash_loses_a_notarize_beside_a_liar() {
+        assert_sound(Network { liars: 1, tracked_votes: 2, ..with_terms(2, 7) });
     }
 
     #[test]
@@ -355,6 +361,13 @@ mod broken {
             let two = Network { restarters: 2, ..network };
             assert_broken(NO_CONFLICT, weakened(SoundWithoutCertificate, two));
         }
+    }
+
+    #[test]
+    fn by_an_unsynced_notarize_that_follows_no_finalize_or_that_the_guard_does_not_bar() {
+        let network = Network { liars: 1, tracked_votes: 2, ..with_terms(2, 7) };
+        assert_broken(INTACT_IS_FREE, weakened(EveryNotarizeUnsynced, network));
+        assert_broken(NO_CONFLICT, weakened(EnteredViewNotBarred, network));
     }
 
     #[test]
