@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollway_protocol::{Hash, Header, Timestamp, ValidatorIndex, decode, encode};
+use tollway_protocol::{Epoch, Hash, Header, Timestamp, ValidatorIndex, decode, encode};
 
 use super::Proposal;
 use crate::{
@@ -30,6 +30,11 @@ const VIEWS_AWAY_MAX: u64 = 4;
 /// The fewest of so many validators that are over half of them.
 pub fn majority(validators: usize) -> usize {
     validators / 2 + 1
+}
+
+/// Whether a majority is less than a quorum, which it is among five or more. Otherwise following gains nothing.
+pub fn can_follow(epoch: &Epoch) -> bool {
+    majority(epoch.validators().len()) < epoch.quorum()
 }
 
 /// A validator's word that it has this block on disk, with its uncommitted ancestors and their changes.

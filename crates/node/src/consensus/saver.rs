@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::future::join_all;
 use tollway_core::{
     chain::Chain,
-    voter::{Saved, majority},
+    voter::{Saved, can_follow},
 };
 use tollway_host::{Host, Watch};
 use tollway_p2p::{Channel, Peers, To};
@@ -84,8 +84,7 @@ impl Saver {
     /// last, after a restart too, and its header does not show it.
     fn announce(&self, block: &Block) {
         let Self { peers, epochs, announced, .. } = self;
-        let can_be_followed = majority(peers.epoch().validators().len()) < peers.epoch().quorum();
-        if can_be_followed
+        if can_follow(peers.epoch())
             && !epochs.ends_committee(block.compact())
             && announced.replace(Some(block.hash())) != Some(block.hash())
         {

@@ -12,7 +12,7 @@ use tollway_core::{
 use tollway_ledger::Reserve;
 use tollway_node::Node;
 use tollway_p2p::PeerId;
-use tollway_protocol::{Batch, BatchHeader, Block, Hash, SignedTransfer, Timestamp};
+use tollway_protocol::{Batch, BatchHeader, Block, Hash, Header, SignedTransfer, Timestamp};
 
 use super::{
     Liar, Lie,
@@ -53,7 +53,7 @@ enum Keeps {
 /// A proposal, and who gets it.
 pub struct Showing {
     pub cut: Cut,
-    pub block: Hash,
+    pub header: Header,
     pub audience: Vec<PeerId>,
 }
 
@@ -236,7 +236,7 @@ impl Draft {
         }
         let Cut { view, time, carried, .. } = self.cut;
         let block = Block::seal(self.parent.header(), view, time, carried, body, tips);
-        Showing { cut: self.cut, block: block.hash(), audience }
+        Showing { cut: self.cut, header: block.header().clone(), audience }
     }
 
     /// The block's batches, each with its lane, as [`tollway_core::voter::derive`] would order them.

@@ -43,8 +43,11 @@ pub struct Leader {
 impl Tactic for Arc<Leader> {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
-        if channel == Channel::Cuts && liar.lies.have_begun.get() {
-            *tactic.cut.lock() = decode(&bytes).ok();
+        if channel == Channel::Cuts
+            && liar.lies.have_begun.get()
+            && let Ok(cut) = decode(&bytes)
+        {
+            *tactic.cut.lock() = Some(cut);
             return;
         }
         if channel == Channel::Votes
@@ -179,9 +182,9 @@ fn finalizing(lie: Lie) -> Finalizing {
 /// A leader's vote is its proposal. Its allies' votes go with it.
 fn propose(liar: &Liar, lie: Lie, showings: &[Showing], parent_view: u64) {
     let finalizing = finalizing(lie);
-    for Showing { cut, block, audience } in showings {
+    for Showing { header, audience, .. } in showings {
         let audience = audience.iter().map(|peer| peer.0).collect();
-        Whisper { view: cut.view, parent_view, block: *block, audience, finalizing }.spread(liar);
+        Whisper { header: header.clone(), parent_view, audience, finalizing }.spread(liar);
     }
 }
 

@@ -3,13 +3,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Notarize};
+use tollway_core::voter::Saved;
 use tollway_host::Watch;
 use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::decode;
@@ -17,7 +21,7 @@ use tollway_protocol::decode;
 use super::{
     Liar, Lie,
     bad_votes::forge,
-    collusion::Vote,
+    collusion::{Vote, claim_saved},
     layer::{Layer, Tactic},
 };
 
@@ -46,6 +50,8 @@ pub struct Turnout {
     /// The honest validators that have voted.
     heard: Watch<BTreeMap<Round, BTreeSet<PeerId>>>,
     began_at: OnceLock<SystemTime>,
+    /// The latest view whose block anyone has said that it has saved.
+    claimed_view: AtomicU64,
 }
 
 impl Tactic for Turnout {
@@ -83,6 +89,14 @@ impl Tactic for Turnout {
 
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, tactic, .. } = &**layer;
+        if channel == Channel::Cuts
+            && let Some(Saved(header)) = Saved::from_bytes(bytes)
+            && tactic.claimed_view.fetch_max(header.view, Relaxed) < header.view
+            && has_begun(liar)
+            && liar.tells(Lie::EarlyVotes)
+        {
+            claim_saved(liar, header, To::All);
+        }
         let Some(round) = round_of(channel, bytes).filter(|_| liar.honest.contains(&peer)) else {
             return true;
         };

@@ -145,6 +145,19 @@ impl Disk {
         })
     }
 
+    /// It looks at the latest writes first.
+    pub fn has_synced(&self, partition: &str, wanted: &[u8], now: SystemTime) -> bool {
+        let is_in = |bytes: &[u8]| bytes.windows(wanted.len()).rev().any(|it| it == wanted);
+        let is_synced_write = |(change, durable_at): &(Change, Option<SystemTime>)| {
+            durable_at.is_some_and(|at| at <= now)
+                && matches!(change, Change::Write { bytes, .. } if is_in(bytes))
+        };
+        self.0.iter().rev().filter(|(path, _)| path.0 == partition).any(|(_, inode)| {
+            let file = inode.file.lock();
+            file.unsynced.iter().any(is_synced_write) || is_in(&file.durable)
+        })
+    }
+
     /// Creates the file if need be. It is open for as long as the token lives.
     pub fn open(&mut self, path: Path) -> Result<(Arc<Mutex<File>>, Arc<()>), Error> {
         let inode = self.0.entry(path.clone()).or_default();

@@ -132,6 +132,10 @@ impl Saboteur {
                 let slow = |it: &mut Ailments| it.execution_delay += delay;
                 self.ail(machines, during.end, slow, |it| it.execution_delay -= delay).await;
             }
+            Fault::SlowDerivation { ref machines, delay } => {
+                let slow = |it: &mut Ailments| it.derivation_delay += delay;
+                self.ail(machines, during.end, slow, |it| it.derivation_delay -= delay).await;
+            }
             Fault::SlowDisk { ref machines, delay } => {
                 let slow = |it: &mut Ailments| it.sync_delay += delay;
                 self.ail(machines, during.end, slow, |it| it.sync_delay -= delay).await;
@@ -240,6 +244,7 @@ impl Saboteur {
             _ => ("disk_wiped", Image::default()),
         };
         self.world.count(event, 1);
+        self.world.record.lock().grounds.note_lost_data(machine.number);
         let journal = |disk: &Image| disk.clone().only(Journal::PARTITION);
         if event != "disk_wiped" && journal(&image) != journal(&spoilt) {
             *machine.journals_set_aside.lock() = Some(spoilt.journals_set_aside());

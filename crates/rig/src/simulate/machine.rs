@@ -286,6 +286,15 @@ impl Tap {
         log.acts.push((moment(self.elapsed()), act));
     }
 
+    fn note_grounds(&self, vote: &Act) {
+        if self.plan.is_honest(self.peer) {
+            let chain = self.gateway.upgrade().and_then(|it| Some(it.get()?.node.blocks()));
+            let grounds = &mut self.record.lock().grounds;
+            chain.iter().for_each(|chain| grounds.note_chain(self.process.machine, chain));
+            grounds.note_vote(&self.plan, &self.process, vote);
+        }
+    }
+
     fn is_voting(&self) -> bool {
         let gateway = self.gateway.upgrade();
         gateway.is_some_and(|gateway| gateway.get().is_some_and(|it| it.node.status().voting))
@@ -305,7 +314,10 @@ impl Outbox for Tap {
                 self.note(Act::Voting(self.is_voting()));
             }
             tracing::debug!(?act, "sent");
+            self.note_grounds(&act);
             self.note(act);
+        } else if self.plan.is_honest(self.peer) {
+            self.record.lock().grounds.note_sent(&self.process, channel, &bytes);
         }
         self.outbox.send(to, channel, bytes);
     }

@@ -6,6 +6,7 @@
 mod client;
 mod disk;
 mod faults;
+mod grounds;
 mod hot_sender;
 mod lanes;
 #[cfg(test)]
@@ -92,6 +93,12 @@ pub struct Simulate {
     // Use it after a change to how a node starts or votes. See `journal/handovers.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting", "overload"])]
     handovers: bool,
+    /// Draw five to ten validators, of which some are slow to derive and save blocks throughout.
+    //
+    // It tries following under every fault and lie. It is off because those sizes cost three times as much.
+    // Use it after a change to how a node votes or saves. See `journal/following.md`.
+    #[arg(long, conflicts_with_all = ["plan", "waiting", "overload"])]
+    slow_voters: bool,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -128,6 +135,10 @@ impl Simulate {
             Some(plan) => Plan { seed, ..plan.clone() },
             None if self.waiting => self.attack.plan(seed),
             None if self.overload => Plan::draw_overloaded(seed),
+            None if self.slow_voters && self.handovers => {
+                Plan::with_slow_voters(seed).among_joiners()
+            }
+            None if self.slow_voters => Plan::with_slow_voters(seed),
             None if self.handovers => Plan::with_handovers(seed),
             None => Plan::draw(seed),
         };

@@ -172,6 +172,12 @@ pub enum Fault {
         #[serde(with = "humantime_serde")]
         delay: Duration,
     },
+    /// Checking batches and deriving blocks is slow, and signing votes is not.
+    SlowDerivation {
+        machines: Group,
+        #[serde(with = "humantime_serde")]
+        delay: Duration,
+    },
     SlowDisk {
         machines: Group,
         #[serde(with = "humantime_serde")]
@@ -212,7 +218,7 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         match seed % OVERLOADED_ONE_IN == OVERLOADED_ONE_IN - 1 {
             true => Self::draw_overloaded(seed),
-            false => Self::draw_at(seed, None).with_liars_placed(),
+            false => Self::draw_at(seed, None, None).with_liars_placed(),
         }
     }
 
@@ -220,7 +226,7 @@ impl Plan {
     pub fn draw_overloaded(seed: u64) -> Self {
         // Not the stream that draws the rest of the plan, or the two would be correlated.
         let mut draw = Draw::new(!seed);
-        let mut plan = Self::draw_at(seed, Some(draw.one_of([500, 500, 1000])));
+        let mut plan = Self::draw_at(seed, None, Some(draw.one_of([500, 500, 1000])));
         let interval = plan.rules.block_interval();
         plan.rules.block_transfers_max = BATCH_TRANSFERS_MAX as u32;
         // Longer than the largest backlog takes to drain.
@@ -243,14 +249,49 @@ impl Plan {
         plan.with_liars_placed()
     }
 
-    fn draw_at(seed: u64, block_interval_ms: Option<u64>) -> Self {
+    /// A majority is less than a quorum at these sizes, and the validators beyond one are slow, so they follow.
+    /// Any liars also vote, and say that they have saved each block, as early as they can.
+    pub fn with_slow_voters(seed: u64) -> Self {
+        let mut draw = Draw::new(!seed);
+        let validators = draw.one_of([5, 6, 7, 7, 7, 10]);
+        let mut plan = Self::draw_at(seed, Some(validators), None);
+        (draw.machines, draw.interval) = (plan.identities().len(), plan.rules.block_interval());
+        if plan.twins.is_empty() && plan.liars.is_empty() && draw.rng.random_bool(0.3) {
+            plan.add_liars(&mut draw);
+        }
+        if !plan.liars.is_empty() {
+            use Lie::*;
+            let as_leader = draw.one_of([FalseRoot, Unpayable, Withhold, Equivocate, SlowQuorum]);
+            plan.lies.extend([as_leader, EarlyVotes, draw.one_of([IgnoreRequests, NoFinalize])]);
+            plan.lies.sort();
+            plan.lies.dedup();
+        }
+        let count = draw.rng.random_range(1..validators - validators / 2);
+        let slow = Group::from_iter((0..validators).sample(&mut draw.rng, count));
+        let (to_derive, to_sync) = (draw.up_to(draw.interval / 2), draw.up_to(draw.interval / 16));
+        let faults = [
+            Fault::SlowDerivation { machines: slow.clone(), delay: to_derive },
+            Fault::SlowDisk { machines: slow, delay: to_sync },
+        ];
+        let during = Duration::ZERO..plan.storm;
+        plan.episodes.extend(faults.map(|fault| Episode { during: during.clone(), fault }));
+        // Power fails just after a vote, when a block is on the fewest disks.
+        let fuse = Fuse { step: Step::SentVote, spared: draw.rng.random_range(0..4) };
+        let start = WARM_UP + draw.up_to(plan.storm - WARM_UP - draw.interval);
+        let fault = Fault::CrashAll { fuse: Some(fuse), loses_power: true };
+        plan.episodes.push(Episode { during: start..start + draw.interval, fault });
+        plan.episodes.sort_by_key(|episode| episode.during.start);
+        plan.with_liars_placed()
+    }
+
+    fn draw_at(seed: u64, validators: Option<usize>, block_interval_ms: Option<u64>) -> Self {
         let mut draw = Draw::new(seed);
         // A vote's signature is most of a run's cost, so most networks are small.
-        let validators = match draw.rng.random_range(0..20) {
+        let validators = validators.unwrap_or_else(|| match draw.rng.random_range(0..20) {
             0 => draw.one_of([8, 9, 10, 10]),
             1..=4 => draw.one_of([5, 6, 7, 7]),
             _ => 4,
-        };
+        });
         let twins = if draw.rng.random_bool(0.15) { (validators - 1) / 3 } else { 0 };
         let twins = (0..validators).sample(&mut draw.rng, twins).into_iter().collect();
         let rules = Rules {
@@ -336,7 +377,11 @@ impl Plan {
 
     /// The seed's usual plan, but with validators that come and go.
     pub fn with_handovers(seed: u64) -> Self {
-        Self { joiners: 3, notice_max: Some(1 + (seed % 6) as u32), ..Self::draw(seed) }
+        Self::draw(seed).among_joiners()
+    }
+
+    pub fn among_joiners(self) -> Self {
+        Self { joiners: 3, notice_max: Some(1 + (self.seed % 6) as u32), ..self }
     }
 
     pub fn bulk_clients(&self) -> &[Bulk] {

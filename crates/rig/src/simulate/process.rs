@@ -40,6 +40,8 @@ pub struct Ailments {
     pub execution_delay: Duration,
     /// The same for executing blocks alone, and not for applying their write sets.
     pub burn_delay: Duration,
+    /// For checking batches, deriving blocks and whatever else a vote waits for on other threads.
+    pub derivation_delay: Duration,
     pub sync_delay: Duration,
     /// For the syncs that a new file takes.
     pub creation_delay: Duration,
@@ -84,6 +86,11 @@ impl Process {
 
     pub fn kill(&self) {
         self.died_at.update(|at| *at = at.or(Some(self.true_clock.current())));
+    }
+
+    /// Whether a power cut now would be sure to leave these bytes in one of the partition's files.
+    pub fn has_synced(&self, partition: &str, wanted: &[u8]) -> bool {
+        self.disk.lock().has_synced(partition, wanted, self.true_clock.current())
     }
 
     pub fn light(&self, fuse: Fuse) {
@@ -139,7 +146,9 @@ impl Process {
             Priority::Execution => {
                 self.compute_time(Priority::Background) + self.ailments.lock().burn_delay
             }
-            Priority::Vote | Priority::Intake => self.about(1000),
+            Priority::Vote | Priority::Intake => {
+                self.about(1000) + self.ailments.lock().derivation_delay
+            }
         }
     }
 

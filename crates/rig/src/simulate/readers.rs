@@ -103,10 +103,11 @@ impl World {
     pub async fn watch_voting(&self, machine: usize, node: &Node) {
         let mut height = Height::GENESIS;
         loop {
-            let (status, now) = (node.status(), self.moment());
+            let (status, chain, now) = (node.status(), node.blocks(), self.moment());
             let has_grown = std::mem::replace(&mut height, status.ordered_height) < height;
             {
-                let Record { history, timings, .. } = &mut *self.record.lock();
+                let Record { history, timings, grounds, .. } = &mut *self.record.lock();
+                grounds.note_chain(machine, &chain);
                 history.vote_logs[machine].note_voting(now, status.voting);
                 timings.commits.entry(machine).or_default().extend(has_grown.then_some(now));
             }
@@ -116,11 +117,12 @@ impl World {
 
     /// Notes the header of each block as it enters a node's tree, which is before any vote for it.
     pub async fn watch_headers(&self, machine: usize, node: &Node) {
+        let is_new = |hash| !self.record.lock().grounds.headers.contains_key(&hash);
         loop {
-            let header = node.find_header(|hash| !self.record.lock().seen.contains(&hash)).await;
+            let header = node.find_header(is_new).await;
             let now = self.moment();
-            let Record { history, seen, .. } = &mut *self.record.lock();
-            seen.insert(header.hash());
+            let Record { history, grounds, .. } = &mut *self.record.lock();
+            grounds.headers.insert(header.hash(), header.clone());
             history.vote_logs[machine].acts.push((now, Act::Saw(header.into())));
         }
     }

@@ -90,6 +90,7 @@ fn run_and_check(plan: Plan) -> Outcome {
     let terms = Terms::of(&plan, &spec, &record);
     failures.extend(terms.failure(&plan));
     failures.extend(unjudged_vote(&record));
+    failures.extend(record.grounds.failures(&record.history.ledger));
     let mut disconnections = record.disconnections.iter();
     if let Some((by, of, at)) =
         disconnections.find(|&&(by, of, _)| plan.is_honest(by) && plan.is_honest(of))
@@ -118,6 +119,7 @@ fn run_and_check(plan: Plan) -> Outcome {
         acts.filter(|[(at, act), (next_at, _)]| *act == Act::Voting(false) && at < next_at);
     let counts = [
         ("withdrawal_seen_between_votes", withdrawals.count() as u64),
+        ("finalized_unsaved", record.grounds.finalized_unsaved),
         ("epoch_recorded", record.history.fees.len() as u64),
         ("block_committed", findings.blocks),
         ("transfer_committed", findings.transfers),
@@ -137,10 +139,10 @@ fn run_and_check(plan: Plan) -> Outcome {
 }
 
 /// The checker can judge the root behind a vote only if it has the block's header.
-fn unjudged_vote(Record { history, seen, .. }: &Record) -> Option<String> {
+fn unjudged_vote(Record { history, grounds, .. }: &Record) -> Option<String> {
     let mut honest = history.vote_logs.iter().filter(|log| !history.liars.contains(&log.validator));
     honest.find_map(|log| {
-        let is_unseen = |(_, act): &&(_, Act)| matches!(act, Act::Notarize { block, .. } if !seen.contains(block));
+        let is_unseen = |(_, act): &&(_, Act)| matches!(act, Act::Notarize { block, .. } if !grounds.headers.contains_key(block));
         let (_, vote) = log.acts.iter().find(is_unseen)?;
         Some(format!("a validator holds what it votes for: {} sent {vote:?}", log.validator))
     })

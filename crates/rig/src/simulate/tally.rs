@@ -62,6 +62,10 @@ impl Tally {
         }
     }
 
+    pub fn seeds_with(&self, event: &str) -> u64 {
+        self.events.get(event).map_or(0, |reach| reach.seeds)
+    }
+
     pub fn missed_paths(&self) -> Vec<&'static str> {
         RARE_PATHS.into_iter().filter(|&path| !self.events.contains_key(path)).collect()
     }

@@ -1,7 +1,7 @@
 //! The machines of one run, and the record of what was heard from them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -23,6 +23,7 @@ use tollway_protocol::{
 };
 
 use super::{
+    grounds::Grounds,
     lanes::LaneTraffic,
     machine::Machine,
     payers::{self, Clients},
@@ -55,8 +56,8 @@ pub struct Record {
     pub history: History,
     /// The history's ledger, with each block's entries and lanes.
     pub blocks: Vec<Arc<Block>>,
-    /// The blocks whose headers are in the vote logs.
-    pub seen: BTreeSet<Hash>,
+    /// Its headers are those in the vote logs.
+    pub grounds: Grounds,
     pub lanes: LaneTraffic,
     /// Who disconnected whom, and when.
     pub disconnections: Vec<(PeerId, PeerId, Duration)>,
@@ -120,12 +121,12 @@ impl World {
             history.vote_logs.push(VoteLog { validator: peer.0, acts: Vec::new() });
             history.liars.extend((!plan.is_honest(peer)).then_some(peer.0));
         }
-        let (blocks, seen, lanes, disconnections) = Default::default();
+        let (blocks, grounds, lanes, disconnections) = Default::default();
         let (events, view, hot_refusals, given_up, timings) = Default::default();
         let record = Record {
             history,
             blocks,
-            seen,
+            grounds,
             lanes,
             disconnections,
             events,

@@ -104,7 +104,7 @@ impl Model for Network {
         if self.old == 0 {
             all.push(Property::sometimes(
                 "the honest commit, though one has only signed",
-                |_, honest| {
+                |_, honest: &Self::State| {
                     count(honest, |it| !it.has_notarized || !it.has_finalized) == 0
                         && count(honest, |it| !it.has_derived && !it.has_saved) > 0
                 },

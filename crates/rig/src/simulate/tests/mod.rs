@@ -6,6 +6,7 @@ mod epochs;
 mod every_answer;
 mod far_nodes;
 mod fares;
+mod following;
 mod forks;
 mod full_disks;
 mod handovers;
