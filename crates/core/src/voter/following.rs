@@ -24,9 +24,6 @@ use crate::{
     term::{Term, is_near},
 };
 
-/// What is said of a view further than this from a validator's own is dropped.
-const VIEWS_AWAY_MAX: u64 = 4;
-
 /// The fewest of so many validators that are over half of them.
 pub fn majority(validators: usize) -> usize {
     validators / 2 + 1
@@ -63,6 +60,8 @@ impl Saved {
 #[derive(Clone, Debug)]
 pub struct Support {
     majority: usize,
+    /// What is said of a view further than this from the validator's own is dropped.
+    views_away_max: u64,
     by_view: BTreeMap<u64, ViewSupport>,
 }
 
@@ -82,8 +81,8 @@ struct Tally {
 
 /// Taking note. `own_view` is the view that this validator is in. Each returns whether a decision may have changed.
 impl Support {
-    pub fn new(validators: usize) -> Self {
-        Self { majority: majority(validators), by_view: BTreeMap::new() }
+    pub fn new(validators: usize, views_away_max: u64) -> Self {
+        Self { majority: majority(validators), views_away_max, by_view: BTreeMap::new() }
     }
 
     /// Of a vote to notarize.
@@ -113,8 +112,9 @@ impl Support {
     }
 
     fn near(&mut self, view: u64, own_view: u64) -> Option<&mut ViewSupport> {
-        self.by_view.retain(|&kept, _| is_near(kept, own_view, VIEWS_AWAY_MAX));
-        is_near(view, own_view, VIEWS_AWAY_MAX).then(|| self.by_view.entry(view).or_default())
+        let is_kept = |view| is_near(view, own_view, self.views_away_max);
+        self.by_view.retain(|&view, _| is_kept(view));
+        is_kept(view).then(|| self.by_view.entry(view).or_default())
     }
 }
 

@@ -9,7 +9,7 @@ use tollway_core::{
 use tollway_host::Watch;
 use tollway_p2p::{PeerId, Peers};
 
-use crate::{chain::ChainHandle, sync::fence::Evidence};
+use crate::{chain::ChainHandle, limits, sync::fence::Evidence};
 
 #[derive(Clone)]
 pub struct Following {
@@ -22,7 +22,8 @@ pub struct Following {
 
 impl Following {
     pub fn new(peers: Peers, chain: ChainHandle, view: Watch<u64>) -> Self {
-        let support = Watch::new(Support::new(peers.epoch().validators().len()));
+        let validators = peers.epoch().validators().len();
+        let support = Watch::new(Support::new(validators, limits::VOTE_VIEWS_AWAY_MAX));
         Self { peers, chain, view, support }
     }
 

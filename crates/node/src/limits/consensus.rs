@@ -22,7 +22,7 @@ pub const CERTIFICATE_FETCH_TIMEOUT: Duration = Duration::from_millis(800);
 /// How often a validator repeats its vote to give up a view.
 pub const NULLIFY_RETRY: Duration = Duration::from_secs(1);
 
-/// The filter of wrongly signed votes drops those for a view further than this from ours.
+/// A vote for a view further than this from ours is not followed, nor checked by the filter of wrongly signed votes.
 pub const VOTE_VIEWS_AWAY_MAX: u64 = 4;
 
 /// A validator that no quorum answers, and that has voted for no block in this many of the longest views,

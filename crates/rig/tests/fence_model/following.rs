@@ -123,7 +123,7 @@ impl Network {
             let heard = honest + self.faults() + usize::from(self.is(weakening));
             (0..heard as u16).map(ValidatorIndex)
         };
-        let (mut support, block) = (Support::new(self.validators), header().hash());
+        let (mut support, block) = (Support::new(self.validators, 0), header().hash());
         for voter in with_liars(count(honest, |it| it.has_notarized), Weakening::OneVoteFewer) {
             support.note_vote(voter, VIEW, block, VIEW);
         }

@@ -23,7 +23,7 @@ fn behind() -> (Node, [Header; 3]) {
 }
 
 fn support(header: &Header, voters: u16, savers: u16) -> Support {
-    let (mut support, view) = (Support::new(VALIDATORS.into()), header.view);
+    let (mut support, view) = (Support::new(VALIDATORS.into(), 4), header.view);
     for validator in (0..voters).map(ValidatorIndex) {
         support.note_vote(validator, view, header.hash(), view);
     }
