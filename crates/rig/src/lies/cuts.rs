@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tollway_core::{
     lanes::{Budget, Cut, Lanes, Named, Reach, limits::OVERFULL_BUDGETS},
-    voter::earliest_time,
+    voter::{earliest_time, majority},
 };
 use tollway_ledger::Reserve;
 use tollway_node::Node;
@@ -55,6 +55,8 @@ pub struct Showing {
     pub cut: Cut,
     pub header: Header,
     pub audience: Vec<PeerId>,
+    /// Those of the audience that get the votes, and not the cut.
+    pub left_to_follow: Vec<PeerId>,
 }
 
 impl Draft {
@@ -101,6 +103,13 @@ impl Draft {
                 self.empty(ahead);
                 audience =
                     liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
+            }
+            Lie::BareMajority => {
+                let needed = majority(liar.epoch().validators().len()).saturating_sub(liar.liars());
+                let (shown, rest) = liar.honest.split_at(needed);
+                let holders = [shown, &liar.allies].concat();
+                self.add(&[liar.sign(liar.own_payment())], birth, &holders);
+                return vec![Showing { left_to_follow: rest.to_vec(), ..self.show(audience) }];
             }
             Lie::Overfill => self.fill(rules.block_transfers_max),
             Lie::OverfillSlightly => {
@@ -236,7 +245,12 @@ impl Draft {
         }
         let Cut { view, time, carried, .. } = self.cut;
         let block = Block::seal(self.parent.header(), view, time, carried, body, tips);
-        Showing { cut: self.cut, header: block.header().clone(), audience }
+        Showing {
+            cut: self.cut,
+            header: block.header().clone(),
+            audience,
+            left_to_follow: Vec::new(),
+        }
     }
 
     /// The block's batches, each with its lane, as [`tollway_core::voter::derive`] would order them.

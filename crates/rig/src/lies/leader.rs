@@ -166,8 +166,9 @@ impl Leader {
 }
 
 fn send_cuts(liar: &Liar, showings: &[Showing]) {
-    for Showing { cut, audience, .. } in showings {
-        liar.wire.send(To::Some(audience.clone()), Channel::Cuts, encode(cut).into());
+    for Showing { cut, audience, left_to_follow, .. } in showings {
+        let shown = audience.iter().copied().filter(|peer| !left_to_follow.contains(peer));
+        liar.wire.send(To::Some(shown.collect()), Channel::Cuts, encode(cut).into());
     }
 }
 

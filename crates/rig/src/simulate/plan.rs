@@ -261,7 +261,7 @@ impl Plan {
         }
         if !plan.liars.is_empty() {
             use Lie::*;
-            let as_leader = draw.one_of([FalseRoot, Unpayable, Withhold, Equivocate, SlowQuorum]);
+            let as_leader = draw.one_of([FalseRoot, Unpayable, Withhold, Equivocate, BareMajority]);
             plan.lies.extend([as_leader, EarlyVotes, draw.one_of([IgnoreRequests, NoFinalize])]);
             plan.lies.sort();
             plan.lies.dedup();

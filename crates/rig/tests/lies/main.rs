@@ -32,7 +32,8 @@ const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 
 /// These need exact timing, so `simulate/tests` tells them.
 const SIMULATED_ADOPTION: [Lie; 3] = [FalseEndorsements, FalseWriteSets, StallWriteSets];
-const SIMULATED: [Lie; 7] = [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize];
+const SIMULATED: [Lie; 8] =
+    [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize, BareMajority];
 const SIMULATED_SHARING: [Lie; 5] =
     [PaidFlood, HalfPaidFlood, OverfillSlightly, NoCapacity, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =

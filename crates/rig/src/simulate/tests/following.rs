@@ -229,6 +229,17 @@ fn nobody_follows_f_liars_that_vote_at_once_for_a_bad_block_or_one_that_they_wit
 }
 
 #[test]
+fn those_that_a_leader_leaves_to_follow_fetch_its_blocks_though_its_allies_serve_none() {
+    let plan = Plan { lies: vec![BareMajority, IgnoreRequests], storm: ms(10_000), ..seven(0) };
+    let wait_max = Some(Duration::from_secs(3));
+    let outcome = run(Plan { liars: plan.leaders().take(2).collect(), wait_max, ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    for event in ["lie: bare-majority", "followed_to_notarize", "batches_fetched"] {
+        assert!(outcome.events.contains_key(event), "no {event}");
+    }
+}
+
+#[test]
 fn every_promise_is_kept_under_faults_and_lies_beside_slow_voters() {
     let tally = crate::simulate::simulate((0..24).map(Plan::with_slow_voters), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
