@@ -13,6 +13,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
 | [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
+| [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
 | [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
 | [fares.md](fares.md) | Splits, holds, lost cards, cancels and offline taps: their encoding, their state, and what they cost |

@@ -540,3 +540,13 @@ The last changes were read by another model that wrote none of them, except the 
 | The 51 stored plans | Version 2, by default | Version 2, in a field that every plan must have | They must repeat. Two were compared with 0.3.0, and give its digests | Verdict: pending |
 | `a_leader_that_censors_is_replaced_though_every_disk_is_slow` | At version 2, an honest run showed who leads once the disks are slow. That validator then lied, and had to be the leader again | At version 2 and at the newest, each of the four validators is the liar in turn. At least one must lead, and each that does meets the old assertions. The seed and the times are the same | At version 4 it failed before any lie, at "the liar has to lead". A run with a liar has another schedule than an honest one, so the old form held only by chance | Verdict: pending |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |
+| `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`, `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`, `a_whole_long_id_does_not_excuse_a_cut_one_beside_it`, `known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere` | Paid numeric ids, and demanded that their other spellings be refused | `an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_finished_in_brackets`: on a private network, every such id is refused | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches`, now without `known_bug_` | Expected to fail | Must pass, with its ids in brackets | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `an_id_is_taken_as_written_or_refused` | Took `007`, `a b`, `1.5`, `4E-12` and `café` | The tests of `crates/csv/src/id` refuse those, and all that it refused. `an_id_names_the_order_that_it_names_elsewhere_in_whichever_form` compares the orders | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `mistakes_are_named`, of a batch | An empty id and a row of totals failed with other words | Both name `order`, and two more totals are refused. It moved to `batch_file`, and the reader's tests to `crates/csv`, with their cases unchanged | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `a_batch_pays_each_row_once_however_often_it_is_run`, `a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number`, the batch of `learning/errands.rs`, `test_a_charge_is_found_in_its_accounts_history_and_by_its_order` | Ids such as `new`, `card` and `first` | Ids with a digit. The dashboard's id with markup is paid by `--order`. The assertions are the same | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_no_subtotal_is_a_fare`, `test_nor_is_the_subtotal_of_one_fare`, `test_the_subtotal_of_one_fare_is_known_in_any_language`, `test_a_total_is_known_though_it_counts_a_row_that_is_not_charged`, `test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat`, `test_a_row_of_totals_is_not_a_fare` | Totals were guessed and left out, and the fares stored | The last alone: a file with any such row stores nothing, whatever its numbers | `fares.py` guesses nothing | Verdict: pending |
+| `test_a_tap_that_a_sheet_changed_is_not_another`, `test_nor_is_one_with_an_unseen_character`, `test_a_file_that_has_both_spellings_has_two_fares` | The first spelling was stored, and the second refused unless both were present | The first test has the second's cases. A numeric tap is stored only in brackets, and its other spelling is always refused. The third is deleted | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare`, `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`, `test_nor_is_one_whose_field_opens_in_an_odd_place`, `test_a_file_without_fares_is_refused_with_its_cause`, `test_the_rest_of_an_amount_is_not_taken_for_another_column`, `test_a_faulty_line_is_charged_only_once_it_is_mended` | The faulty lines were left out, and the others stored | The whole file is refused. The first four are cases of `test_a_faulty_file_is_refused_with_its_cause` | `fares.py` has the commands' reader | Verdict: pending |
+| `test_taps_that_are_saved_another_way_are_the_same_taps`, `test_a_rider_may_pay_the_same_fare_again` | A space before a tap was trimmed, and taps such as `gate 1` were taken | Taps like `gate-7/1`, with no space | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_each_fare_is_charged_once_across_crashes`, and the other tests that run `fares.py` | A stale transfer was put in the last fare, which was not yet placed. A header alone finished open fares | It is put in one more fare, since all are now placed at once. They leave out `--taps` for that, and declare their ids | The example is shorter | Verdict: pending |

@@ -69,6 +69,8 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-bad-sector-keeps-a-file-out-of-a-backup.md](bug-bad-sector-keeps-a-file-out-of-a-backup.md) | One bad sector kept a whole file out of a backup |
 | [bug-banned-for-fetching-long-transfers.md](bug-banned-for-fetching-long-transfers.md) | A node that missed a large block of long transfers was banned for fetching it |
 | [bug-batch-cut-in-its-last-amount.md](bug-batch-cut-in-its-last-amount.md) | A batch that was cut paid 25 for 25000 |
+| [bug-batch-drops-the-controller.md](bug-batch-drops-the-controller.md) | A batch dropped its `controller` column |
+| [bug-batch-guesses-at-ids.md](bug-batch-guesses-at-ids.md) | A batch paid a rewritten id again, and `fares.py` charged a rider's subtotal |
 | [bug-batch-id-loses-its-zeros.md](bug-batch-id-loses-its-zeros.md) | An order was paid again once its id had lost its zeros |
 | [bug-batch-with-many-payers.md](bug-batch-with-many-payers.md) | `pay --batch --key` hung on 200,000 payers |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |

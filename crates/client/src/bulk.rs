@@ -8,8 +8,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tollway_protocol::{
-    AccountId, Amount, Certificate, Height, Order, OrderError, Payee, Position, PublicKey, Receipt,
-    SecretKey, SignedTransfer, Timestamp,
+    AccountId, Action, Amount, Certificate, Height, Order, OrderError, Position, PublicKey,
+    Receipt, SecretKey, SignedTransfer, Timestamp,
     api::{BALANCES_MAX, Balance},
     limits::LEAF_BALANCES,
 };
@@ -20,6 +20,22 @@ use crate::{
     updates::outcomes_among,
 };
 
+/// An account for [`Client::open_accounts`] to open. A key and an amount make one with no controller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewAccount {
+    pub owner: PublicKey,
+    /// What the sponsor puts in it.
+    pub amount: Amount,
+    /// The account that may freeze it and replace its key, such as a card's issuer.
+    pub controller: Option<AccountId>,
+}
+
+impl From<(PublicKey, Amount)> for NewAccount {
+    fn from((owner, amount): (PublicKey, Amount)) -> Self {
+        Self { owner, amount, controller: None }
+    }
+}
+
 /// What became of one account in [`Client::open_accounts`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Opening {
@@ -29,7 +45,7 @@ pub struct Opening {
 }
 
 impl Client {
-    /// Opens an account for each public key, with the amount beside it, at the sponsor's expense.
+    /// Opens and funds each [`NewAccount`] at the sponsor's expense.
     ///
     /// Each is an order, whose id is `batch_id`, a slash, and the key in hexadecimal. So the same call
     /// can be made again, and opens none twice. It fails, with nothing sent, if a key comes twice.
@@ -37,19 +53,20 @@ impl Client {
         &self,
         (batch_id, placed_at): (&str, Timestamp),
         (sponsor, key): (AccountId, &SecretKey),
-        accounts: &[(PublicKey, Amount)],
+        accounts: &[impl Into<NewAccount> + Copy],
         timeout: Duration,
     ) -> Result<Vec<Opening>, OrderError> {
+        let accounts: Vec<NewAccount> = accounts.iter().map(|&account| account.into()).collect();
         let mut rows = HashMap::new();
-        for (row, (owner, _)) in accounts.iter().enumerate() {
-            if let Some(earlier) = rows.insert(owner, row) {
+        for (row, account) in accounts.iter().enumerate() {
+            if let Some(earlier) = rows.insert(account.owner, row) {
                 return Err(OrderError::RepeatedKey(earlier, row));
             }
         }
         let (began_at, key) = (Instant::now(), Arc::new(key.clone()));
-        let order = |&(owner, amount): &(PublicKey, Amount)| {
-            let id = format!("{batch_id}/{owner}");
-            Ok((Order::new(&id, placed_at, sponsor, Payee::New(owner), amount)?, key.clone()))
+        let order = |&NewAccount { owner, amount, controller }: &NewAccount| {
+            let (id, to) = (format!("{batch_id}/{owner}"), Action::Open { owner, controller });
+            Ok((Order::new(&id, placed_at, sponsor, to.into(), amount)?, key.clone()))
         };
         let orders = accounts.iter().map(order).collect::<Result<_, _>>()?;
         if accounts.len() > STEADY_ROWS_MAX {

@@ -60,7 +60,7 @@ mod timing;
 mod updates;
 
 pub use attempt::{Answer, AnswerChecker, Attempt};
-pub use bulk::Opening;
+pub use bulk::{NewAccount, Opening};
 pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;

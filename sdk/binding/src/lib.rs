@@ -9,6 +9,7 @@
 //! | [`Network::call`] | Genesis | `network.rs` |
 //! | [`Session::start`] | Nodes | `requests.rs` |
 
+mod csv_file;
 mod failure;
 mod network;
 mod requests;

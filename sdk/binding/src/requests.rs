@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use serde::Deserialize;
-use tollway_client::{Canceller, Client, off_thread};
+use tollway_client::{Canceller, Client, NewAccount, off_thread};
 use tollway_protocol::{
     AccountId, Amount, Height, Order, Position, PublicKey, SecretKey, Timestamp, api,
 };
@@ -54,6 +54,7 @@ enum Request {
         sponsor: AccountId,
         key: Seed,
         accounts: Vec<(PublicKey, Amount)>,
+        controller: Option<AccountId>,
     },
     LearnEpochs {},
     LatestBlock {},
@@ -142,7 +143,9 @@ async fn answer_whole(
             let outcomes = client.resolve(&signed(transfers), timeout).await;
             answer(Batch::of_outcomes(client, outcomes))
         }
-        Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts } => {
+        Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts, controller } => {
+            let new_account = |(owner, amount)| NewAccount { owner, amount, controller };
+            let accounts = Vec::from_iter(accounts.into_iter().map(new_account));
             let (batch, key) = ((batch_id.as_str(), placed_at), key.secret());
             let opened = client.open_accounts(batch, (sponsor, &key), &accounts, timeout).await?;
             let numbers = Vec::from_iter(opened.iter().map(|opening| opening.account));

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tollway_client::Signer;
+use tollway_csv::Ids;
 use tollway_protocol::{
     Absence, AccountId, Amount, BalanceProof, Certificate, ForkProof, Header, Malformed, Order,
     Payee, PublicKey, ReceiptProof, Reference, Rules, SecretKey, Signature, SignedTap,
@@ -12,7 +13,7 @@ use tollway_protocol::{
     decode,
 };
 
-use crate::{Failure, answer, parse};
+use crate::{Failure, answer, csv_file, parse};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -31,6 +32,7 @@ enum Operation {
     CheckCredential { credential: Value },
     ReadCertificate { bytes: Bytes },
     SplitCertificate { bytes: Bytes },
+    ReadCsv { bytes: Bytes, columns: Vec<(String, csv_file::Kind)>, ids: Ids },
 }
 
 #[derive(Deserialize)]
@@ -93,6 +95,9 @@ pub fn call(request: &str) -> Result<String, Failure> {
                 whole.inclusion.slots.iter().map(|&slot| whole.inclusion.entry.index_of(slot));
             let parts = whole.split().ok_or(Malformed("certificate"))?.map(Hex);
             answer((whole.inclusion.finality.header.height, Vec::from_iter(indexes.zip(parts))))
+        }
+        Operation::ReadCsv { bytes, columns, ids } => {
+            answer(csv_file::read(&bytes.0, &columns, ids)?)
         }
     }
 }

@@ -101,7 +101,7 @@ async def command(trial: Trial) -> None:
         return json.loads(subprocess.check_output(list(line)))
 
     def pay(name: str, terms: list[str]) -> Any:
-        rows = "".join(f"{name} {n},{trial.placed_at},{it}\n" for n, it in enumerate(terms))
+        rows = "".join(f"{name}-{n},{trial.placed_at},{it}\n" for n, it in enumerate(terms))
         file = trial.folder.path / "orders.csv"
         file.write_text(f"order,placed_at,from,to,amount\n{rows}")
         with trial.timing(name):

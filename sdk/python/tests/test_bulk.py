@@ -6,7 +6,7 @@ import pytest
 from conftest import BALANCE, PAUPER
 from test_orders import ago
 
-from tollway import Certificate, Code, Declined, Folder, Order, Paid, Position, SecretKey
+from tollway import Certificate, Code, Declined, Folder, Order, Paid, Position, SecretKey, Terms
 
 pytestmark = pytest.mark.anyio
 
@@ -46,6 +46,15 @@ async def test_accounts_are_opened_once_and_funded(folder: Folder) -> None:
         height = (await client.latest_block()).height
         balances = await client.balances([*numbers, 1_000_000], height)
     assert [each and each.balance for each in balances] == [*range(600), None]
+
+
+async def test_accounts_are_opened_with_their_controller(folder: Folder) -> None:
+    cards, key = [(SecretKey.generate().public, 5)], folder.test_key(4726)
+    async with folder.client() as client:
+        [card] = await client.open_accounts("cards", ago(0), 4726, cards, key, controller=4726)
+        assert card.account
+        frozen = await client.pay("lost", ago(0), 4726, Terms.freeze(card.account), 0, key)
+    assert isinstance(frozen, Paid)
 
 
 async def test_an_account_that_cannot_be_afforded_withholds_no_other_number(folder: Folder) -> None:

@@ -1,7 +1,6 @@
 """The examples, run as their readers would run them."""
 
 import asyncio
-import runpy
 import sqlite3
 import subprocess
 import sys
@@ -46,7 +45,7 @@ def test_the_first_payment_arrives(folder: Folder) -> None:
 
 async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:
     taps, path, collector = tmp_path / "taps.csv", tmp_path / "fares.sqlite", 22
-    rows = (f"tap-{tap},{4200 + tap % 100},25\n" for tap in range(1200))
+    rows = (f"gate-7/{tap},{4200 + tap % 100},25\n" for tap in range(1200))
     taps.write_text("tap,rider,amount\n" + "".join(rows))
     arguments = "--dir", folder.path, "--taps", taps, "--database", path, "--collector", collector
 
@@ -80,12 +79,12 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
     stale = Transfer.new(folder.spec, 4299, collector, 25, lifetime=-61)
     saved = stale.sign(folder.spec, folder.test_key(4299)).encode()
     assert query(
-        "UPDATE fares SET signed = ? WHERE tap = 'tap-1199' AND placed_at IS NULL RETURNING tap",
+        "INSERT INTO fares (tap, rider, amount, signed) VALUES ('old', 4299, 25, ?) RETURNING tap",
         saved,
     )
 
-    assert run("fares.py", *arguments) == "paid: 1200\n"
-    assert await final_balance(folder, collector) == BALANCE + 1200 * 25
+    assert run("fares.py", *arguments) == "paid: 1201\n"
+    assert await final_balance(folder, collector) == BALANCE + 1201 * 25
     for (certificate,) in query("SELECT DISTINCT certificate FROM fares"):
         assert Certificate.decode(certificate).verify(folder.spec)
 
@@ -110,11 +109,15 @@ async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(
     assert reason == "the money ran out after 4 blocks" and summary.startswith("16000 certified")
 
 
-def charge(folder: Path, tmp_path: Path, taps: str, *more: object) -> tuple[int, list[str]]:
+def charge(
+    folder: Path, tmp_path: Path, taps: str | None, *more: object, form: str | None = ".*"
+) -> tuple[int, list[str]]:
     """The exit code of `fares.py`, and the lines that it prints."""
-    (tmp_path / "taps.csv").write_text(taps)
-    files = "--taps", tmp_path / "taps.csv", "--database", tmp_path / "fares.sqlite"
-    words = command("fares.py", "--dir", folder, *files, "--collector", 23, *more)
+    options = ["--database", tmp_path / "fares.sqlite", *(["--tap-form", form] if form else [])]
+    if taps:
+        (tmp_path / "taps.csv").write_text(taps)
+        options += ["--taps", tmp_path / "taps.csv"]
+    words = command("fares.py", "--dir", folder, *options, "--collector", 23, *more)
     done = subprocess.run(words, capture_output=True, text=True, timeout=100)
     assert "Traceback" not in done.stderr, done.stderr
     return done.returncode, done.stdout.splitlines()
@@ -128,99 +131,10 @@ def save_fares(tmp_path: Path, fares: dict[str, SignedTransfer]) -> None:
         )
 
 
-def test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare(tmp_path: Path) -> None:
-    example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
-    taps.write_text("tap,rider,amount\nstatio")
-    with closing(sqlite3.connect(":memory:")) as database:
-        database.execute(example["SCHEMA"])
-        faults = example["store_taps"](database, taps)
-        assert "no end yet" in next(faults)
-        with taps.open("a") as writer:
-            writer.write("n-12,30,250\n")
-        assert not list(faults)
-        assert not list(example["store_taps"](database, taps))
-        assert database.execute("SELECT tap FROM fares").fetchall() == [("station-12",)]
-
-
-@pytest.mark.parametrize("end", ['c",30,250', 'c",30,250"'])
-def test_a_line_within_a_quoted_field_is_not_taken_for_a_fare(tmp_path: Path, end: str) -> None:
-    example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
-    taps.write_text(f'tap,rider,amount\n5",2,5\n"a\nb,31,900\n{end}\n"d",32,250\n')
-    with closing(sqlite3.connect(":memory:")) as database:
-        database.execute(example["SCHEMA"])
-        faults = list(example["store_taps"](database, taps))
-        assert database.execute("SELECT tap FROM fares").fetchall() == [('5"',), ("d",)]
-        assert len(faults) == 3
-
-
-@pytest.mark.parametrize(
-    "start", ['tap,rider,amount,"note', 'tap,rider,amount,note\na,1,2,x\r"a'], ids=["heading", "cr"]
-)
-def test_nor_is_one_whose_field_opens_in_an_odd_place(tmp_path: Path, start: str) -> None:
-    example, taps = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv"
-    taps.write_bytes(f'{start}\nb,31,900,x\nend"\n'.encode())
-    with closing(sqlite3.connect(":memory:")) as database:
-        database.execute(example["SCHEMA"])
-        assert list(example["store_taps"](database, taps))
-        assert database.execute("SELECT tap FROM fares").fetchall() == []
-
-
-def stored(tmp_path: Path, *files: bytes) -> tuple[list[tuple[str, int, int]], str]:
-    """The fares that these files of taps leave in one database, and what is said of them."""
-    example, taps, faults = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv", []
-    with closing(sqlite3.connect(":memory:")) as database:
-        database.execute(example["SCHEMA"])
-        for file in files:
-            taps.write_bytes(file)
-            faults += example["store_taps"](database, taps)
-        fares = database.execute("SELECT tap, rider, amount FROM fares").fetchall()
-    return fares, "\n".join(faults)
-
-
-TWO_TAPS, TWO_FARES = b"tap,rider,amount\nx,40,5\ny,41,6\n", [("x", 40, 5), ("y", 41, 6)]
-
-
-@pytest.mark.parametrize(
-    "file",
-    [
-        b"\xef\xbb\xbfTap;Rider;Amount\r\nx;40;5\r\n;;\r\ny;41;6\r\n",
-        b"Monday,,\n\nrider, amount, tap\n40, 5, x\n41, 6, y\n,,\n",
-        b'"tap"\t"rider"\t"amount"\n"x"\t40\t5\n"y"\t41\t6\n',
-    ],
-)
-def test_taps_that_are_saved_another_way_are_the_same_taps(tmp_path: Path, file: bytes) -> None:
-    assert stored(tmp_path, file) == stored(tmp_path, TWO_TAPS, file) == (TWO_FARES, "")
-
-
-@pytest.mark.parametrize(
-    "row", [b"Total,40,11", b"Grand total:,7,7", b"Total fares,7,7", b"Summe,81,11", b"n,2,11"]
-)
-def test_a_row_of_totals_is_not_a_fare(tmp_path: Path, row: bytes) -> None:
-    fares, faults = stored(tmp_path, TWO_TAPS + row + b"\n")
-    assert fares == TWO_FARES and faults.startswith("line 4 is not charged")
-
-
-@pytest.mark.parametrize(
-    ("file", "cause"),
-    [
-        (b"", "is empty"),
-        (b"\r\n", "is empty"),
-        (b"x,40,5\n", "has no header"),
-        (b"x,40,5\ntap,rider,amount\n", "line 1 is not charged: it is above the header"),
-        (b"tap,rider,amount\nx,40,1.000\n", "`amount` is '1.000'"),
-    ],
-)
-def test_a_file_without_fares_is_refused_with_its_cause(
-    tmp_path: Path, file: bytes, cause: str
-) -> None:
-    fares, faults = stored(tmp_path, file)
-    assert not fares and cause in faults
-
-
 async def test_fares_are_not_charged_again_from_another_folder(
     folder: Folder, tmp_path: Path
 ) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\nx,38,5\n") == (0, ["paid: 1"])
+    assert charge(folder.path, tmp_path, "tap,rider,amount\ngate-7/1,38,5\n") == (0, ["paid: 1"])
     (tmp_path / "other").mkdir()
     words = command("fares.py", "--dir", folder.path, "--taps", tmp_path / "taps.csv")
     for more in ([], ["--database", "fares.sqlite"]):
@@ -237,7 +151,7 @@ async def test_a_faulty_line_is_charged_only_once_it_is_mended(
     folder: Folder, tmp_path: Path
 ) -> None:
     faulty = "rider,amount,tap\n30,250,a\n31,2.50,b\n32,250\n30,9,a\n33,250,d"
-    assert charge(folder.path, tmp_path, faulty) == (1, ["paid: 1"])
+    assert charge(folder.path, tmp_path, faulty) == (1, [])
     whole = "rider,amount,tap\n30,250,a\n31,250,b\n32,250,c\n33,250,d7\n"
     assert charge(folder.path, tmp_path, whole) == (0, ["paid: 4"])
     for rider in range(30, 34):
@@ -247,7 +161,7 @@ async def test_a_faulty_line_is_charged_only_once_it_is_mended(
 async def test_a_rider_is_declined_on_a_proved_balance_and_not_on_a_refusal(
     folder: Folder, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     stale = {
         tap: Transfer.new(folder.spec, rider, 23, 5, -61).sign(folder.spec, folder.test_key(rider))
         for tap, rider in [("funded", 34), ("unfunded", PAUPER)]
@@ -259,46 +173,46 @@ async def test_a_rider_is_declined_on_a_proved_balance_and_not_on_a_refusal(
     lie += " if isinstance(o, t.Expired) else o for o in await deliver(*a)]\n"
     lie += "t.Client.deliver = lied_to; runpy.run_path(sys.argv[0], run_name='__main__')"
     monkeypatch.setattr(sys.modules[__name__], "PYTHON", [sys.executable, "-c", lie])
-    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    verdicts = charge(folder.path, tmp_path, None)
     assert verdicts == (0, ["insufficient_reserve: 1", "paid: 1"])
 
 
 def test_an_unknown_rider_is_declined_unless_another_network_may_have_charged_it(
     folder: Folder, tmp_path: Path
 ) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     stale, key = Transfer.new(folder.spec, 1_000_000, 23, 5, -1), folder.test_key(1_000_000)
     other = replace(stale, id=bytes(16)).sign(OTHER_NETWORK, key)
     save_fares(tmp_path, {"ours": stale.sign(folder.spec, key), "another's": other})
-    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    verdicts = charge(folder.path, tmp_path, None)
     assert verdicts == (1, ["open: 1", "unknown_account: 1"])
 
 
 def test_a_fare_whose_saved_bytes_are_damaged_stays_open(folder: Folder, tmp_path: Path) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     signed = Transfer.new(folder.spec, 37, 23, 256).sign(folder.spec, folder.test_key(37))
     save_fares(tmp_path, {"a": replace(signed, transfer=replace(signed.transfer, amount=0))})
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (1, ["open: 1"])
+    assert charge(folder.path, tmp_path, None) == (1, ["open: 1"])
 
 
 def test_a_saved_fare_that_does_not_decode_stops_no_other(folder: Folder, tmp_path: Path) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     signed = Transfer.new(folder.spec, 37, 23, 256).sign(folder.spec, folder.test_key(37))
     save_fares(tmp_path, {"cut": signed, "text": signed})
     with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
         update = "UPDATE fares SET signed = ? WHERE tap = ?"
         database.executemany(update, [(signed.encode()[:-1], "cut"), ("damaged", "text")])
-    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater,36,5\n")
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater-1,36,5\n")
     assert verdicts == (1, ["open: 2", "paid: 1"])
 
 
 def test_fares_in_doubt_do_not_stop_the_others(folder: Folder, tmp_path: Path) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     # No node takes these or rules them out, since they expire tomorrow.
     far = (Transfer.new(folder.spec, 35, 23, 5, 86_400) for _ in range(200))
     key = folder.test_key(35)
     save_fares(tmp_path, {str(n): it.sign(folder.spec, key) for n, it in enumerate(far)})
-    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater,36,5\n", "--timeout", 10)
+    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\nlater-1,36,5\n", "--timeout", 10)
     assert verdicts == (1, ["open: 200", "paid: 1"])
 
 
@@ -312,7 +226,7 @@ async def test_a_database_of_version_0_1_0_leads_to_no_second_charge(
     async with folder.client() as client:
         assert all(isinstance(it, Certified) for it in await client.deliver([sent, recorded]))
     fares = {"sent": sent, "recorded": recorded, "unsent": unsent, "expired": expired}
-    taps = "tap,rider,amount\n" + "".join(f"{tap},4710,5\n" for tap in [*fares, "unsigned"])
+    taps = "tap,rider,amount\n" + "".join(f"[{tap}],4710,5\n" for tap in [*fares, "unsigned"])
     with closing(sqlite3.connect(tmp_path / "fares.sqlite", isolation_level=None)) as database:
         database.execute(
             "CREATE TABLE fares (tap TEXT PRIMARY KEY NOT NULL, rider INTEGER NOT NULL,"
@@ -322,7 +236,7 @@ async def test_a_database_of_version_0_1_0_leads_to_no_second_charge(
         database.execute("UPDATE fares SET verdict = 'paid' WHERE tap = 'recorded'")
         database.execute("INSERT INTO fares (tap, rider, amount) VALUES ('unsigned', 4710, 5)")
         for _ in range(2):
-            assert charge(folder.path, tmp_path, taps) == (0, ["paid: 5"])
+            assert charge(folder.path, tmp_path, taps, "--ids=bracketed") == (0, ["paid: 5"])
         # Nor can that version, if it is run again, sign a fare that has an order.
         with pytest.raises(sqlite3.IntegrityError):
             database.execute("UPDATE fares SET signed = ? WHERE tap = 'unsigned'", [sent.encode()])
@@ -332,7 +246,7 @@ async def test_a_database_of_version_0_1_0_leads_to_no_second_charge(
 async def test_an_expired_order_is_placed_anew_only_for_a_funded_rider_of_this_network(
     folder: Folder, tmp_path: Path
 ) -> None:
-    assert charge(folder.path, tmp_path, "tap,rider,amount\n") == (0, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
     ours, yesterday = folder.spec.id, round((time.time() - 86_400) * 1000)
     fares = [(4711, ours), (4711, OTHER_NETWORK.id), (PAUPER, ours), (1_000_000, ours)]
     with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
@@ -340,6 +254,6 @@ async def test_an_expired_order_is_placed_anew_only_for_a_funded_rider_of_this_n
             "INSERT INTO fares (tap, amount, placed_at, rider, network) VALUES (?, 5, ?, ?, ?)",
             [(str(tap), yesterday, *fare) for tap, fare in enumerate(fares)],
         )
-    verdicts = charge(folder.path, tmp_path, "tap,rider,amount\n")
+    verdicts = charge(folder.path, tmp_path, None)
     assert verdicts == (1, ["open: 1", "insufficient_reserve: 1", "paid: 1", "unknown_account: 1"])
     assert await final_balance(folder, 4711) == BALANCE - 6

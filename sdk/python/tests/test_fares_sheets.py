@@ -1,28 +1,76 @@
-"""What a spreadsheet does to a file of taps."""
+"""What people and spreadsheets do to a file of taps."""
 
+import re
+import runpy
+from argparse import Namespace
+from contextlib import closing
 from pathlib import Path
 
 import pytest
-from test_examples import stored
+from test_examples import EXAMPLES, charge
 
-HEADER = b"tap,rider,amount\n"
+from tollway import Folder, MalformedError, read_csv
 
-
-@pytest.mark.parametrize("label", ["Total", "Sum", "Ergebnis"])
-@pytest.mark.parametrize("riders", [(3, 2, 5), (63, 47, 110)], ids=["counted", "summed"])
-def test_no_subtotal_is_a_fare(tmp_path: Path, label: str, riders: tuple[int, ...]) -> None:
-    monday = f"a,20,250\nb,21,250\nc,22,300\nMonday {label},{riders[0]},800\n"
-    tuesday = f"d,23,250\ne,24,400\nTuesday {label},{riders[1]},650\nAll,{riders[2]},1450\n"
-    fares, faults = stored(tmp_path, HEADER + (monday + tuesday).encode())
-    assert [tap for tap, *_ in fares] == list("abcde")
-    assert [fault.split()[1] for fault in faults.splitlines()] == ["5", "8", "9"]
+HEADER = "tap,rider,amount\n"
+TWO_TAPS = HEADER + "gate-7/1,40,5\ngate-7/2,41,6\n"
+TWO_FARES = [("gate-7/1", 40, 5), ("gate-7/2", 41, 6)]
 
 
-def test_nor_is_the_subtotal_of_one_fare(tmp_path: Path) -> None:
-    fares, faults = stored(tmp_path, HEADER + b"a,20,250\nMonday Total,1,250\n")
-    assert fares == [("a", 20, 250)] and "row of totals" in faults
+def stored(
+    tmp_path: Path, *files: str, form: str = "gate-7/[0-9]+", ids: str = "text"
+) -> tuple[list[tuple[str, int, int]], str]:
+    """The fares that these files of taps leave in one database, and what is said of them."""
+    example, taps, said = runpy.run_path(str(EXAMPLES / "fares.py")), tmp_path / "taps.csv", ""
+    options = Namespace(taps=taps, tap_form=re.compile(form), ids=ids)
+    with closing(example["open_database"](":memory:")) as database:
+        for file in files:
+            taps.write_bytes(file.encode())
+            try:
+                example["store_taps"](database, options)
+            except (ValueError, MalformedError) as error:
+                said += str(error)
+        return list(map(tuple, database.execute("SELECT tap, rider, amount FROM fares"))), said
 
 
+@pytest.mark.parametrize(
+    "file",
+    [
+        "\ufeffTap;Rider;Amount\r\ngate-7/1;40;5\r\n;;\r\ngate-7/2;41;6\r\n",
+        "Monday,,\n\nrider, amount, tap\n40, 5,gate-7/1\n41, 6,gate-7/2\n,,\n",
+        '"tap"\t"rider"\t"amount"\n"gate-7/1"\t40\t5\n"gate-7/2"\t41\t6\n',
+    ],
+)
+def test_taps_that_are_saved_another_way_are_the_same_taps(tmp_path: Path, file: str) -> None:
+    assert stored(tmp_path, file) == stored(tmp_path, TWO_TAPS, file) == (TWO_FARES, "")
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        "Total",
+        "Grand total:",
+        "Anna Result",
+        "Summe",
+        "2027-01-09 Итог",
+        "小計",
+        "n",
+        "D1",
+        "gate-7",
+    ],
+)
+@pytest.mark.parametrize("rest", ["81,11", "2,11", "41,6", ",11"])
+def test_a_row_of_totals_is_not_a_fare(tmp_path: Path, label: str, rest: str) -> None:
+    fares, said = stored(tmp_path, f"{TWO_TAPS}{label},{rest}\n")
+    assert not fares and said.startswith("line 4: ")
+
+
+def test_a_file_with_a_subtotal_charges_nobody(folder: Folder, tmp_path: Path) -> None:
+    assert charge(folder.path, tmp_path, f"{TWO_TAPS}gate-7,41,6\n", form=None) == (1, [])
+    assert charge(folder.path, tmp_path, None) == (0, [])
+    assert charge(folder.path, tmp_path, TWO_TAPS, form=None) == (0, ["paid: 2"])
+
+
+@pytest.mark.parametrize("ids", ["text", "bracketed"])
 @pytest.mark.parametrize(
     ("tap", "saved"),
     [
@@ -35,83 +83,62 @@ def test_nor_is_the_subtotal_of_one_fare(tmp_path: Path) -> None:
         ("000123", '="000123"'),
         ("1041.10", "1041.1"),
         ("+4915112345", "4915112345"),
+        ("MAR-1", "Mar-01"),
         ("a", "#REF!"),
+        ("a", "a\0"),
+        ("a", "\ufeffa"),
         ("12e45", "1.20E+46"),
     ],
 )
-def test_a_tap_that_a_sheet_changed_is_not_another(tmp_path: Path, tap: str, saved: str) -> None:
-    fares, faults = stored(tmp_path, *(HEADER + f"{it},20,250\n".encode() for it in (tap, saved)))
-    assert fares == [(tap, 20, 250)]
-    assert faults.startswith("line 2 is not charged") and "spreadsheet" in faults
-
-
-@pytest.mark.parametrize("saved", ["a\0", "\ufeffa"])
-def test_nor_is_one_with_an_unseen_character(tmp_path: Path, saved: str) -> None:
-    fares, faults = stored(tmp_path, HEADER + f"a,20,250\n{saved},20,250\n".encode())
-    assert fares == [("a", 20, 250)] and "unseen character" in faults
-
-
-@pytest.mark.parametrize("label", ["Monday Result", "Ergebnis", "2027-01-09 Итог", "小計"])
-@pytest.mark.parametrize("riders", [(1, 2, 3), (20, 43, 63)], ids=["counted", "summed"])
-def test_the_subtotal_of_one_fare_is_known_in_any_language(
-    tmp_path: Path, label: str, riders: tuple[int, ...]
+def test_a_tap_that_a_sheet_changed_is_not_another(
+    tmp_path: Path, tap: str, saved: str, ids: str
 ) -> None:
-    rows = f"t1,20,250\n{label},{riders[0]},250\nt2,21,250\nt3,22,400\n{label},{riders[1]},650\n"
-    fares, faults = stored(tmp_path, HEADER + f"{rows}All,{riders[2]},900\n".encode())
-    assert [tap for tap, *_ in fares] == ["t1", "t2", "t3"]
-    assert [fault.split()[1] for fault in faults.splitlines()] == ["3", "6", "7"]
+    files = (f"{HEADER}{it},20,250\n" for it in (f"[{tap}]", saved))
+    fares, said = stored(tmp_path, *files, form=".*", ids=ids)
+    assert fares == ([(tap, 20, 250)] if ids == "bracketed" else [])
+    assert "spreadsheet" in said
 
 
-@pytest.mark.parametrize("taps", ["a,b,c", "tap-1,tap-2,tap-3", "gate 1,gate 2,gate 3"])
-def test_a_rider_may_pay_the_same_fare_again(tmp_path: Path, taps: str) -> None:
-    rows = "".join(f"{tap},20,250\n" for tap in taps.split(","))
-    fares, faults = stored(tmp_path, HEADER + rows.encode())
-    assert len(fares) == 3 and not faults
+def test_a_rider_may_pay_the_same_fare_again(tmp_path: Path) -> None:
+    rows = "gate-7/1,20,250\ngate-7/2,20,250\ngate-7/3,20,500\n"
+    fares, said = stored(tmp_path, HEADER + rows)
+    assert len(fares) == 3 and not said
 
 
 @pytest.mark.parametrize("amount", ["250,5", "12,50", "1,250", "1,250.00", "12,50 €"])
 def test_the_rest_of_an_amount_is_not_taken_for_another_column(tmp_path: Path, amount: str) -> None:
-    rows = f'tap,rider,amount,route\na,20,{amount}\nb,21,"300",5\nc,22,400,N5\n'
-    fares, faults = stored(tmp_path, rows.encode())
-    assert fares == [("b", 21, 300), ("c", 22, 400)]
-    assert faults.startswith("line 2 is not charged: `amount` may be")
+    header, others = "tap,rider,amount,route\n", 'gate-7/2,21,"300",5\ngate-7/3,22,400,N5\n'
+    fares, said = stored(tmp_path, f"{header}gate-7/1,20,{amount}\n{others}", header + others)
+    assert fares == [("gate-7/2", 21, 300), ("gate-7/3", 22, 400)]
+    assert said.startswith("line 2: `amount` may be")
 
 
 @pytest.mark.parametrize(
-    ("faulty", "total"),
-    [("c,12,0", "46,750"), ("c,12,0", "4,750"), ("c,12,-50", "46,700"), ("c,,40", "3,790")],
-)
-def test_a_total_is_known_though_it_counts_a_row_that_is_not_charged(
-    tmp_path: Path, faulty: str, total: str
-) -> None:
-    rows = f"a,10,250\nb,11,250\n{faulty}\nd,13,250\nGesamt,{total}\n"
-    fares, faults = stored(tmp_path, HEADER + rows.encode())
-    assert [tap for tap, *_ in fares] == list("abd") and "line 6" in faults
-
-
-@pytest.mark.parametrize(
-    ("rows", "charged"),
+    ("file", "cause"),
     [
-        ("tap-1,20,250 Ergebnis,20,250", "tap-1"),
-        ("a,20,250 D1,20,250 b,21,250 c,22,400 D2,43,650", "a b c"),
-        ("a,20,250 D1,1,250 b,21,300 D2,1,300 All,2,550", "a b"),
-        ("a,20,250 D1,20,250 b,21,300 D2,21,300 Total,,550", "a b"),
-        ("a,20,250 b,21,400 D1,41,650 c,22,300 D2,22,300", "a b c"),
-        ("a,20,250 b,20,250 c,21,300 D1,61,800 d,22,5 e,22,5 D2,44,10", "a b c d e"),
-        ("a,20,250 b,20,250 c,21,300 Total,,800", "a b c"),
-        ("a,20,250 b,20,250 c,,250", "a b"),
-        ("a,20,250 b,,250 Gesamt,20,500", "a"),
+        ("", "is empty"),
+        ("\r\n", "is empty"),
+        (HEADER, "no rows"),
+        ("gate-7/1,40,5\n", "has no header"),
+        (f"gate-7/1,40,5\n{HEADER}", "line 1: move it below the header"),
+        (f"{HEADER}gate-7/1,40,1.000\n", '`amount` is "1.000"'),
+        (f"{TWO_TAPS}gate-7/3,40,0\n", "line 4: no rider 40 can be charged 0"),
+        (f"{TWO_TAPS}gate-7/3,{2**32},5\n", "line 4: no rider"),
+        (f"{TWO_TAPS}gate-7/1,40,6\n", "line 4: 'gate-7/1' came earlier"),
+        (f"{TWO_TAPS}gate-7/3,40,25", "line 4: the file ends without a line break"),
+        (f"{TWO_TAPS}gat", "line 4: it stops before the last column"),
+        (f'{HEADER}"a\ngate-7/1,31,900\nc",30,250\n', "line 2: a quoted value runs on"),
+        (f'{HEADER}"a\ngate-7/1,31,900\nc",30,250"\n', "line 2: a quoted value runs on"),
+        ('tap,rider,amount,"note\ngate-7/1,31,900,x\nend"\n', "line 1: a quoted value runs on"),
+        ('tap,rider,amount,note\na,1,2,x\r"a\ngate-7/1,31,900,x\nend"\n', "line 3: a quoted"),
     ],
 )
-def test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat(
-    tmp_path: Path, rows: str, charged: str
-) -> None:
-    fares, faults = stored(tmp_path, HEADER + "".join(f"{row}\n" for row in rows.split()).encode())
-    assert [tap for tap, *_ in fares] == charged.split()
-    assert len(faults.splitlines()) == len(rows.split()) - len(fares)
+def test_a_faulty_file_is_refused_with_its_cause(tmp_path: Path, file: str, cause: str) -> None:
+    fares, said = stored(tmp_path, file, form=".*")
+    assert not fares and cause in said
 
 
-def test_a_file_that_has_both_spellings_has_two_fares(tmp_path: Path) -> None:
-    first = HEADER + b"2027010906450000,20,250\nx,21,5\n"
-    fares, faults = stored(tmp_path, first, first + b"2027010906450001,20,250\n")
-    assert len(fares) == 3 and not faults
+def test_the_reader_gives_the_columns_that_are_asked_for_by_line(tmp_path: Path) -> None:
+    (file := tmp_path / "refunds.csv").write_text(f"Sum;Ticket no\n\n{2**64 - 1};7\n")
+    rows = read_csv(file, {"ticket_no": "id", "sum": "money"}, ids="integers")
+    assert rows == {3: ("7", 2**64 - 1)}

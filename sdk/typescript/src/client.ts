@@ -61,6 +61,8 @@ export interface Openings {
   placedAt: number;
   sponsor: number;
   accounts: [publicKey: Hex, amount: bigint][];
+  /** The account that may freeze each of them and replace its key, such as the cards' issuer. */
+  controller?: number;
 }
 
 /** With its payment's place in the call. */

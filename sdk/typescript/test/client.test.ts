@@ -73,7 +73,7 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
   const key = SecretKey.generate();
   const accounts: [string, bigint][] = [[publicKey(key), 500n]];
   const [opened] = await client.openAccounts(
-    { batchId: "riders", placedAt, sponsor: 8, accounts },
+    { batchId: "riders", placedAt, sponsor: 8, accounts, controller: 8 },
     folder.testKey(8),
   );
   assert.equal(opened?.account, 50);
@@ -95,6 +95,10 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
     [400n, undefined],
   );
   await assert.rejects(owner.balance(8), { kind: "refused", code: "forbidden" });
+
+  const to = { kind: "freeze", account: 50 } as const;
+  const lost = { id: "lost", placedAt, from: 8, to, amount: 0n };
+  assert.equal((await client.pay(lost, folder.testKey(8))).status, "paid");
 });
 
 test("a hold, a tap and a split are paid, and a decline is made final", async () => {

@@ -16,7 +16,7 @@ use tollway_client::{Client, Error, Node};
 use tollway_protocol::{AccountId, Code};
 
 pub use self::{
-    period::{Dated, last_before},
+    period::Dated,
     proof::{Unreachable, find, verify},
 };
 use crate::{

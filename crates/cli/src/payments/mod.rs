@@ -1,6 +1,7 @@
 //! The commands of someone who has an account.
 
 mod batch;
+mod batch_file;
 mod cancel;
 mod control;
 mod describe;
@@ -10,7 +11,6 @@ pub mod look;
 mod order;
 pub mod pay;
 pub mod record;
-mod respelt;
 mod signing;
 mod state_folders;
 mod tap;
@@ -60,9 +60,12 @@ pub enum Command {
         #[command(flatten)]
         reference: fares::ReferenceOption,
         /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
-        /// can be run again. A public key in `to` opens an account.
+        /// can be run again. A public key in `to` opens an account, whose controller a column `controller`
+        /// may name.
         #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save"])]
         batch: Option<PathBuf>,
+        #[command(flatten)]
+        declared: batch_file::Declared,
         #[command(flatten)]
         options: pay::Options,
     },
@@ -114,8 +117,8 @@ pub enum Command {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Pay { batch: Some(file), options, .. } => {
-            batch::pay(&file, options.key.as_ref(), &options.connection, output).await
+        Command::Pay { batch: Some(file), declared, options, .. } => {
+            batch::pay(&file, declared, options.key.as_ref(), &options.connection, output).await
         }
         Command::Pay { from, to, amount, legs, reference, options, .. } => {
             let from = from.context("give --from")?;

@@ -5,12 +5,13 @@ use std::{collections::BTreeMap, io::Read, mem::replace, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use rayon::prelude::*;
+use tollway_csv::{Column, Content, CsvFile};
 use tollway_ledger::State;
 use tollway_protocol::{
     AccountId, Amount, Genesis, Hash, PublicKey, StateSummary, limits::ACCOUNTS_MAX,
 };
 
-use crate::csv_file::{self, Column, Content, CsvFile};
+use crate::csv_file;
 
 /// Tells an export from any other list, even when it is parted from its proof.
 pub const EXPORTED_BALANCE: &str = "exported_balance";
@@ -29,7 +30,7 @@ const NUMBER_NAMES: &[&str] = &[
 ];
 
 const COLUMNS: [Column; 3] = [
-    Column { names: NUMBER_NAMES, content: Content::NumberOrKey, is_required: false },
+    Column { names: NUMBER_NAMES, content: Content::Numbering, is_required: false },
     Column { names: &["key", "public_key"], content: Content::NumberOrKey, is_required: true },
     Column { names: &["balance", EXPORTED_BALANCE], content: Content::Money, is_required: true },
 ];
@@ -50,15 +51,16 @@ impl Accounts {
 
     fn parse(file: impl Read) -> Result<Self> {
         let file = CsvFile::new(file, &COLUMNS)?;
-        let [number_column, _, balance_column] = file.names();
+        let [number_column, _, balance_column] = std::array::from_fn(|index| file.name(index));
         let (mut numbers, mut keys, mut balances) = (Vec::new(), Vec::new(), Vec::new());
         let mut others = OtherColumns::default();
-        file.for_each_with_others(|[number, key, balance], cells| {
+        file.for_each(|row| {
+            let [number, key, balance] = row.cells();
             ensure!(keys.len() < ACCOUNTS_MAX as usize, "there can be {ACCOUNTS_MAX} accounts");
             if number_column.is_some() {
                 numbers.push(number.number()?);
             } else {
-                cells.for_each(|(place, cell)| others.note(place, keys.len(), cell));
+                row.others().for_each(|(place, cell)| others.note(place, keys.len(), cell));
             }
             keys.push(key.parse::<PublicKey>("a public key of 64 hexadecimal digits")?.0);
             balances.push(Amount(balance.number()?));

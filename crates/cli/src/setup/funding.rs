@@ -3,9 +3,8 @@
 use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
+use tollway_csv::{Column, Content, CsvFile};
 use tollway_protocol::{Amount, limits::ACCOUNTS_MAX};
-
-use crate::csv_file::{Column, Content, CsvFile};
 
 const COLUMNS: [Column; 3] = [
     Column { names: &["first_account"], content: Content::NumberOrKey, is_required: true },
@@ -16,7 +15,8 @@ const COLUMNS: [Column; 3] = [
 /// The first row covers every account, and later rows override it.
 pub fn read(file: impl Read) -> Result<Vec<Amount>> {
     let mut balances = Vec::new();
-    CsvFile::new(file, &COLUMNS)?.for_each(|[first, count, balance]| {
+    CsvFile::new(file, &COLUMNS)?.for_each(|row| {
+        let [first, count, balance] = row.cells();
         let (first, count) = (first.number::<u32>()? as usize, count.number::<u32>()?);
         let balance = Amount(balance.number()?);
         if balances.is_empty() {

@@ -115,10 +115,12 @@ def test_a_payment_is_found_by_transfer_block_and_account(browser, devnet):
 
 def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, devnet, tmp_path):
     placed_at, name = round(time.time() * 1000), "<b>café</b> 100% & more"
-    rows = "".join(f"{name} {n},{placed_at},5,6,{n}\n" for n in range(1, 26))
+    pay = [devnet.program, "pay", "--dir", devnet.folder]
+    order = ["--order", f"{name} 7", "--placed-at", str(placed_at)]
+    subprocess.run([*pay, *order, "--from", "5", "--to", "6", "--amount", "7"], check=True)
+    rows = "".join(f"fare-{n},{placed_at},5,6,{n}\n" for n in range(1, 26) if n != 7)
     (tmp_path / "orders.csv").write_text(f"order,placed_at,from,to,amount\n{rows}")
-    batch = [devnet.program, "pay", "--dir", devnet.folder, "--batch", tmp_path / "orders.csv"]
-    subprocess.run(batch, check=True)
+    subprocess.run([*pay, "--batch", tmp_path / "orders.csv"], check=True)
 
     finds(browser, "order", f"5 {placed_at} {name} 7", f"{name} 7 .*Amount 7 From account 5 ")
     finds(browser, "account", 6, "Received 25 from account 5")

@@ -3,14 +3,13 @@
 use std::{fs, time::SystemTime};
 
 use serde_json::json;
-use tollway_datadir::secret_file;
+use tollway_client::NewAccount;
 use tollway_protocol::{AccountId, Amount, Height, Payee, Position, SecretKey, Timestamp};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
-    program::{
-        ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, exit_with, fail, running_network, succeed, tollway,
-    },
+    payments::balance,
+    program::{ACCOUNTS, BALANCE, DUPLICATE, UNKNOWN, exit_with, fail, running_network, succeed},
     traffic::{self, Ledger},
 };
 
@@ -25,11 +24,11 @@ async fn a_batch_pays_each_row_once_however_often_it_is_run() {
         let fares =
             String::from_iter((0..300).map(|n| format!("f{n},{now},{},2,5\n", 10 + n % 30)));
         let header = "order,placed_at,from,to,amount";
-        let file = format!("{header}\nnew,{now},1,{owner},70\n{fares}{more}");
+        let file = format!("{header}\nnew-1,{now},1,{owner},70\n{fares}{more}");
         fs::write(root.join("orders.csv"), file).unwrap();
     };
     let command = "pay --dir network --batch orders.csv";
-    write(&format!("bad,{now},1,2,2.50\n"));
+    write(&format!("bad-1,{now},1,2,2.50\n"));
     fail(root, command, "line 303: `amount`");
 
     write("");
@@ -38,9 +37,9 @@ async fn a_batch_pays_each_row_once_however_often_it_is_run() {
     assert_eq!(again["orders"][0]["opened"], ACCOUNTS);
     assert!((0..301).all(|n| first["orders"][n]["position"] == again["orders"][n]["position"]));
 
-    write(&format!("self,{now},1,1,5\n"));
+    write(&format!("self-1,{now},1,1,5\n"));
     exit_with(root, command, PARTIAL, "not every order was paid");
-    write(&format!("dear,{now},3,2,{}\n", 2 * BALANCE));
+    write(&format!("dear-1,{now},3,2,{}\n", 2 * BALANCE));
     exit_with(root, &format!("{command} --timeout 2s"), UNKNOWN, "Run the same command again");
     fs::write(
         root.join("orders.csv"),
@@ -110,105 +109,68 @@ async fn reads_in_bulk_agree_with_reads_of_one() {
 }
 
 #[tokio::test]
-async fn a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid() {
+async fn an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_finished_in_brackets()
+{
     let root = tempfile::tempdir().unwrap();
-    let (_network, root) = (running_network(root.path(), "").await, root.path());
-    let (now, command) =
-        (Timestamp::from(SystemTime::now()), "pay --dir network --batch orders.csv");
+    let (_network, root) = (running_network(root.path(), "--private").await, root.path());
+    let (now, batch) = (Timestamp::from(SystemTime::now()), "pay --dir network --batch orders.csv");
     let write = |ids: &[&str]| {
-        let rows = String::from_iter(ids.iter().map(|id| format!("{id},{now},1,2,5\n")));
+        let rows = String::from_iter(ids.iter().map(|id| format!("\"{id}\",{now},1,2,5\n")));
         fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
             .unwrap();
     };
-    write(&["000123", "2027010906450017", "1.50", "12e3", "007", "7"]);
-    for _ in 0..2 {
-        assert_eq!(succeed(root, command)["counts"], json!({ "paid": 6 }));
-    }
-    for changed in ["123", "2027010906450010", "2027010906450020", "1.5", "12000"] {
-        write(&["124", changed]);
-        fail(root, command, &format!("row 2 of the orders: `order` is {changed:?}"));
-    }
-    write(&["124", "2027010906450018"]);
-    assert_eq!(succeed(root, command)["counts"], json!({ "paid": 2 }));
-}
-
-#[tokio::test]
-async fn a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere() {
-    let root = tempfile::tempdir().unwrap();
-    let (_network, root) = (running_network(root.path(), "").await, root.path());
-    let (now, command) =
-        (Timestamp::from(SystemTime::now()), "pay --dir network --batch orders.csv");
-    let write = |rows: &[(&str, u32)]| {
-        let rows = rows.iter().map(|(id, from)| format!("{id},{now},{from},2,5\n"));
-        let file = format!("order,placed_at,from,to,amount\n{}", String::from_iter(rows));
-        fs::write(root.join("orders.csv"), file).unwrap();
+    let pay = |id: &str| {
+        let order = format!("--order={id} --placed-at {now}");
+        succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"))
     };
-    write(&[("2027010906450017", 1), ("1.50", 1), ("007", 3), ("55", 1)]);
-    succeed(root, command);
-    fs::remove_dir_all(root.join("network/payments/respelt")).unwrap();
-    let order = format!("--order 000123 --placed-at {now}");
-    succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"));
-
-    let long = [("2027010906450010", 1), ("2027010906450020", 1)];
-    for (changed, from) in [("123", 1), ("1.5", 1), ("7", 3), ("0055", 1)].into_iter().chain(long) {
-        write(&[("124", 1), (changed, from)]);
-        fail(root, command, &format!("row 2 of the orders: `order` is {changed:?}"));
+    let (padded, plain) = (pay("000123"), pay("55"));
+    for saved in ["123", "1799538055.12346", "1,234", "-7", "１２３", "Mar-01", "TRUE", "5.00%"]
+    {
+        write(&["never-paid-1", saved]);
+        fail(root, batch, &format!("line 3: `order` is {saved:?}"));
     }
-    write(&[("124", 1), ("7", 1), ("000123", 1), ("123", 1)]);
-    assert_eq!(succeed(root, command)["counts"], json!({ "paid": 4 }));
+
+    exit_with(root, "pay --dir network --from 1 --to 2 --amount 5 --ids bracketed", 2, "--ids");
+
+    write(&["55"]);
+    let report = succeed(root, &format!("{batch} --ids integers"));
+    assert_eq!(report["orders"][0]["position"], plain["position"]);
+    write(&["[000123]", "fare-1"]);
+    let report = succeed(root, &format!("{batch} --ids bracketed --total 10"));
+    assert_eq!(report["orders"][0]["position"], padded["position"]);
+    assert_eq!(balance(root, 2, &report["orders"][1]), BALANCE + 15);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the order was paid again")]
-async fn known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere() {
-    let root = tempfile::tempdir().unwrap();
-    let (network, root) = (running_network(root.path(), "--private").await, root.path());
-    let key = network.folder().seed().unwrap().account_key(AccountId(1));
-    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
-    let now = Timestamp::from(SystemTime::now());
-    let order = format!("--order 000123 --placed-at {now}");
-    succeed(root, &format!("pay --dir network --from 1 --to 2 --amount 5 {order}"));
-
-    let file = format!("order,placed_at,from,to,amount\n123,{now},1,2,5\n");
-    fs::write(root.join("orders.csv"), file).unwrap();
-    let nodes = Vec::from_iter((0..4).map(|node| network.folder().api(node))).join(",");
-    let batch =
-        format!("pay --genesis network/genesis.json --node {nodes} --key 1.key --batch orders.csv");
-    assert!(!tollway(root, &batch).output().unwrap().status.success(), "the order was paid again");
-}
-
-#[tokio::test]
-async fn a_whole_long_id_does_not_excuse_a_cut_one_beside_it() {
-    let root = tempfile::tempdir().unwrap();
-    let (_network, root) = (running_network(root.path(), "").await, root.path());
-    let now = Timestamp::from(SystemTime::now());
-    let write = |endings: &[u32]| {
-        let row = |ending| format!("20270109000000{ending},{now},1,2,5\n");
-        let rows = String::from_iter(endings.iter().map(row));
-        fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
-    };
-    let batch = "pay --dir network --batch orders.csv";
-    for (first, second) in [(&[13][..], &[10, 14][..]), (&[50, 54], &[53, 54])] {
-        write(first).unwrap();
-        succeed(root, batch);
-        write(second).unwrap();
-        let said = tollway(root, batch).output().unwrap().stderr;
-        assert!(String::from_utf8_lossy(&said).contains("A spreadsheet makes one of the other"));
-    }
-}
-
-/// `journal/bugs/bug-batch-id-loses-its-zeros.md`
-#[tokio::test]
-#[should_panic(expected = "A spreadsheet makes one of the other")]
-async fn known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches() {
+async fn long_ids_that_follow_one_another_are_paid_in_several_batches() {
     let root = tempfile::tempdir().unwrap();
     let (_network, root) = (running_network(root.path(), "").await, root.path());
     let now = Timestamp::from(SystemTime::now());
     for first in [0, 5, 10].map(|offset| 2_027_010_900_000_000_u64 + offset) {
-        let rows = String::from_iter((first..first + 5).map(|id| format!("{id},{now},1,2,5\n")));
+        let rows = String::from_iter((first..first + 5).map(|id| format!("[{id}],{now},1,2,5\n")));
         fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
             .unwrap();
-        let report = succeed(root, "pay --dir network --batch orders.csv");
+        let report = succeed(root, "pay --dir network --batch orders.csv --ids bracketed");
         assert_eq!(report["counts"], json!({ "paid": 5 }));
+    }
+}
+
+#[tokio::test]
+async fn an_issuer_can_block_the_cards_that_it_opens_in_bulk() {
+    let root = tempfile::tempdir().unwrap();
+    let (network, root) = (running_network(root.path(), "").await, root.path());
+    let (now, issuer) = (Timestamp::from(SystemTime::now()), AccountId(1));
+    let [by_file, by_call] = [(); 2].map(|()| SecretKey::generate().public());
+    let file = format!("order,placed_at,from,to,amount,controller\ncard-1,{now},1,{by_file},5,1\n");
+    fs::write(root.join("cards.csv"), file).unwrap();
+    let report = succeed(root, "pay --dir network --batch cards.csv");
+
+    let client = traffic::client(network.folder(), 0..4);
+    let key = network.folder().seed().unwrap().account_key(issuer);
+    let cards = [NewAccount { owner: by_call, amount: Amount(5), controller: Some(issuer) }];
+    let opened = client.open_accounts(("cards", now), (issuer, &key), &cards, TIMEOUT).await;
+    let numbers = [report["orders"][0]["opened"].clone(), json!(opened.unwrap()[0].account)];
+    for card in numbers {
+        succeed(root, &format!("freeze --dir network --account {card} --by 1"));
     }
 }

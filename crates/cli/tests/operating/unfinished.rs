@@ -89,7 +89,7 @@ async fn a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_account
     let (owner, now) = (owner.as_str().unwrap(), std::time::UNIX_EPOCH.elapsed().unwrap());
     let replaced = run(root, &format!("replace-key --account 1 --owner {owner}"));
     crate::payments::balance(root, 1, &replaced);
-    let rows = format!("order,placed_at,from,to,amount\ncard,{},1,{owner},5\n", now.as_millis());
+    let rows = format!("order,placed_at,from,to,amount\ncard-1,{},1,{owner},5\n", now.as_millis());
     fs::write(root.join("cards.csv"), rows).unwrap();
 
     let batch = "pay --dir network --batch cards.csv --key new.key";

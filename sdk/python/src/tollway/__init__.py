@@ -4,6 +4,7 @@ from .access import Credential, Signer
 from .chain_spec import ChainSpec, Epoch, Rules, add_epochs
 from .client import Account, Balance, Client, Opening
 from .codes import Code
+from .csv_file import read_csv
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
@@ -75,6 +76,7 @@ __all__ = [
     "Unknown",
     "add_epochs",
     "fee_limit",
+    "read_csv",
     "with_key",
     "with_reference",
 ]

@@ -139,15 +139,17 @@ class Client:
         accounts: Iterable[tuple[bytes, int]],
         key: SecretKey,
         timeout: float = 120,
+        controller: int | None = None,
     ) -> list[Opening]:
         """Opens an account for each public key, with the amount beside it.
 
-        Each is an order, so the same call can be made again, and opens none twice.
+        Each is an order, so the same call can be made again, and opens none twice. The
+        `controller`, such as the cards' issuer, may freeze each account and replace its key.
         """
         rows = [(owner.hex(), str(amount)) for owner, amount in accounts]
         batch = {"batch_id": batch_id, "placed_at": placed_at, "sponsor": sponsor}
         updates, numbers = await self._ask(
-            "open_accounts", timeout, **batch, key=key._seed, accounts=rows
+            "open_accounts", timeout, **batch, key=key._seed, accounts=rows, controller=controller
         )
         return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 

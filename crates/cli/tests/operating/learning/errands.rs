@@ -16,7 +16,7 @@ pub fn run_commands(till: &Till) {
     till.run(&format!("{pay} --save saved.json"));
     till.run(&format!("{pay} --order fare --placed-at {now} --save order.json"));
     till.run("pay --from 1 --leg 2:5 --leg 3:6 --key 1.key");
-    let rows = format!("order,placed_at,from,to,amount\nfirst,{now},1,2,5\nsecond,{now},1,3,5\n");
+    let rows = format!("order,placed_at,from,to,amount\nfare-1,{now},1,2,5\nfare-2,{now},1,3,5\n");
     std::fs::write(root.join("orders.csv"), rows).unwrap();
     till.run("pay --batch orders.csv --key 1.key");
 

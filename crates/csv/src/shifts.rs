@@ -12,18 +12,19 @@ use super::{
     rows::Rows,
 };
 
-pub struct Shifts {
-    money: Place,
-    after_money: Vec<Place>,
+pub struct Shifts<'a> {
+    money: Place<'a>,
+    after_money: Vec<Place<'a>>,
     spare: usize,
     first_line_without: Option<u64>,
     first_line_with_number: Option<u64>,
-    first_decimals: Option<Error>,
+    /// With its line.
+    first_decimals: Option<(u64, Error)>,
 }
 
-impl Shifts {
+impl<'a> Shifts<'a> {
     /// `None` if there is no spare column. A shift then makes a row too long or too short.
-    pub fn new(read: &[Place], named_columns: usize) -> Option<Self> {
+    pub fn new(read: &[Place<'a>], named_columns: usize) -> Option<Self> {
         let money = *read.iter().find(|place| place.content == Content::Money)?;
         let spare = read.iter().map(|place| place.index).max()? + 1;
         (spare < named_columns).then(|| Self {
@@ -64,14 +65,18 @@ impl Shifts {
         }
         if self.first_decimals.is_none() && end.len() <= 2 && is_number(end) && are_joined() {
             let doubt = self.doubt(start, end);
-            self.first_decimals = Some(doubt.context(format!("line {}", row.line)));
+            self.first_decimals = Some((row.line, doubt.context(format!("line {}", row.line))));
         }
         Ok(())
     }
 
+    pub fn doubt_of_line(self, line: u64) -> Option<Error> {
+        self.first_decimals.filter(|&(first, _)| first == line).map(|(_, doubt)| doubt)
+    }
+
     /// What takes every row to judge.
     pub fn check_file(self) -> Result<()> {
-        if let Some(doubt) = self.first_decimals {
+        if let Some((_, doubt)) = self.first_decimals {
             return Err(doubt);
         }
         if let (Some(short), Some(long)) = (self.first_line_without, self.first_line_with_number) {

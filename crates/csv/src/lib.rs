@@ -4,24 +4,21 @@
 //! passed over. Whatever could mean two things is refused, with its line.
 
 mod cell;
+mod id;
 mod rows;
 mod shifts;
 
-use std::{
-    fs::File,
-    io::{Cursor, Read},
-    path::Path,
-};
+use std::io::{Cursor, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
 
+pub use self::{cell::Cell, id::Ids};
 use self::{
-    cell::{Cell, is_blank, shown},
+    cell::{is_blank, shown},
     rows::{End, Rows, is_line_end},
     shifts::Shifts,
 };
-use crate::output::progress;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
@@ -30,9 +27,9 @@ const HEAD_BYTES_MAX: u64 = 1 << 16;
 
 const KEY_DIGITS: usize = 64;
 
-pub struct Column {
+pub struct Column<'a> {
     /// What the header may call it. Messages use the first.
-    pub names: &'static [&'static str],
+    pub names: &'a [&'a str],
     pub content: Content,
     pub is_required: bool,
 }
@@ -42,19 +39,30 @@ pub enum Content {
     /// What people write with a comma in it. A file has one such column.
     Money,
     NumberOrKey,
+    /// Numbers whose reader checks that none is missing, which shows one that was cut.
+    Numbering,
     Text,
 }
 
-/// The rows below the header. `N` columns of them are read.
-pub struct CsvFile<'a, const N: usize> {
+/// The rows below the header.
+pub struct CsvFile<'a> {
     rows: Rows<Box<dyn Read + 'a>>,
     separator: u8,
-    header: Header<N>,
+    header: Header<'a>,
 }
 
-struct Header<const N: usize> {
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    /// Where it begins in the file, from 1.
+    pub line: u64,
+    cells: &'a ByteRecord,
+    places: &'a [Option<Place<'a>>],
+}
+
+struct Header<'a> {
     /// Of each column that is present.
-    places: [Option<Place>; N],
+    places: Vec<Option<Place<'a>>>,
+    headings: Vec<String>,
     /// How many cells there are up to the last that has a name.
     named: usize,
     cells: usize,
@@ -63,25 +71,35 @@ struct Header<const N: usize> {
 
 /// Where a column is in a row, and the name that it was found under.
 #[derive(Clone, Copy)]
-struct Place {
+struct Place<'a> {
     index: usize,
-    name: &'static str,
+    name: &'a str,
     content: Content,
-    is_required: bool,
 }
 
-/// What `read` makes of the file at `path`. Any error names the file.
-pub fn read<T>(path: &Path, read: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<T> {
-    let open_and_read = || {
-        let file = File::open(path)?;
-        let bar = progress("reading", file.metadata()?.len());
-        read(&mut bar.wrap_read(file))
-    };
-    open_and_read().with_context(|| format!("cannot read {}", path.display()))
+impl<'a> Row<'a> {
+    /// In the order of the columns that were given. That of an absent one is empty.
+    pub fn cell(self, index: usize) -> Cell<'a> {
+        let place = self.places[index];
+        Cell {
+            column: place.map_or("", |place| place.name),
+            bytes: place.and_then(|place| self.cells.get(place.index)).unwrap_or_default(),
+        }
+    }
+
+    pub fn cells<const N: usize>(self) -> [Cell<'a>; N] {
+        std::array::from_fn(|index| self.cell(index))
+    }
+
+    /// The values that are in none of those columns, each with its place in the row from 0.
+    pub fn others(self) -> impl Iterator<Item = (usize, &'a [u8])> {
+        let is_read = move |index| self.places.iter().flatten().any(|place| place.index == index);
+        self.cells.iter().map(<[u8]>::trim_ascii).enumerate().filter(move |it| !is_read(it.0))
+    }
 }
 
-impl<'a, const N: usize> CsvFile<'a, N> {
-    pub fn new(mut input: impl Read + 'a, columns: &[Column; N]) -> Result<Self> {
+impl<'a> CsvFile<'a> {
+    pub fn new(mut input: impl Read + 'a, columns: &[Column<'a>]) -> Result<Self> {
         let mut head = Vec::new();
         input.by_ref().take(HEAD_BYTES_MAX).read_to_end(&mut head)?;
         let (separator, header) = Header::find(&head, columns)?;
@@ -97,24 +115,21 @@ impl<'a, const N: usize> CsvFile<'a, N> {
         Ok(file)
     }
 
-    /// Which of its names the header has for each column, if it has the column.
-    pub fn names(&self) -> [Option<&'static str>; N] {
-        self.header.places.map(|place| place.map(|place| place.name))
+    /// Which of its names the header has for the column at `index` of those given, if it has that column.
+    pub fn name(&self, index: usize) -> Option<&'a str> {
+        self.header.places[index].map(|place| place.name)
     }
 
-    /// Gives `take` each row's cells, in the order of the columns. Those of an absent one are empty.
+    /// The header's names, by their place in a row. Each has only its letters and digits, in lower case.
+    pub fn headings(&self) -> &[String] {
+        &self.header.headings
+    }
+
+    /// Gives `take` each row that is not empty.
     ///
     /// Act on none before this returns: a later row can put an earlier one in doubt.
-    pub fn for_each(self, mut take: impl FnMut([Cell<'_>; N]) -> Result<()>) -> Result<()> {
-        self.for_each_with_others(|cells, _| take(cells))
-    }
-
-    /// Gives it the cells that are in none of the columns too, each with its place in the row from 0.
-    pub fn for_each_with_others(
-        mut self,
-        mut take: impl FnMut([Cell<'_>; N], &mut dyn Iterator<Item = (usize, &[u8])>) -> Result<()>,
-    ) -> Result<()> {
-        let read = Vec::from_iter(self.header.places.into_iter().flatten());
+    pub fn for_each(mut self, mut take: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
+        let read = Vec::from_iter(self.header.places.iter().flatten().copied());
         let (mut shifts, mut has_rows) = (Shifts::new(&read, self.header.named), false);
         while self.rows.advance()? {
             let mut take_row = || {
@@ -127,22 +142,22 @@ impl<'a, const N: usize> CsvFile<'a, N> {
                 if let Some(shifts) = &mut shifts {
                     shifts.check_row(&self.rows)?;
                 }
-                let is_read = |index| read.iter().any(|place| place.index == index);
-                let cells = self.rows.cells.iter().map(<[u8]>::trim_ascii).enumerate();
-                take(self.cells(), &mut cells.filter(|&(index, _)| !is_read(index)))?;
+                take(self.row())?;
                 self.check_last_value()
             };
-            take_row().with_context(|| format!("line {}", self.rows.line))?;
+            if let Err(error) = take_row().with_context(|| format!("line {}", self.rows.line)) {
+                // A value that has slipped into the wrong column fails there, which hides the cause.
+                return Err(shifts
+                    .and_then(|it| it.doubt_of_line(self.rows.line))
+                    .unwrap_or(error));
+            }
         }
         ensure!(has_rows, "there are no rows below the header");
         shifts.map_or(Ok(()), Shifts::check_file)
     }
 
-    fn cells(&self) -> [Cell<'_>; N] {
-        self.header.places.map(|place| Cell {
-            column: place.map_or("", |place| place.name),
-            bytes: place.and_then(|place| self.rows.cells.get(place.index)).unwrap_or_default(),
-        })
+    fn row(&self) -> Row<'_> {
+        Row { line: self.rows.line, cells: &self.rows.cells, places: &self.header.places }
     }
 
     /// A stray quote would swallow rows.
@@ -192,7 +207,13 @@ impl<'a, const N: usize> CsvFile<'a, N> {
             "it stops before the last column, so the file may have been cut short. If it is whole, \
              add a line break"
         );
-        for Cell { column, bytes } in self.cells() {
+        for &Place { index, name: column, .. } in self.header.places.iter().flatten() {
+            let Some(bytes) = cells.get(index) else {
+                // A comma in another row's amount would fill the gap, and pass for a value of this column.
+                bail!(
+                    "`{column}` is empty, and the row ends before it. Give every row all the columns"
+                )
+            };
             // After a space, quotes would be read as part of the value.
             let is_late = !bytes.starts_with(b"\"") && bytes.trim_ascii().starts_with(b"\"");
             ensure!(!is_late, "remove the space before the quote in `{column}`");
@@ -200,14 +221,13 @@ impl<'a, const N: usize> CsvFile<'a, N> {
         Ok(())
     }
 
-    /// What is left of a number or an id that was cut is another. A key shows a cut by its length, and
-    /// the optional numbers of accounts by a gap.
+    /// What is left of a number or an id that was cut is another. A key shows a cut by its length.
     fn check_last_value(&self) -> Result<()> {
         let index = self.rows.cells.len() - 1;
         let value = &self.rows.cells[index];
         if self.rows.end() == End::File
             && let Some(place) = self.header.places.iter().flatten().find(|it| it.index == index)
-            && place.is_required
+            && place.content != Content::Numbering
             && !(place.content == Content::NumberOrKey && value.trim_ascii().len() == KEY_DIGITS)
             && !self.rows.has_in_quotes(value)
         {
@@ -222,17 +242,17 @@ impl<'a, const N: usize> CsvFile<'a, N> {
     }
 
     /// Sorting a sheet can put rows above its header.
-    fn looks_like_data(&self, columns: &[Column; N]) -> bool {
-        let cells = columns.iter().zip(self.cells()).filter(|(column, _)| column.is_required);
-        let cells = Vec::from_iter(cells.map(|(_, cell)| cell));
+    fn looks_like_data(&self, columns: &[Column]) -> bool {
+        let required = (0..columns.len()).filter(|&index| columns[index].is_required);
+        let cells = Vec::from_iter(required.map(|index| self.row().cell(index)));
         cells.iter().all(|cell| !cell.is_empty())
             && cells.iter().any(|cell| cell.number::<u64>().is_ok())
     }
 }
 
-impl<const N: usize> Header<N> {
+impl<'a> Header<'a> {
     /// The first row that names every required column, under whichever separator gives one.
-    fn find(head: &[u8], columns: &[Column; N]) -> Result<(u8, Self)> {
+    fn find(head: &[u8], columns: &[Column<'a>]) -> Result<(u8, Self)> {
         let mut open_quote = None;
         for separator in SEPARATORS {
             let (mut rows, mut rows_above) = (Rows::new(head, separator), 0);
@@ -260,20 +280,15 @@ impl<const N: usize> Header<N> {
         )
     }
 
-    fn of(record: &ByteRecord, rows_above: usize, columns: &[Column; N]) -> Result<Option<Self>> {
+    fn of(record: &ByteRecord, rows_above: usize, columns: &[Column<'a>]) -> Result<Option<Self>> {
         let names = Vec::from_iter(record.iter().map(simplified));
-        let found = columns.each_ref().map(|column| {
+        let found = Vec::from_iter(columns.iter().map(|column| {
             let named = |(index, cell): (usize, &String)| {
                 let name = column.names.iter().find(|name| simplified(name.as_bytes()) == *cell)?;
-                Some(Place {
-                    index,
-                    name,
-                    content: column.content,
-                    is_required: column.is_required,
-                })
+                Some(Place { index, name, content: column.content })
             };
             Vec::from_iter(names.iter().enumerate().filter_map(named))
-        });
+        }));
         if columns.iter().zip(&found).any(|(column, found)| column.is_required && found.is_empty())
         {
             return Ok(None);
@@ -286,7 +301,8 @@ impl<const N: usize> Header<N> {
         }
         let unnamed = record.iter().rev().take_while(|cell| is_blank(cell)).count();
         Ok(Some(Self {
-            places: found.map(|found| found.first().copied()),
+            places: found.iter().map(|found| found.first().copied()).collect(),
+            headings: names,
             named: record.len() - unnamed,
             cells: record.len(),
             rows_above,

@@ -13,7 +13,8 @@ const COLUMNS: [Column; 2] = [
 
 fn rows(file: &[u8]) -> Result<Vec<(String, u32)>> {
     let mut rows = Vec::new();
-    CsvFile::new(file, &COLUMNS)?.for_each(|[name, amount]| {
+    CsvFile::new(file, &COLUMNS)?.for_each(|row| {
+        let [name, amount] = row.cells();
         rows.push((name.parse("text")?, amount.number()?));
         Ok(())
     })?;
@@ -115,8 +116,9 @@ fn payments(file: &str) -> Result<Vec<Payment>> {
         Column { names: &["amount"], content: Content::Money, is_required: true },
     ];
     let mut payments = Vec::new();
-    CsvFile::new(file.as_bytes(), &columns)?.for_each(|[order, to, amount]| {
-        payments.push((order.id()?, to.number()?, amount.number()?));
+    CsvFile::new(file.as_bytes(), &columns)?.for_each(|row| {
+        let [order, to, amount] = row.cells();
+        payments.push((order.id(Ids::Text)?, to.number()?, amount.number()?));
         Ok(())
     })?;
     Ok(payments)

@@ -1,0 +1,152 @@
+//! A file of orders, which is read exactly or refused before anything is paid.
+
+use std::{collections::HashSet, io::Read, str::FromStr};
+
+use anyhow::{Result, bail, ensure};
+use clap::{Args, ValueEnum};
+use tollway_csv::{Cell, Column, Content, CsvFile, Ids};
+use tollway_protocol::{AccountId, Action, Amount, Order, Payee, Timestamp, TransferId};
+
+const CONTROLLER_NAMES: &[&str] = &["controller", "controller_id", "controller_account"];
+
+const COLUMNS: [Column; 6] = [
+    Column { names: &["order", "order_id"], content: Content::Text, is_required: true },
+    Column { names: &["placed_at"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["from"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["to"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["amount"], content: Content::Money, is_required: true },
+    Column { names: CONTROLLER_NAMES, content: Content::NumberOrKey, is_required: false },
+];
+
+/// What the commands and the API call the terms that a batch cannot set, as [`CsvFile::headings`] spells them.
+const OTHER_TERMS: [&str; 15] = [
+    "action",
+    "expiresat",
+    "feelimit",
+    "for",
+    "hold",
+    "key",
+    "kind",
+    "lastsms",
+    "leg",
+    "legs",
+    "owner",
+    "publickey",
+    "ref",
+    "reference",
+    "terms",
+];
+
+/// What the caller says of the file.
+#[derive(Args, Clone, Copy, Default)]
+pub struct Declared {
+    /// The form of that file's ids. A spreadsheet would change any other, and the order be paid twice.
+    #[arg(long, value_name = "FORM", value_enum, default_value_t, conflicts_with = "from")]
+    ids: IdForm,
+    /// The sum of that file's amounts. It shows a row that is lost, added or changed.
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "from")]
+    total: Option<u128>,
+}
+
+#[derive(Clone, Copy, Default, ValueEnum)]
+enum IdForm {
+    /// Such as fare-1, or a UUID.
+    #[default]
+    Text,
+    /// Up to 11 digits, and with no leading zero wherever the order is paid.
+    Integers,
+    /// As text, or else in square brackets that are no part of the id: [000123].
+    Bracketed,
+}
+
+/// Each order's id, with its transfers' id.
+pub type Names = Vec<(String, TransferId)>;
+
+/// An account's number, or the public key of one to open.
+struct To(Payee);
+
+impl FromStr for To {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(Self(text.parse().map(Payee::New).or_else(|_| text.parse().map(Payee::Account))?))
+    }
+}
+
+pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> {
+    let ids = match declared.ids {
+        IdForm::Text => Ids::Text,
+        IdForm::Integers => Ids::Integers,
+        IdForm::Bracketed => Ids::Bracketed,
+    };
+    let file = CsvFile::new(file, &COLUMNS)?;
+    let headings = file.headings().to_vec();
+    let (mut names, mut orders, mut seen, mut sum) = (Vec::new(), Vec::new(), HashSet::new(), 0);
+    file.for_each(|row| {
+        let [name, placed_at, from, to, amount, controller] = row.cells();
+        for (place, _) in row.others().filter(|(_, value)| !value.is_empty()) {
+            check_no_term(&headings[place], place)?;
+        }
+        let name = name.id(ids)?;
+        // A spreadsheet rounds a whole column, whereas one time in a long file may well be round.
+        if orders.is_empty() {
+            placed_at.check_unrounded()?;
+        }
+        amount.check_unrounded()?;
+        let (placed_at, from) = (Timestamp(placed_at.number()?), AccountId(from.number()?));
+        let (to, amount) = (payee(to, controller)?, Amount(amount.number()?));
+        let order = Order::new(&name, placed_at, from, to, amount)?;
+        ensure!(seen.insert(order.transfer_id()), "an earlier row has this order, time and payer");
+        names.push((name, order.transfer_id()));
+        orders.push(order);
+        sum += u128::from(amount.0);
+        Ok(())
+    })?;
+    if let Some(total) = declared.total {
+        ensure!(
+            sum == total,
+            "its {} amounts add up to {sum}, and --total is {total}",
+            orders.len()
+        );
+    }
+    Ok((names, orders))
+}
+
+fn payee(to: Cell, controller: Cell) -> Result<Payee> {
+    let To(to) = to.parse("an account's number, or a public key to open one for")?;
+    if controller.is_empty() {
+        return Ok(to);
+    }
+    let Payee::New(owner) = to else {
+        bail!(
+            "it names a controller, but opens no account. Leave `controller` empty where `to` is an \
+             account's number, and use `set-controller` for an account that exists"
+        )
+    };
+    let account = AccountId(controller.number()?);
+    let written: String = controller.parse("text")?;
+    ensure!(
+        written == "0" || !written.starts_with('0'),
+        "`controller` is {written:?}, which may be the end of an amount with a comma. Write amounts \
+         without separators, and accounts without leading zeros"
+    );
+    Ok(Action::Open { owner, controller: Some(account) }.into())
+}
+
+/// To ignore such a column would pay on other terms than its writer meant.
+fn check_no_term(heading: &str, place: usize) -> Result<()> {
+    let column = place + 1;
+    ensure!(
+        !heading.contains("control"),
+        "column {column} may name a controller. If it does, call it `controller`. If not, call it `note`"
+    );
+    ensure!(
+        !OTHER_TERMS.contains(&heading),
+        "column {column} gives a `{heading}`, which a batch cannot set. Pay such orders with `--order` or \
+         a library. If it is only a note, call it `note`"
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,157 @@
+use tollway_protocol::SecretKey;
+
+use super::*;
+
+const HEADER: &str = "order,placed_at,from,to,amount";
+const ROW: &str = "a,1800000000000,1,2,5\n";
+
+fn orders_in(file: &str) -> Result<Vec<Order>> {
+    Ok(read(file.as_bytes(), Declared::default())?.1)
+}
+
+fn orders(rows: &str) -> Result<Vec<Order>> {
+    orders_in(&format!("{HEADER}\n{rows}"))
+}
+
+#[track_caller]
+fn assert_refused(read: Result<impl Sized>, expected: &str) {
+    let message = format!("{:#}", read.err().expect("it is refused"));
+    assert!(message.contains(expected), "{message}");
+}
+
+fn order(id: &str, to: impl Into<Payee>) -> Order {
+    Order::new(id, Timestamp(1_800_000_000_000), AccountId(1), to.into(), Amount(5)).unwrap()
+}
+
+#[test]
+fn a_file_saved_another_way_has_the_same_orders() {
+    let saved = "Monday\r\nAmount;To;From;Placed at;Order ID\r\n;;;;\r\n5; 2;1;1800000000000;a\r\n";
+    assert_eq!(orders_in(saved).unwrap(), orders(ROW).unwrap());
+}
+
+#[test]
+fn an_id_names_the_order_that_it_names_elsewhere_in_whichever_form() {
+    for (ids, written, id) in [
+        (IdForm::Text, "fare-1", "fare-1"),
+        (IdForm::Integers, "123", "123"),
+        (IdForm::Bracketed, "[000123]", "000123"),
+        (IdForm::Bracketed, "\"[1,234 ]\"", "1,234 "),
+        (IdForm::Bracketed, "fare-1", "fare-1"),
+    ] {
+        let file = format!("{HEADER}\n{}", ROW.replacen('a', written, 1));
+        let (names, orders) = read(file.as_bytes(), Declared { ids, total: None }).unwrap();
+        assert_eq!(orders, [order(id, Payee::Account(AccountId(2)))]);
+        assert_eq!(names[0].0, id);
+    }
+}
+
+#[test]
+fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
+    let key = SecretKey::from_seed([1; 32]).public();
+    for (columns, row) in [
+        ("order,from,amount,to", "a,1,AMOUNT,2".to_owned()),
+        ("order,from,amount,to", format!("a,1,AMOUNT,{key}")),
+        ("order,amount,from,to", "a,AMOUNT,1,2".into()),
+        ("order,from,to,amount", "a,1,2,AMOUNT".into()),
+        ("from,to,amount,order", "1,2,AMOUNT,a".into()),
+    ] {
+        let file = format!("placed_at,{columns},note\n1800000000000,{row}\n");
+        let with_amount = |amount| orders_in(&file.replace("AMOUNT", amount));
+        with_amount("1020").unwrap();
+        for amount in ["1,020", "12,50", "12,5"] {
+            assert_refused(with_amount(amount), "line 2: `amount` may be");
+        }
+    }
+}
+
+#[test]
+fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
+    let with_end = |end| orders_in(&format!("{HEADER},note\na,1800000000000,1,2,{end}\n"));
+    with_end("25,100 Main Street").unwrap();
+    for end in ["25,000 EUR", "12,50 €", "1250,000"] {
+        assert_refused(with_end(end), "line 2: `amount` may be");
+    }
+}
+
+#[test]
+fn mistakes_are_named() {
+    for (row, expected) in [
+        ("a,1800000000000,1,3,6\n", "line 3: an earlier row"),
+        ("b,1800000000,1,2,5\n", "line 3: an order's time"),
+        ("b,1.8E+12,1,2,5\n", "line 3: `placed_at`"),
+        (",1800000000000,1,2,5\n", "line 3: `order` is empty"),
+        ("Total,,,,5\n", "line 3: `order` is \"Total\""),
+        ("Summe,1800000000000,1,2,5\n", "line 3: `order` is \"Summe\""),
+        ("a Result,1800000000000,1,2,5\n", "line 3: `order` is \"a Result\""),
+    ] {
+        assert_refused(orders(&format!("{ROW}{row}")), expected);
+    }
+}
+
+#[test]
+fn a_time_or_an_amount_that_was_rounded_is_refused_unless_it_is_in_brackets() {
+    let row = |time, amount| orders(&format!("a,{time},1,2,{amount}\n"));
+    assert_refused(row("1799540000000", "5"), "line 2: `placed_at` is 1799540000000, which a");
+    assert_refused(row("1.79954E+12", "5"), "No format brings the lost digits back");
+    for amount in ["123457000000", "1234567890123460000"] {
+        assert_refused(row("1799538055123", amount), &format!("write [{amount}]"));
+    }
+    for amount in ["12345700000", "123456700000", "2500000000000", "1234567890123456789"] {
+        row("1799538055000", amount).unwrap();
+    }
+    let (time, to) = (Timestamp(1_799_540_000_000), Payee::Account(AccountId(2)));
+    let meant = Order::new("a", time, AccountId(1), to, Amount(123_457_000_000)).unwrap();
+    assert_eq!(row("[1799540000000]", "[123457000000]").unwrap(), [meant]);
+    orders("a,1799539999000,1,2,5\nb,1799540000000,1,2,5\n").unwrap();
+}
+
+#[test]
+fn a_total_shows_a_file_that_was_cut_between_rows() {
+    let declared = Declared { total: Some(12), ..Declared::default() };
+    let cut = format!("{HEADER}\n{ROW}");
+    assert_refused(read(cut.as_bytes(), declared), "add up to 5, and --total is 12");
+    read(format!("{cut}b,1800000000000,1,2,7\n").as_bytes(), declared).unwrap();
+}
+
+#[test]
+fn a_controller_is_part_of_an_opening() {
+    let owner = SecretKey::from_seed([1; 32]).public();
+    let rows = format!(
+        "a,1800000000000,1,{owner},5,7\nb,1800000000000,1,{owner},5,\nc,1800000000000,1,2,5,\n"
+    );
+    let meant = [
+        order("a", Action::Open { owner, controller: Some(AccountId(7)) }),
+        order("b", Payee::New(owner)),
+        order("c", Payee::Account(AccountId(2))),
+    ];
+    for heading in ["controller", "Controller ID"] {
+        assert_eq!(orders_in(&format!("{HEADER},{heading}\n{rows}")).unwrap(), meant);
+    }
+}
+
+#[test]
+fn a_controller_that_may_be_cut_or_shifted_is_refused() {
+    let owner = SecretKey::from_seed([1; 32]).public();
+    for (end, expected) in [
+        (format!("{owner},5,1"), "may have been cut short"),
+        (format!("{owner},5,"), "may have been cut short"),
+        (format!("{owner},5\n"), "Give every row all the columns"),
+        (format!("{owner},1,020\n"), "the end of an amount"),
+        ("2,12,50\n".into(), "opens no account"),
+    ] {
+        assert_refused(
+            orders_in(&format!("{HEADER},controller\na,1800000000000,1,{end}")),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn a_column_that_names_a_term_is_never_ignored() {
+    let with =
+        |heading, value| orders_in(&format!("{HEADER},{heading}\na,1800000000000,1,2,5,{value}\n"));
+    for heading in ["reference", "Fee limit", "expires_at", "KIND", "owner", "Controlled by"] {
+        assert_refused(with(heading, "x"), "line 2: column 6");
+        assert_eq!(with(heading, "").unwrap(), with("note", "x").unwrap());
+    }
+}

@@ -1,0 +1,111 @@
+//! One value of a row.
+
+use std::str::FromStr;
+
+use anyhow::{Result, anyhow, bail, ensure};
+
+use crate::Ids;
+
+/// How much of a cell a message repeats.
+const SHOWN_CHARACTERS_MAX: usize = 80;
+
+/// By default a spreadsheet saves a longer number with an exponent, as 1.79954E+12.
+pub const DIGITS_WITHOUT_EXPONENT_MAX: usize = 11;
+
+/// The digits that it keeps before that exponent.
+const DIGITS_BEFORE_EXPONENT: usize = 6;
+
+/// The digits that it keeps of a number in any format.
+const DIGITS_KEPT: usize = 15;
+
+/// A number with no more digits than this before its last zeros was most likely meant to be round.
+const ROUND_NUMBER_DIGITS_MAX: usize = 3;
+
+pub const LOST_DIGITS: &str = "which a spreadsheet has rounded. No format brings the lost digits back: \
+    take them from their source again, and keep that column as text";
+
+#[derive(Clone, Copy)]
+pub struct Cell<'a> {
+    pub(super) column: &'a str,
+    pub(super) bytes: &'a [u8],
+}
+
+impl Cell<'_> {
+    pub fn is_empty(self) -> bool {
+        is_blank(self.bytes)
+    }
+
+    /// Spaces around it do not count. `expected` completes "it must be".
+    pub fn parse<T: FromStr>(self, expected: &str) -> Result<T> {
+        let bytes = self.bytes.trim_ascii();
+        let value = str::from_utf8(bytes).ok().and_then(|text| text.parse().ok());
+        value.ok_or_else(|| match bytes {
+            [] => anyhow!("`{}` is empty, and must be {expected}", self.column),
+            bytes => anyhow!("`{}` is {:?}, and must be {expected}", self.column, shown(bytes)),
+        })
+    }
+
+    /// Nothing but digits will do: 1.000 may be one or a thousand, and 1E+11 has lost its last digits.
+    /// They may stand in square brackets, which keep a spreadsheet from rounding them.
+    pub fn number<T: FromStr>(self) -> Result<T> {
+        let text = str::from_utf8(self.bytes.trim_ascii()).unwrap_or_default();
+        let bytes = in_brackets(text).map_or(self.bytes, str::as_bytes);
+        Self { bytes, ..self }.parse(if is_number(bytes) {
+            "smaller"
+        } else if has_exponent(text) {
+            bail!("`{}` is {text:?}, {LOST_DIGITS}", self.column)
+        } else {
+            "a whole number in digits alone, with no sign, separator, decimals or exponent"
+        })
+    }
+
+    /// Refuses a long number that has zeros for all the digits that a spreadsheet drops.
+    pub fn check_unrounded(self) -> Result<()> {
+        let digits = shown(self.bytes.trim_ascii());
+        let kept = match digits.len() {
+            length if length > DIGITS_KEPT => DIGITS_KEPT,
+            length if length > DIGITS_WITHOUT_EXPONENT_MAX => DIGITS_BEFORE_EXPONENT,
+            _ => return Ok(()),
+        };
+        let significant = digits.trim_matches('0').len();
+        ensure!(
+            !is_number(self.bytes) || significant <= ROUND_NUMBER_DIGITS_MAX || significant > kept,
+            "`{}` is {digits}, which a spreadsheet may have rounded. Check it where it was made. If it \
+             is exactly so there, write [{digits}]",
+            self.column
+        );
+        Ok(())
+    }
+
+    /// The id of an order or a tap.
+    pub fn id(self, ids: Ids) -> Result<String> {
+        ensure!(!self.is_empty(), "`{}` is empty, and must be an id", self.column);
+        match ids.read(&String::from_utf8_lossy(self.bytes)) {
+            Ok(id) => Ok(id.into()),
+            Err(why) => bail!("`{}` is {:?}, {why}", self.column, shown(self.bytes)),
+        }
+    }
+}
+
+/// Such as 2.02701E+15. Without a point or a plus it may as well be hexadecimal.
+pub fn has_exponent(text: &str) -> bool {
+    text.contains(['e', 'E'])
+        && text.contains(['.', ',', '+'])
+        && text.replace(',', ".").parse::<f64>().is_ok()
+}
+
+pub fn in_brackets(text: &str) -> Option<&str> {
+    text.strip_prefix('[')?.strip_suffix(']')
+}
+
+pub fn is_blank(bytes: &[u8]) -> bool {
+    bytes.trim_ascii().is_empty()
+}
+
+pub fn is_number(bytes: &[u8]) -> bool {
+    !is_blank(bytes) && bytes.trim_ascii().iter().all(u8::is_ascii_digit)
+}
+
+pub fn shown(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).chars().take(SHOWN_CHARACTERS_MAX).collect()
+}
