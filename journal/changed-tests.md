@@ -550,3 +550,5 @@ The last changes were read by another model that wrote none of them, except the 
 | `test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare`, `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`, `test_nor_is_one_whose_field_opens_in_an_odd_place`, `test_a_file_without_fares_is_refused_with_its_cause`, `test_the_rest_of_an_amount_is_not_taken_for_another_column`, `test_a_faulty_line_is_charged_only_once_it_is_mended` | The faulty lines were left out, and the others stored | The whole file is refused. The first four are cases of `test_a_faulty_file_is_refused_with_its_cause` | `fares.py` has the commands' reader | Verdict: pending |
 | `test_taps_that_are_saved_another_way_are_the_same_taps`, `test_a_rider_may_pay_the_same_fare_again` | A space before a tap was trimmed, and taps such as `gate 1` were taken | Taps like `gate-7/1`, with no space | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
 | `test_each_fare_is_charged_once_across_crashes`, and the other tests that run `fares.py` | A stale transfer was put in the last fare, which was not yet placed. A header alone finished open fares | It is put in one more fare, since all are now placed at once. They leave out `--taps` for that, and declare their ids | The example is shorter | Verdict: pending |
+| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough` | Below protocol version 4, nodes that gave no proof of their epochs had to be believed | At every version they must not be. An honest node beside a broken one, or beside such a liar, must be | Only nodes of 0.2.0 gave none, and a rolling upgrade starts from 0.3.0 | Verdict: pending |
+| `known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4` | Expected to fail | Deleted. Its case is `bare_liar` in the test above, at versions 3 and 4 | The bug is fixed | Verdict: pending |

@@ -11,18 +11,15 @@ at least as high, by `mark_path`. A mark commits to every change before it, so o
 same function. Python's `async with` calls it too.
 
 The first fix counted f + 1 answers, and settled for fewer if the rest were late, so that a client with few gateways could pay. A liar beside a paused
-node then set the fee. Counting remains only below protocol version 4, for nodes of 0.2.0. Making too few of their answers an error was tried, and undone: one
-gateway that was down then stopped `pay` in a rolling upgrade.
+node then set the fee. Counting stayed for a while below protocol version 4, for nodes of 0.2.0, and liars could pose as those. It went with
+the other code for old programs, so every answer now needs the proof.
 
 **Tests.** `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, `all_works_beside_a_lying_node`, `all_works_beside_a_stale_node`, and
 `test_a_new_client_signs_its_own_transfer_for_the_fee_in_force` in Python.
 
 **Cost.** One proof of freshness for each command.
 
-**What remains.** A client that hears only liars believes them if they pose as 0.2.0, unless it knows that the network has version 4
-(`known_bug_a_liar_that_poses_as_0_2_0…`). They can withhold the change that raised the version too, so on an older network give clients the latest `epochs.json`.
-
-A Rust or TypeScript program that calls `new_transfer` before any request signs for the fee of genesis
+**What remains.** A Rust or TypeScript program that calls `new_transfer` before any request signs for the fee of genesis
 (`known_bug_a_new_client_that_has_asked_nothing_signs_for_the_fee_in_force`). It is refused as `fee_raised`, and the next transfer is right. That call is synchronous, and
 in TypeScript it has no node to ask. Blocking in it would stall the caller's runtime and break offline signing. A limit with room for a rise would hold back
 money that the sender may need, and still be a guess. So such a program must call `learn_epochs` first.

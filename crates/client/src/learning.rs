@@ -38,17 +38,10 @@ impl NamedKeys {
     }
 }
 
-/// One node's answer.
-enum Word<T> {
-    /// No other node need be heard.
-    Proved(T),
-    Bare(T),
-}
-
 /// What one or more nodes answered.
 struct Heard<T> {
     answers: Vec<T>,
-    /// One is proved, or they are f + 1, or all that are listed.
+    /// They are f + 1, or all that are listed.
     are_enough: bool,
     /// Every other node has failed, so no answer is still to come.
     are_all: bool,
@@ -60,8 +53,7 @@ impl Client {
     /// Any other answer brings them too. Call this before the first [`Self::new_transfer`], which would
     /// otherwise go by the fees of genesis.
     ///
-    /// It fails without a fresh block, and one node's proof that no change up to that block is left out. Nodes
-    /// of 0.2.0 give no such proof, so below protocol version 4 it hears f + 1 of those, or as many as answer soon.
+    /// It fails without a fresh block, and one node's proof that no change up to that block is left out.
     pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
         self.catch_up(timeout).await.map(drop)
     }
@@ -74,16 +66,14 @@ impl Client {
             return Ok(latest);
         }
         let height = latest.height;
-        let may_be_old = self.spec().version_at(height) < Version::GUARDED_KEYS;
-        let ask = |node: Node| async move {
+        let read = |node: Node| async move {
             let listing = node.list_epochs().await?;
-            match listing.is_proved {
-                Some(true) if listing.height >= height => Ok(Word::Proved(())),
-                None if listing.height >= height && may_be_old => Ok(Word::Bare(())),
-                _ => Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into())),
+            if listing.is_proved && listing.height >= height {
+                return Ok(());
             }
+            Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into()))
         };
-        self.hear_several(timeout.saturating_sub(began_at.elapsed()), ask).await?;
+        self.reader.any(timeout.saturating_sub(began_at.elapsed()), None, read).await?;
         Ok(latest)
     }
 
@@ -133,13 +123,13 @@ impl Client {
             match node.with_signer(Signer::owner(key.clone())).account(account, query).await {
                 Ok(found) => {
                     let is_replaced = found.profile.is_some_and(|it| it.key_replaced);
-                    Ok(Word::Bare(found.key == public && is_replaced))
+                    Ok(found.key == public && is_replaced)
                 }
                 // No account of that number has this key.
                 Err(error)
                     if matches!(error.code(), Some(Code::UnknownAccount | Code::Forbidden)) =>
                 {
-                    Ok(Word::Bare(false))
+                    Ok(false)
                 }
                 Err(error) => Err(error),
             }
@@ -188,7 +178,7 @@ impl Client {
         ask: impl Fn(Node) -> Asking,
     ) -> Result<Heard<T>, Error>
     where
-        Asking: Future<Output = Result<Word<T>, Error>>,
+        Asking: Future<Output = Result<T, Error>>,
     {
         let (began_at, faults) = (Instant::now(), self.spec().faults());
         let interval = Timing::new(self.spec().newest_epoch().rules()).interval;
@@ -217,10 +207,7 @@ impl Client {
         let (mut answers, mut failure) = (Vec::new(), Error::TimedOut);
         while answers.len() < enough {
             match timeout(limit.saturating_sub(began_at.elapsed()), asked.next()).await {
-                Ok(Some(Ok(Word::Proved(answer)))) => {
-                    return Ok(Heard { answers: vec![answer], are_enough: true, are_all: false });
-                }
-                Ok(Some(Ok(Word::Bare(answer)))) => {
+                Ok(Some(Ok(answer))) => {
                     answers.push(answer);
                     limit = limit.min(began_at.elapsed().saturating_add(patience));
                 }

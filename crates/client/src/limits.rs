@@ -88,7 +88,7 @@ pub const BULK_READS_MAX: usize = 16;
 /// The payers of one call whose keys are asked about at once. They share a fresh block.
 pub const KEY_INQUIRIES_MAX: usize = 64;
 
-/// How long after one node's unproved word on the epochs or on a key the client waits for that of f + 1.
+/// How long after one node's unproved word on a key the client waits for that of f + 1.
 pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The same where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.

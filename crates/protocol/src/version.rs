@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Ends the name in a genesis that begins at a later version than the first. Clients of 0.1.0 refuse
-/// a genesis with any new field, but hash whatever name it has.
+/// Ends the name in a genesis that begins at a later version than the first. A field of its own would
+/// change the hash of every genesis that exists.
 const NAME_SUFFIX: &str = "; tollway-version=";
 
 /// A network's operators raise it by a change, once every node runs a program that has it.
@@ -35,7 +35,7 @@ impl Version {
     /// Transfers may have [`Terms`](crate::Terms), and the state has profiles.
     pub const FARES: Self = Self(2);
 
-    /// The root of the balances is salted, so clients of 0.1.0 can prove no balance.
+    /// The root of the balances is salted.
     pub const SALTED: Self = Self(3);
 
     /// The root of the keys is salted too. A key that a controller sets has holds of its own, and a first

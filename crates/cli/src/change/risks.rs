@@ -38,7 +38,7 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
         ),
         None => Err(anyhow!(
             "the change is not submitted: only {safe} of the {enough} nodes that it takes say what it \
-             would put at risk. The others are down, behind, or of 0.2.0 or earlier"
+             would put at risk. The others are down or behind"
         )
         .context(Exit::Unknown)),
     }

@@ -15,8 +15,8 @@ use crate::{Error, limits::READ_TIMEOUT};
 pub(crate) struct Listing {
     /// The node says that the chain had recorded no others by this height.
     pub height: Height,
-    /// Whether its proof of that holds. A node of 0.2.0 gives none.
-    pub is_proved: Option<bool>,
+    /// Whether its proof of that holds.
+    pub is_proved: bool,
 }
 
 impl Node {
@@ -43,7 +43,7 @@ impl Node {
                 let holds = |(header, Hex(path)): (Header, Hex<Vec<Hash>>)| {
                     self.spec().boundaries().any(|known| known.mark().is_of(&header, &path))
                 };
-                return Ok(Listing { height, is_proved: header.zip(path).map(holds) });
+                return Ok(Listing { height, is_proved: header.zip(path).is_some_and(holds) });
             }
         }
     }

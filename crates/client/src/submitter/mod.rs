@@ -243,13 +243,7 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// The request is over, and whatever it left unanswered needs another.
-    pub fn on_end(&mut self, now: Now, id: RequestId, mut end: End) {
-        // A node of 0.2.0 knows no such question, and is as good as any other for payments.
-        if let End::Refused { code: code @ Code::Malformed, .. } = &mut end
-            && self.requests.get(&id).is_some_and(|request| request.question == Question::Vacancy)
-        {
-            *code = Code::Overloaded;
-        }
+    pub fn on_end(&mut self, now: Now, id: RequestId, end: End) {
         if let (End::Refused { code, retry_after_ms }, Some(request)) =
             (end, self.requests.get(&id))
         {

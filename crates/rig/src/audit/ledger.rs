@@ -141,11 +141,7 @@ impl Ledger {
     }
 }
 
-/// An export by 0.1.0 has no such file.
 fn read_actions(path: &Path) -> Result<Vec<(Position, Transfer)>> {
-    if !path.try_exists()? {
-        return Ok(Vec::new());
-    }
     let columns =
         "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
     let line = |fields: &mut Fields<'_>| {

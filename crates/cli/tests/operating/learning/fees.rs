@@ -14,8 +14,8 @@ use crate::{
     program::{running_network, succeed},
 };
 
-/// Passes on only the fields that a node of 0.2.0 gives of the epochs.
-async fn as_released(node: String) -> String {
+/// Leaves out the proof that no epoch is left out.
+async fn unproved(node: String) -> String {
     gateway::serve(move |asked| {
         let node = node.clone();
         async move {
@@ -47,23 +47,25 @@ async fn a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_en
         let network = running_network(root.path(), &format!("--protocol-version {version}")).await;
         succeed(root.path(), "change --dir network --fee 3 --notice 500ms");
         let [honest, other, paused] = [0, 1, 2].map(|node| network.folder().api(node));
-        let (liar, old) = (lying(other.into()).await, as_released(honest.into()).await);
-        let old_liar = as_released(liar.clone()).await;
+        let liar = lying(other.into()).await;
+        let (bare, bare_liar) = (unproved(honest.into()).await, unproved(liar.clone()).await);
         let broken = gateway::serve(async |_| StatusCode::BAD_GATEWAY.into_response()).await;
         network.pause(2).unwrap();
 
-        let mut misled = vec![vec![&*liar], vec![&liar, paused]];
-        let mut served = vec![vec![honest], vec![honest, paused], vec![&liar, honest, paused]];
-        if version == 4 {
-            misled.extend([vec![&*old_liar], vec![&old_liar, paused]]);
-        } else {
-            served.extend([
-                vec![&*old],
-                vec![&old, paused],
-                vec![&old, &broken],
-                vec![&old_liar, &old, paused],
-            ]);
-        }
+        let misled = [
+            vec![&*liar],
+            vec![&liar, paused],
+            vec![&bare],
+            vec![&bare_liar],
+            vec![&bare_liar, paused],
+        ];
+        let served = [
+            vec![honest],
+            vec![honest, paused],
+            vec![honest, &broken],
+            vec![&liar, honest, paused],
+            vec![&bare_liar, honest, paused],
+        ];
         let network = &network;
         let check = async |nodes: &Vec<&str>, limit, expected| {
             assert_eq!(fee(network, nodes, limit).await, expected, "version {version}: {nodes:?}");
@@ -74,18 +76,6 @@ async fn a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_en
         let misled = misled.iter().map(|nodes| check(nodes, Duration::from_secs(3), None));
         futures::future::join_all(misled).await;
     }
-}
-
-/// `journal/bugs/bug-fee-on-one-word.md` says why it does.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it took the liar's fee")]
-async fn known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4()
- {
-    let root = tempfile::tempdir().unwrap();
-    let network = running_network(root.path(), "--protocol-version 3").await;
-    succeed(root.path(), "change --dir network --fee 3 --notice 500ms");
-    let liar = as_released(lying(network.folder().api(0).into()).await).await;
-    assert!(fee(&network, &[&liar], TIMEOUT).await != Some(Amount(1)), "it took the liar's fee");
 }
 
 /// `journal/bugs/bug-fee-on-one-word.md` says why it cannot.
