@@ -14,6 +14,8 @@ The first fix counted f + 1 answers, and settled for fewer if the rest were late
 node then set the fee. Counting stayed for a while below protocol version 4, for nodes of 0.2.0, and liars could pose as those. It went with
 the other code for old programs, so every answer now needs the proof.
 
+The browser entry took its one node's list as it came. Its `learnEpochs` now checks the same two proofs ("a node that hides a rise in fees gives no fee").
+
 **Tests.** `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough`, `all_works_beside_a_lying_node`, `all_works_beside_a_stale_node`, and
 `test_a_new_client_signs_its_own_transfer_for_the_fee_in_force` in Python.
 

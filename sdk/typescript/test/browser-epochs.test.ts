@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -19,14 +22,14 @@ const folder = await devnet(undefined, { followers: 1, blockIntervalMs: 100 });
 const genesis = JSON.parse(readFileSync(join(folder.path, "genesis.json"), "utf8"));
 const [url, key] = [folder.urls[0] as string, new SecretKey(folder.testKey(1).reveal())];
 
-for (const change of [
-  "--add-node 4",
-  "--fee 3 --opening-fee 300 --block-transfers-max 2048",
-  "--remove 1",
-]) {
-  const words = ["change", "--dir", folder.path, ...`${change} --notice 500ms --force`.split(" ")];
+async function change(options: string) {
+  const words = ["change", "--dir", folder.path, ...`${options} --notice 500ms --force`.split(" ")];
   await promisify(execFile)(PROGRAM, words);
 }
+
+await change("--add-node 4");
+await change("--fee 3 --opening-fee 300 --block-transfers-max 2048");
+await change("--remove 1");
 
 const sign = (network: Network) =>
   network.sign(network.newTransfer({ from: 1, to: 2, amount: 5n }), key);
@@ -71,4 +74,39 @@ test("no change can be altered or left out", async () => {
     network.addEpochs({ epochs: [epoch] });
   }
   assert.equal(network.newestEpoch, 4);
+});
+
+test("a node that hides a rise in fees gives no fee, whatever old proofs it plays back", async (context) => {
+  const read = async (path: string) => (await (await fetch(`${url}/v1/${path}`)).json()) as object;
+  await learnEpochs(new Network(genesis), url);
+  const old = {
+    freshness: await read(`freshness?nonce=${"0".repeat(32)}`),
+    epochs: (await read("epochs")) as Epochs,
+  };
+  await change("--fee 5");
+  const { epochs } = old.epochs;
+  const lies: Record<string, () => Promise<object>>[] = [
+    { epochs: async () => ({ epochs }) },
+    { epochs: async () => ({ ...(await read("epochs")), epochs }) },
+    { epochs: async () => old.epochs },
+    { epochs: async () => old.epochs, freshness: async () => old.freshness },
+  ];
+  const server = createServer(async (request, response) => {
+    const [, number, name = "", query] = /^\/(\d)\/v1\/(\w+)(.*)/.exec(request.url ?? "") ?? [];
+    const lie = await lies[Number(number)]?.[name]?.();
+    const answer = lie ? Response.json(lie) : await fetch(`${url}/v1/${name}${query}`);
+    response.writeHead(answer.status).end(await answer.text());
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  async function feeThrough(lie: number, signal?: AbortSignal) {
+    const [network, { port }] = [new Network(genesis), server.address() as AddressInfo];
+    await learnEpochs(network, `http://127.0.0.1:${port}/${lie}`, signal);
+    return sign(network).feeLimit;
+  }
+
+  assert.equal(await feeThrough(lies.length), 5n);
+  for (const lie of lies.keys()) {
+    await assert.rejects(feeThrough(lie, AbortSignal.timeout(3000)), `lie ${lie}`);
+  }
 });

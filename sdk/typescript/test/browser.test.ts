@@ -50,6 +50,14 @@ test("certificates of one transfer get the vectors' verdicts", () => {
   assert.equal(verdicts.size, 2);
 });
 
+test("proofs of freshness get the vectors' verdicts", () => {
+  for (const { name, encoding, nonce, result } of vectors.freshness) {
+    const check = () => network.ensureUpToDate(nonce, encoding, { epochs: [] });
+    if (result === null) assert.throws(check, entry.TollwayError, name);
+    else assert.doesNotThrow(check, name);
+  }
+});
+
 test("no byte of a certificate can be changed", () => {
   const { encoding } = vectors.certificates[0];
   const [signed] = transfersOf(encoding) as [entry.SignedTransfer];
@@ -86,6 +94,7 @@ test("a page in Chromium pays once, and verifies the certificate", async (contex
   const given = { genesis, urls: folder.urls, seed: folder.testKey(1).reveal() };
   const [first, again, dear] = await page.evaluate(async ({ genesis, urls, seed }) => {
     const [network, key] = [new tollway.Network(genesis), new tollway.SecretKey(seed)];
+    await tollway.learnEpochs(network, urls[0] ?? "");
     const sign = (amount: bigint) =>
       network.sign(network.newTransfer({ from: 1, to: 2, amount }), key);
     // A node may be busy, or only just have started.

@@ -8,6 +8,7 @@ import type { Genesis } from "./network.js";
 import {
   type Committee,
   ensure,
+  type Header,
   quorumOf,
   readFinality,
   rootFrom,
@@ -23,6 +24,8 @@ export interface Epoch {
   fee: bigint;
   openingFee: bigint;
   committee: Committee;
+  /** The number that the next joiner takes. */
+  nextValidator: number;
   /** The operators' keys, by their validators' identities. */
   operators: Map<Hex, Hex>;
 }
@@ -31,7 +34,7 @@ export interface Epoch {
 interface Edit {
   appointment?: [identity: Hex, key: Hex];
   fees?: { fee: bigint } | { openingFee: bigint };
-  joiner?: Validator;
+  joiner?: Omit<Validator, "number">;
   leaver?: Hex;
   isHandover?: boolean;
 }
@@ -45,7 +48,8 @@ export function firstEpoch({ rules, validators }: Genesis): Epoch {
     mark: null,
     fee: BigInt(rules.fee),
     openingFee: BigInt(rules.opening_fee),
-    committee: { number: 0, validators },
+    committee: { number: 0, validators: validators.map((keys, number) => ({ ...keys, number })) },
+    nextValidator: validators.length,
     operators: new Map(),
   };
 }
@@ -63,13 +67,18 @@ export function readBoundary(bytes: Uint8Array) {
   const firstHeight = reader.whole(8);
   const finality = readFinality(reader);
 
-  const { lanes, lanesRoot } = finality.header;
-  const tip = hash(whole(MARK_BIT + BigInt(firstHeight), 8), change);
-  const isRecorded = lanes > 0 && equalBytes(rootFrom(reader, lanes, lanes - 1, tip), lanesRoot);
+  const mark = bytesToHex(join(whole(firstHeight, 8), change));
+  const isRecorded = isMarkOf(mark, finality.header, reader);
   ensure(isRecorded, "the Merkle path does not lead to the root");
   reader.finish();
-  const mark = bytesToHex(join(whole(firstHeight, 8), change));
   return { number, replaces, edits, id, approvals, firstHeight, mark, finality };
+}
+
+/** Whether the Merkle path in `path` shows that `mark` is of the newest change up to this block. */
+export function isMarkOf(mark: Hex, { lanes, lanesRoot }: Header, path: Reader): boolean {
+  const fields = new Reader(hexToBytes(mark));
+  const tip = hash(whole(MARK_BIT + BigInt(fields.whole(8)), 8), fields.take(32));
+  return lanes > 0 && equalBytes(rootFrom(path, lanes, lanes - 1, tip), lanesRoot);
 }
 
 /** Checks that the operators of `ended` approved the change. The caller checks its `finality`. */
@@ -100,7 +109,7 @@ export function epochAfter(
   for (const { appointment, fees, joiner, leaver } of edits) {
     Object.assign(epoch, fees);
     if (appointment) epoch.operators.set(...appointment);
-    if (joiner) validators = [...validators, joiner];
+    if (joiner) validators = [...validators, { ...joiner, number: epoch.nextValidator++ }];
     if (leaver) validators = validators.filter(({ identity }) => identity !== leaver);
   }
   if (edits.some((edit) => edit.isHandover)) {

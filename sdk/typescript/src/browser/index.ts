@@ -1,8 +1,16 @@
 // For a web page: it signs a transfer, posts it and verifies the certificate. It needs no native module.
 
 import { toJson } from "../json.js";
-import type { Certified, Declined, Hex, SignedTransfer, Unknown } from "../types.js";
-import type { Network } from "./network.js";
+import { randomHex } from "../keys.js";
+import {
+  type Certified,
+  type Declined,
+  type Hex,
+  type SignedTransfer,
+  TollwayError,
+  type Unknown,
+} from "../types.js";
+import type { Epochs, Network } from "./network.js";
 
 export * from "../json.js";
 export { SecretKey } from "../keys.js";
@@ -18,23 +26,48 @@ interface Result {
 async function request(url: string, path: string, options: RequestInit) {
   const response = await fetch(`${url.replace(/\/$/, "")}/v1/${path}`, options);
   const answer = await response.json();
-  if (!response.ok) throw new Error(`${answer.code}: ${answer.detail ?? answer.title}`);
+  if (!response.ok) throw new TollwayError("refused", answer.detail ?? answer.title, answer.code);
   return answer;
 }
 
+/** Adds the changes that the node gives, which may not be all. Returns its last page of them. */
+async function addListedEpochs(network: Network, url: string, signal: AbortSignal) {
+  for (;;) {
+    const known = network.newestEpoch;
+    const page: Epochs = await request(url, `epochs?from=${known + 1}`, { signal });
+    network.addEpochs(page);
+    if (network.newestEpoch === known) return page;
+  }
+}
+
 /**
- * Adds the changes of fees and validators that one node knows, each verified from genesis. Call it
- * before the first `newTransfer`. The node may withhold the newest.
+ * Learns the changes of fees and validators that the network had made when the call began. Call it
+ * before the first `newTransfer`. It fails unless the node proves that it has left none out.
  */
 export async function learnEpochs(
   network: Network,
   url: string,
   signal = AbortSignal.timeout(15_000),
 ): Promise<void> {
-  for (let known = -1; network.newestEpoch > known;) {
-    known = network.newestEpoch;
-    network.addEpochs(await request(url, `epochs?from=${known + 1}`, { signal }));
+  let lastCause: TollwayError | undefined;
+  for (;;) {
+    try {
+      const nonce = randomHex(16);
+      const { proof } = await request(url, `freshness?nonce=${nonce}`, { signal });
+      return network.ensureUpToDate(nonce, proof, await addListedEpochs(network, url, signal));
+    } catch (error) {
+      if (!mayPass(error)) throw signal.aborted ? (lastCause ?? error) : error;
+      lastCause = error;
+    }
+    const intervalMs = Number(network.genesis.rules.block_interval_ms);
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
   }
+}
+
+/** An honest node's proof fails too, if it is behind or a handover comes between its answers. */
+function mayPass(error: unknown): error is TollwayError {
+  if (!(error instanceof TollwayError)) return false;
+  return error.kind === "proof" || error.code === "not_ready" || error.code === "overloaded";
 }
 
 /**
@@ -62,7 +95,7 @@ export async function post(
       return network.verify(certificate, signed);
     } catch {
       // Later validators may have signed it.
-      await learnEpochs(network, url, signal);
+      await addListedEpochs(network, url, signal);
       return network.verify(certificate, signed);
     }
   }
@@ -79,7 +112,7 @@ export async function post(
     if (result.status === "pending") return { status: "unknown" };
     if (result.problem?.code === "fee_raised") {
       // This only spares the next transfer the same refusal.
-      await learnEpochs(network, url, signal).catch(() => {});
+      await addListedEpochs(network, url, signal).catch(() => {});
     }
     return { status: "declined", code: result.problem?.code ?? result.status };
   } catch (error) {

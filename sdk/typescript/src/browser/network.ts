@@ -5,7 +5,8 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { randomHex, type SecretKey } from "../keys.js";
 import type { Hex, Payment, Position, SignedTransfer, Transfer } from "../types.js";
-import { type Epoch, epochAfter, firstEpoch, readBoundary } from "./epochs.js";
+import { type Epoch, epochAfter, firstEpoch, isMarkOf, readBoundary } from "./epochs.js";
+import { ensureSurveyed, readFreshness } from "./freshness.js";
 import { ensure, ensureFinalized, type Finality, readFinality, rootFrom } from "./proofs.js";
 import { encodeTransfer, framed, hash, join, Reader, whole } from "./wire.js";
 
@@ -41,6 +42,7 @@ export interface Genesis {
 export interface Epochs {
   epochs: { boundary?: Hex | null }[];
   latest?: Hex | null;
+  mark_path?: Hex;
 }
 
 export const publicKey = (key: SecretKey): Hex =>
@@ -89,6 +91,30 @@ export class Network {
       this.#epochs.push(epoch);
     }
     if (latest) this.#ensureFinalized(readFinality(new Reader(hexToBytes(latest))));
+  }
+
+  /**
+   * Throws unless it knows every change that had been made when `nonce` was drawn. `proof` is from
+   * `/v1/freshness`, and the last page of the epochs was asked for after it.
+   */
+  ensureUpToDate(nonce: Hex, proof: Hex, { latest, mark_path }: Epochs): void {
+    const fresh = readFreshness(proof, nonce);
+    const { committee } = this.#epochAt(fresh.bound);
+    const hasHandedOver = committee.number < this.#epochAt(this.#provedHeight).committee.number;
+    ensure(!hasHandedOver, "the validators that say how far they are have retired");
+    ensureSurveyed(this.id, committee, fresh);
+    this.#ensureFinalized(fresh.finality);
+    const { height, lanes } = fresh.finality.header;
+    // A block lists a mark after its lanes once the chain has recorded any change.
+    if (lanes <= this.#epochAt(height).committee.validators.length) return;
+
+    const unproved = "the node does not prove that it has left no change out";
+    ensure(!!latest && !!mark_path, unproved);
+    const finality = readFinality(new Reader(hexToBytes(latest)));
+    this.#ensureFinalized(finality);
+    const isNewest = ({ mark }: Epoch) =>
+      mark !== null && isMarkOf(mark, finality.header, new Reader(hexToBytes(mark_path)));
+    ensure(finality.header.height >= height && this.#epochs.some(isNewest), unproved);
   }
 
   /** With a random id, and the least fee limit that every epoch which could order it admits. */

@@ -7,6 +7,8 @@ import { type Hex, TollwayError } from "../types.js";
 import { framed, hash, join, Reader } from "./wire.js";
 
 export interface Validator {
+  /** Its place in genesis. A joiner takes the next that was never used. */
+  number: number;
   identity: Hex;
   vote_key: Hex;
 }
@@ -17,6 +19,7 @@ export interface Committee {
   validators: Validator[];
 }
 
+export type Header = ReturnType<typeof readHeader>;
 export type Finality = ReturnType<typeof readFinality>;
 
 const HEADER_BYTES = 270;
