@@ -48,6 +48,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 
 | Fixed | |
 |---|---|
+| [bug-attempts-wait-for-a-vacancy.md](bug-attempts-wait-for-a-vacancy.md) | An order that was signed outside the client was never paid once it missed an attempt |
 | [bug-account-unknown-on-a-liars-word.md](bug-account-unknown-on-a-liars-word.md) | One liar could have an account that exists called unknown |
 | [bug-admitted-while-behind.md](bug-admitted-while-behind.md) | Within its lease, a node admitted transfers while it was more than k blocks behind |
 | [bug-another-nodes-folder-is-destroyed.md](bug-another-nodes-folder-is-destroyed.md) | One start on another node's data folder destroyed it |

@@ -70,7 +70,8 @@ impl Client {
         self.with_nodes(vec![node.clone()])
     }
 
-    /// A client for transfers whose ids nobody else signs, such as random ones that were not shared. It hears
+    /// A client for transfers whose ids nobody else signs, such as random ones that were not shared, or for the
+    /// attempts of orders that another program has listed. It hears
     /// [`Outcome::Expired`] at the expiry, and not one longest lifetime later, when no other signer can be paid.
     pub fn as_sole_signer(&self) -> Self {
         Self { question: Question::Absence, ..self.clone() }

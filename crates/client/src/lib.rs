@@ -34,7 +34,8 @@
 //! ```
 //!
 //! If someone else signs, save the signed bytes before you deliver them. The same bytes are ordered at
-//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
+//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`]. For an order,
+//! have each of its [attempts](tollway_protocol::Order::attempts) signed and delivered in turn, until one does not expire.
 
 mod attempt;
 mod attested;

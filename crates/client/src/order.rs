@@ -10,11 +10,11 @@ use std::{sync::Arc, time::Duration};
 use quick_cache::sync::Cache;
 use tollway_protocol::{
     AccountId, Certificate, ChainSpec, Code, Order, PerProcess, Position, SecretKey,
-    SignedTransfer, Timestamp, TransferId,
+    SignedTransfer, Timestamp, TransferId, limits::ORDERS_REMEMBERED,
 };
 
 use self::payer::Goal;
-use crate::{Client, Policy, Updates};
+use crate::{Client, Updates};
 
 /// What became of an order, claiming no more than is known.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,7 +146,7 @@ pub(crate) struct Absences(PerProcess<Cache<(AccountId, TransferId, Timestamp), 
 
 impl Absences {
     pub fn new() -> Self {
-        Self(PerProcess::new(|| Cache::new(Policy::default().capacity)))
+        Self(PerProcess::new(|| Cache::new(ORDERS_REMEMBERED)))
     }
 
     fn get(&self, spec: &ChainSpec, order: &Order) -> u32 {

@@ -17,7 +17,8 @@ pub enum Outcome {
     /// transfer with its id that expires within one longest lifetime of it. Signing the payment again is safe.
     ///
     /// That is known one longest lifetime after its expiry. A [sole signer](crate::Client::as_sole_signer)
-    /// need not wait for it.
+    /// need not wait for it. Nor does one of an order's [attempts](tollway_protocol::Order::attempts), of
+    /// which it says only that the next may be signed.
     Expired {
         /// Why a node last turned it away before it expired.
         last_refusal: Option<Code>,

@@ -13,7 +13,7 @@ use std::{
 
 use crate::{
     Amount, Boundary, BoundaryError, Change, ChangeError, CompactBlock, Epoch, Finality, Genesis,
-    GenesisError, Hash, Header, Height, Payee, Timestamp, Version,
+    GenesisError, Hash, Header, Height, Payee, Timestamp, Version, order::ListedOrders,
 };
 
 /// A network's identity, which never changes, and the epochs that are known so far.
@@ -29,6 +29,7 @@ pub struct ChainSpec {
     proved_height: AtomicU64,
     /// The first height of [`Self::sitting`].
     sitting: AtomicU64,
+    pub(crate) listed_orders: ListedOrders,
 }
 
 impl ChainSpec {
@@ -50,6 +51,7 @@ impl ChainSpec {
             last_own_epoch: Arc::new(u32::MAX.into()),
             proved_height: 0.into(),
             sitting: 0.into(),
+            listed_orders: ListedOrders::default(),
         })
     }
 
@@ -187,6 +189,7 @@ impl ChainSpec {
             last_own_epoch: Arc::new(u32::MAX.into()),
             proved_height: 0.into(),
             sitting: 0.into(),
+            listed_orders: ListedOrders::default(),
         }
     }
 

@@ -44,6 +44,9 @@ pub const SUBMISSION_TRANSFERS_MAX: usize = 8192;
 /// order that one with fewer has called expired.
 pub const ORDER_ATTEMPTS: u64 = 20;
 
+/// The orders that a client remembers something of. It is as many as it has under way by default.
+pub const ORDERS_REMEMBERED: usize = 1 << 20;
+
 /// When an order may be placed: from 2001 to 2286. A time in seconds or microseconds is outside it.
 pub const ORDER_TIMES_MS: Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 

@@ -1,8 +1,13 @@
 //! An order: one payment, however many programs make it and however often.
 
+use std::sync::OnceLock;
+
+use quick_cache::sync::Cache;
+
 use crate::{
-    AccountId, Amount, ChainSpec, Hash, Payee, PublicKey, Timestamp, Transfer, TransferId,
-    limits::{ORDER_ATTEMPTS, ORDER_TIMES_MS},
+    AccountId, Amount, ChainSpec, Hash, Payee, PerProcess, PublicKey, Timestamp, Transfer,
+    TransferId,
+    limits::{ORDER_ATTEMPTS, ORDER_TIMES_MS, ORDERS_REMEMBERED},
 };
 
 /// The payer, the order's id and its time say which order it is. The payee and amount are its terms.
@@ -82,17 +87,28 @@ impl Order {
     }
 
     /// The transfers that may be signed for it, each only once all before it are proved absent.
+    ///
+    /// `spec` remembers that they are an order's, which their bytes do not show. So a client with that spec
+    /// calls each expired at its expiry, in time for the next. Any other must be a sole signer to do so.
     pub fn attempts(&self, spec: &ChainSpec) -> impl Iterator<Item = Transfer> {
-        let Self { transfer_id: id, from, to, amount, .. } = *self;
-        (1..=ORDER_ATTEMPTS).map(move |number| {
-            let expires_at = self.expiry(spec, number);
-            Transfer { from, to, amount, fee_limit: spec.fee_limit(&to, amount), id, expires_at }
-        })
+        spec.listed_orders.insert(self);
+        (0..ORDER_ATTEMPTS).map(move |index| self.attempt(spec, index))
+    }
+
+    /// One of [`Self::attempts`], counted from 0. `spec` remembers nothing of it.
+    ///
+    /// # Panics
+    /// If the order has no such attempt.
+    pub fn attempt(&self, spec: &ChainSpec, index: u64) -> Transfer {
+        assert!(index < ORDER_ATTEMPTS, "a later attempt could pay an order that has expired");
+        let Self { transfer_id: id, from, to, amount, placed_at } = *self;
+        let expires_at = expiry(spec, placed_at, index);
+        Transfer { from, to, amount, fee_limit: spec.fee_limit(&to, amount), id, expires_at }
     }
 
     /// The latest block time at which it can be paid.
     pub fn expires_at(&self, spec: &ChainSpec) -> Timestamp {
-        self.expiry(spec, ORDER_ATTEMPTS)
+        expiry(spec, self.placed_at, ORDER_ATTEMPTS - 1)
     }
 
     /// Whether `transfer` pays this order on its terms. The fee limit and the key are no terms, since both may change.
@@ -106,9 +122,29 @@ impl Order {
     pub fn has_attempt(&self, transfer: &Transfer) -> bool {
         (transfer.from, transfer.id) == (self.from, self.transfer_id)
     }
+}
 
-    /// It goes by genesis and never by an epoch: signers with different expiries could both pay.
-    fn expiry(&self, spec: &ChainSpec, attempt: u64) -> Timestamp {
-        Timestamp(self.placed_at.0 + attempt * (spec.genesis().rules.lifetime_max_ms / 2))
+/// It goes by genesis and never by an epoch: signers with different expiries could both pay.
+fn expiry(spec: &ChainSpec, placed_at: Timestamp, index: u64) -> Timestamp {
+    Timestamp(placed_at.0 + (index + 1) * (spec.genesis().rules.lifetime_max_ms / 2))
+}
+
+/// When each order was placed whose attempts have lately been listed. Most programs list none.
+#[derive(Default)]
+pub(crate) struct ListedOrders(OnceLock<PerProcess<Cache<(AccountId, TransferId), Timestamp>>>);
+
+impl ListedOrders {
+    fn insert(&self, order: &Order) {
+        let times = self.0.get_or_init(|| PerProcess::new(|| Cache::new(ORDERS_REMEMBERED)));
+        times.insert((order.from, order.transfer_id), order.placed_at);
+    }
+}
+
+impl ChainSpec {
+    /// Whether `transfer` is a version of an attempt that [`Order::attempts`] has listed for this spec.
+    pub fn knows_as_attempt(&self, transfer: &Transfer) -> bool {
+        let Some(times) = self.listed_orders.0.get() else { return false };
+        let Some(placed_at) = times.get(&(transfer.from, transfer.id)) else { return false };
+        (0..ORDER_ATTEMPTS).any(|index| expiry(self, placed_at, index) == transfer.expires_at)
     }
 }

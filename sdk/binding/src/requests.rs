@@ -44,9 +44,13 @@ enum Request {
     },
     Deliver {
         transfers: Vec<api::Transfer>,
+        #[serde(default)]
+        sole_signer: bool,
     },
     Resolve {
         transfers: Vec<api::Transfer>,
+        #[serde(default)]
+        sole_signer: bool,
     },
     OpenAccounts {
         batch_id: String,
@@ -115,7 +119,8 @@ impl Call {
                 };
                 relay(client, updates, post).await
             }
-            Request::Deliver { transfers } => {
+            Request::Deliver { transfers, sole_signer } => {
+                let client = if sole_signer { &client.as_sole_signer() } else { client };
                 relay(client, client.deliver_each(signed(transfers), timeout), post).await
             }
             // Boxed, so that a payment that waits does not hold the room of the largest read.
@@ -139,7 +144,8 @@ async fn answer_whole(
             answer(Batch::of_outcomes(client, vec![outcome]))
         }
         Request::Account { account } => answer(client.account(account, timeout).await?),
-        Request::Resolve { transfers } => {
+        Request::Resolve { transfers, sole_signer } => {
+            let client = if sole_signer { &client.as_sole_signer() } else { client };
             let outcomes = client.resolve(&signed(transfers), timeout).await;
             answer(Batch::of_outcomes(client, outcomes))
         }

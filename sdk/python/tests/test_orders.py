@@ -164,3 +164,23 @@ async def test_an_order_that_cannot_be_paid_ends_in_a_certain_no(folder: Folder)
 def test_a_missing_id_or_a_time_in_other_units_is_an_error(order_id: Any, placed_at: Any) -> None:
     with pytest.raises(ValueError, match="must be"):
         Order(order_id, placed_at, 1, 2, 3)
+
+
+@pytest.mark.parametrize("listed_elsewhere", [False, True])
+async def test_an_order_that_is_signed_elsewhere_is_paid_after_it_has_missed_attempts(
+    folder: Folder, listed_elsewhere: bool
+) -> None:
+    payer = 4770 + listed_elsewhere
+    key, order = folder.test_key(payer), Order("late", ago(65), payer, 4772, 10)
+    options = {"sole_signer": True} if listed_elsewhere else {}
+    async with folder.client() as client:
+        spec = Folder(folder.path).spec if listed_elsewhere else client.spec
+        for attempt in order.attempts(spec):
+            signed = SignedTransfer.decode(attempt.sign(spec, key).encode())
+            [outcome] = await client.deliver([signed], timeout=20, **options)
+            if not isinstance(outcome, Expired):
+                break
+        again = await client.pay("late", order.placed_at, payer, 4772, 10, key)
+    assert isinstance(outcome, Certified) and isinstance(again, Paid)
+    assert again.position == outcome.position
+    assert await final_balance(folder, payer) == BALANCE - 11

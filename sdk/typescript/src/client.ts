@@ -29,6 +29,14 @@ function patient(options: CallOptions): CallOptions {
   return { ...options, timeoutMs: options.timeoutMs ?? 120_000 };
 }
 
+export interface DeliverOptions extends CallOptions {
+  /**
+   * Hear `expired` at the expiry: for ids that nobody else signs, or the attempts of orders that
+   * another program has listed. Those from this client's `Network.attempts` need no option.
+   */
+  soleSigner?: boolean;
+}
+
 export interface PayEachOptions extends CallOptions {
   /** Cancel what is declined: as its payer, or given the payee's key, at the payee's expense. */
   orCancel?: boolean | SecretKey;
@@ -143,18 +151,24 @@ export class Client {
   }
 
   /** Gets each transfer ordered if it can be. Delivering the same one again is safe, at any time. */
-  deliver(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
-    return this.#outcomes({ deliver: { transfers } }, patient(options));
+  deliver(transfers: SignedTransfer[], options: DeliverOptions = {}): Promise<Outcome[]> {
+    return this.#outcomes(
+      { deliver: { transfers, soleSigner: options.soleSigner } },
+      patient(options),
+    );
   }
 
   /** As `deliver`, but yields each decline and outcome as it happens. */
-  deliverEach(transfers: SignedTransfer[], options: CallOptions = {}) {
-    return this.#updates<Declined | Outcome>({ deliver: { transfers } }, patient(options));
+  deliverEach(transfers: SignedTransfer[], options: DeliverOptions = {}) {
+    return this.#updates<Declined | Outcome>(
+      { deliver: { transfers, soleSigner: options.soleSigner } },
+      patient(options),
+    );
   }
 
   /** Finds out what became of each transfer, and submits none. It waits for any that may yet be ordered. */
-  async resolve(transfers: SignedTransfer[], options: CallOptions = {}): Promise<Outcome[]> {
-    const request = { resolve: { transfers } };
+  async resolve(transfers: SignedTransfer[], options: DeliverOptions = {}): Promise<Outcome[]> {
+    const request = { resolve: { transfers, soleSigner: options.soleSigner } };
     return updatesOf<Outcome>(await this.#session.ask(request, patient(options)));
   }
 

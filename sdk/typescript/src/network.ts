@@ -3,7 +3,16 @@
 import { readFileSync } from "node:fs";
 import { type Callable, call, checked, native } from "./engine.js";
 import { randomHex, type SecretKey } from "./keys.js";
-import type { Hex, Payment, Position, SignedTap, SignedTransfer, Tap, Transfer } from "./types.js";
+import type {
+  Hex,
+  Order,
+  Payment,
+  Position,
+  SignedTap,
+  SignedTransfer,
+  Tap,
+  Transfer,
+} from "./types.js";
 
 export interface Rules {
   k: number;
@@ -41,6 +50,11 @@ export class Network {
     const feeLimit = BigInt(call<string>(this.native, { feeLimit: { to, amount } }));
     const expiresAt = Math.floor(Date.now() + lifetimeMs);
     return { from, to, amount, feeLimit, id: randomHex(16), expiresAt };
+  }
+
+  /** For a key that is kept elsewhere: sign and deliver each in turn, until one does not end as `expired`. */
+  attempts({ id, placedAt, from, to, amount }: Order): Transfer[] {
+    return call(this.native, { attempts: { order: { id, placedAt, from, to, amount } } });
   }
 
   sign(transfer: Transfer, key: SecretKey): SignedTransfer {

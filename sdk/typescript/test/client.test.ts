@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { inspect, promisify } from "node:util";
 import {
   Client,
+  Folder,
   fromJson,
   type Order,
   presentTap,
@@ -39,6 +40,22 @@ test("replicas pay an order once, and other terms are a conflict", async () => {
   assert.deepEqual([second.position, other.position], [first.position, first.position]);
   const { balance } = await client.balance(4, { minHeight: first.position.height });
   assert.equal(balance, BALANCE + 250n);
+});
+
+test("an order that is signed elsewhere is paid after it has missed attempts", async () => {
+  const late = { id: "late", placedAt: Date.now() - 65_000, from: 20, to: 21, amount: 10n };
+  async function deliverInTurn(through: Client, soleSigner?: boolean) {
+    for (const attempt of network.attempts(late)) {
+      const signed = network.sign(attempt, folder.testKey(20));
+      const [outcome] = await through.deliver([signed], { timeoutMs: 20_000, soleSigner });
+      if (outcome?.status !== "expired") return outcome;
+    }
+    return undefined;
+  }
+  const first = await deliverInTurn(client);
+  const again = await deliverInTurn(new Folder(folder.path).client(), true);
+  assert(first?.status === "certified" && again?.status === "certified");
+  assert.deepEqual(again.position, first.position);
 });
 
 test("a decline comes at once, and holds up no other order", async () => {

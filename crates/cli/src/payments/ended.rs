@@ -49,10 +49,7 @@ impl Sought {
                 expires_at.minus(spec.longest_lifetime()),
                 expires_at.plus(spec.longest_lifetime()),
             ),
-            Self::Order(order) => {
-                let first = order.attempts(spec).next().expect("an order has attempts");
-                (first.expires_at, order.expires_at(spec))
-            }
+            Self::Order(order) => (order.attempt(spec, 0).expires_at, order.expires_at(spec)),
         };
         first.minus(spec.longest_lifetime())..=last
     }

@@ -40,8 +40,8 @@ impl Attempts {
 
     /// How many of the others have expired by `time`.
     pub fn expired_by(&self, spec: &ChainSpec, time: Timestamp) -> u32 {
-        let others = self.order.attempts(spec).skip(self.absent() as usize);
-        others.take_while(|attempt| attempt.expires_at < time).count() as u32
+        let others = self.absent().into()..ORDER_ATTEMPTS;
+        others.take_while(|&index| self.order.attempt(spec, index).expires_at < time).count() as u32
     }
 
     /// Begins a round, with all that a committed block of `block_time` rules out, or else the next alone.

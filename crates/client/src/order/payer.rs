@@ -283,8 +283,7 @@ impl Payer {
         match open.cancelling {
             Cancelling::No if grants::may_lift(code) => {
                 open.cancelling = Cancelling::Examining;
-                let transfer = open.attempts.order.attempts(self.client.spec()).next();
-                let transfer = transfer.expect("an order has attempts");
+                let transfer = open.attempts.order.attempt(self.client.spec(), 0);
                 let finding = grants::examine(
                     self.client.clone(),
                     transfer,
@@ -386,8 +385,7 @@ impl Payer {
             Goal::PayOrCancel(canceller) if *cancelling == Cancelling::Yes => Some(canceller),
             _ => None,
         };
-        let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
-        let transfer = transfer.expect("a round ends with the last attempt");
+        let transfer = attempts.order.attempt(self.client.spec(), attempt.into());
         let form = if transfer.to.terms().key.is_some() { NAMES_KEY } else { 0 };
         Unsigned {
             tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),

@@ -128,6 +128,11 @@ impl<T: Ticket> Submitter<T> {
     ) {
         self.is_gathering = true;
         for (ticket, signed) in transfers {
+            let mut order = order;
+            // By the time of a vacancy the order's next two attempts would have expired too.
+            if self.spec.knows_as_attempt(&signed.transfer) {
+                order.question = Question::Absence;
+            }
             let senders = self.hot.count(signed.transfer.signer());
             let key =
                 self.pending.insert(Pending::new(ticket, signed, senders, order, self.handed_over));

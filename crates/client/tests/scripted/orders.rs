@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use tollway_client::{Client, OrderOutcome, Update};
-use tollway_protocol::{AccountId, Amount, Code, Order, Payee, Timestamp};
+use tollway_client::{Client, OrderOutcome, Outcome, Update};
+use tollway_protocol::{AccountId, Amount, Code, Order, Payee, Timestamp, Transfer};
 
 use crate::{
     chain::{Chain, SEED},
@@ -45,6 +45,47 @@ async fn no_attempt_is_signed_after_the_one_that_paid() {
     let needed = Vec::from_iter(expiries.filter(|&at| at <= payment.signed.transfer.expires_at));
     assert!(needed.len() >= 3);
     assert_eq!(submitted_expiries(&stage), needed);
+}
+
+/// The vacancy of an attempt comes only when the next two have expired as well.
+#[tokio::test]
+async fn an_order_that_is_signed_elsewhere_is_paid_once_after_it_has_missed_attempts() {
+    let stage = Stage::new(&[Script::Honest; 4]).await;
+    let (order, key) = (order_of_age(&stage, 65), SEED.account_key(PAYER));
+    let (listing, other) = (stage.client(), stage.client().as_sole_signer());
+    let mut positions = Vec::new();
+    for client in [&listing, &other] {
+        for attempt in order.attempts(listing.spec()) {
+            let signed = [attempt.sign(listing.spec(), &key)];
+            match client.deliver(&signed, Duration::from_secs(20)).await.remove(0) {
+                Outcome::Expired { .. } => continue,
+                outcome => positions.push(outcome.position()),
+            }
+            break;
+        }
+    }
+    let OrderOutcome::Paid(payment) = pay(&stage.client(), &order).await else { panic!() };
+    assert_eq!(positions, [Some(payment.position); 2]);
+}
+
+#[tokio::test]
+async fn only_a_listed_attempt_is_called_expired_before_its_vacancy() {
+    let stage = Stage::new(&[Script::Honest; 4]).await;
+    let (order, client) = (order_of_age(&stage, 31), stage.client());
+    let (spec, key) = (client.spec(), SEED.account_key(PAYER));
+    let listed = order.attempts(spec).next().unwrap();
+    let unlisted = order.with_id("other").unwrap().attempt(spec, 0);
+    let redated =
+        Transfer { expires_at: listed.expires_at.plus(Duration::from_millis(1)), ..listed };
+    let signed = [listed, unlisted, redated].map(|transfer| transfer.sign(spec, &key));
+    let mut updates = client.deliver_each(signed.into(), PLENTY);
+    let expired = Update::Done(Outcome::Expired { last_refusal: None });
+    assert_eq!(updates.next().await, Some(vec![(0, expired)]));
+    let later = stage.world().chain.tip().height.plus(10);
+    tokio::select! {
+        early = updates.next() => panic!("{early:?}"),
+        () = stage.until(|world| world.chain.tip().height > later) => {}
+    }
 }
 
 #[tokio::test]

@@ -154,7 +154,7 @@ class Client:
         return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 
     async def learn_epochs(self, timeout: float = 30) -> None:
-        """Learns the changes that the network has made, from f + 1 nodes that are up to date.
+        """Learns the changes that the network has made, with a proof that none is left out.
 
         `async with` tries that briefly, and any other answer brings them too. Call this to be sure
         that `Transfer.new` goes by the fees in force.
@@ -162,30 +162,36 @@ class Client:
         await self._ask("learn_epochs", timeout)
 
     async def deliver(
-        self, transfers: Sequence[SignedTransfer], timeout: float = 120
+        self, transfers: Sequence[SignedTransfer], timeout: float = 120, sole_signer: bool = False
     ) -> list[Outcome]:
         """Gets each transfer ordered if it can be, and returns their outcomes in the same order.
 
         Delivering the same signed bytes again is safe, at any time. Calls share requests.
+
+        `Expired` comes a longest lifetime after the expiry, once no other signer can take the id.
+        It comes at the expiry for what `Order.attempts` has listed with this client's spec. Give
+        `sole_signer` for attempts that another program listed, or ids that nobody else signs.
         """
         rows = _rows(transfers)
-        return await self._outcomes({"deliver": {"transfers": rows}}, len(rows), timeout, None)
+        request = {"deliver": {"transfers": rows, "sole_signer": sole_signer}}
+        return await self._outcomes(request, len(rows), timeout, None)
 
     def deliver_each(
-        self, transfers: Iterable[SignedTransfer], timeout: float = 120
+        self, transfers: Iterable[SignedTransfer], timeout: float = 120, sole_signer: bool = False
     ) -> AsyncGenerator[tuple[int, Declined | Outcome], None]:
         """As `deliver`, but yields each decline and outcome as it happens, with its index."""
-        return self._updates({"deliver": {"transfers": _rows(transfers)}}, timeout)
+        request = {"deliver": {"transfers": _rows(transfers), "sole_signer": sole_signer}}
+        return self._updates(request, timeout)
 
     async def resolve(
-        self, transfers: Sequence[SignedTransfer], timeout: float = 120
+        self, transfers: Sequence[SignedTransfer], timeout: float = 120, sole_signer: bool = False
     ) -> list[Outcome]:
         """Finds out what became of each transfer, and submits none.
 
-        One that is in no block is `Expired` only a longest lifetime after its expiry, once no
-        other signer can take its id. This waits for that.
+        For one that is in no block it waits until `deliver` would say `Expired`.
         """
-        updates = await self._ask("resolve", timeout, transfers=_rows(transfers))
+        rows = _rows(transfers)
+        updates = await self._ask("resolve", timeout, transfers=rows, sole_signer=sole_signer)
         return [outcome for _, outcome in read_updates(updates)]
 
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:

@@ -37,7 +37,11 @@ class Order:
         return bytes.fromhex(call("transfer_id", order=self.to_json()))
 
     def attempts(self, spec: ChainSpec) -> Iterator[Transfer]:
-        """What may be signed for it, each only once all before it are proved absent."""
+        """What may be signed for it, each only once all before it are proved absent.
+
+        For a key that is kept elsewhere: sign and `deliver` each in turn, until one does not end as
+        `Expired`. Give the spec that the client has.
+        """
         return map(Transfer.from_json, call("attempts", spec.native, order=self.to_json()))
 
     def expires_at(self, spec: ChainSpec) -> int:

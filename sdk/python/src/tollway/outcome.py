@@ -42,7 +42,8 @@ class Refused:
 class Expired:
     """It is in no block and never will be, say f + 1 validators. Signing it anew is safe.
 
-    Nor is another transfer with its id in a block that could hold it.
+    Nor is another transfer with its id in a block that could hold it. Of an order's attempt it says
+    only that the next may be signed.
     """
 
     last_refusal: Code | None
