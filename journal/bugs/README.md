@@ -48,6 +48,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 
 | Fixed | |
 |---|---|
+| [bug-ended-hold-never-declines.md](bug-ended-hold-never-declines.md) | Capturing an ended hold never declined, and `or_cancel` cancelled a rider who had just been topped up |
 | [bug-attempts-wait-for-a-vacancy.md](bug-attempts-wait-for-a-vacancy.md) | An order that was signed outside the client was never paid once it missed an attempt |
 | [bug-account-unknown-on-a-liars-word.md](bug-account-unknown-on-a-liars-word.md) | One liar could have an account that exists called unknown |
 | [bug-admitted-while-behind.md](bug-admitted-while-behind.md) | Within its lease, a node admitted transfers while it was more than k blocks behind |

@@ -7,7 +7,7 @@ Found by the independent test of the clients. A fare just after an unfreeze, a f
 **Fix.** For the five refusals that such a grant can lift, the client first reads the account as of the latest block (`order/grants.rs`). If the reason
 stands there, it cancels at once. Otherwise, or if it may not read, it waits until that block is settled, sends the payment again, and cancels only if that is declined.
 
-A lack of funds is cancelled at once, even just after a top-up. That is the quick no which `or_cancel` is for.
+A lack of funds was still cancelled at once, even just after a top-up, until [that was mended too](bug-ended-hold-never-declines.md).
 
 **Cost.** Two or three reads before such a cancel. k more blocks for `wrong_key`, and where a private network hides the account.
 

@@ -14,6 +14,7 @@ use tollway_protocol::{
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
+    declines::SignedBy,
     feed::PageSize,
     learning::NamedKeys,
     order::Absences,
@@ -299,9 +300,10 @@ impl Client {
         timeout: Duration,
     ) -> Updates<Outcome> {
         let (intake, mut outcomes) = self.open(kind, timeout);
+        let intake = intake.with_declines(self, SignedBy::Caller);
         let (sender, updates) = Updates::channel(transfers.len());
         tokio::spawn(async move {
-            let send = async move { intake.with_declines().send((0..).zip(transfers)).await };
+            let send = async move { intake.send((0..).zip(transfers)).await };
             let receive = async {
                 while let Some(report) = outcomes.next_report().await {
                     let tell = |tag: Tag, update| _ = sender.send((tag as usize, update));

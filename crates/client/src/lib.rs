@@ -42,6 +42,7 @@ mod attested;
 mod bulk;
 mod client;
 mod connections;
+mod declines;
 mod error;
 mod fares;
 mod feed;

@@ -103,7 +103,8 @@ impl Client {
 
     /// As [`Self::pay_each`], but it cancels each order that is declined, for a final no within two blocks.
     ///
-    /// One node's word is then enough to have a funded order cancelled. The payment may still come first.
+    /// It first waits for any certified top-up, or other grant, that does not count yet. One node's word is
+    /// then enough to have a funded order cancelled. The payment may still come first.
     pub fn pay_each_or_cancel(
         &self,
         orders: Vec<(Order, Arc<SecretKey>)>,

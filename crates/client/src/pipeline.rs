@@ -18,11 +18,11 @@ use tollway_protocol::{Code, Question, SignedTransfer, Transfer};
 
 use crate::{
     Answer, Client, Error, Node, Outcome,
+    declines::{DeclineWatch, SignedBy},
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
     submitter::{
         Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
     },
-    updates::is_decline,
 };
 
 /// The caller's own number for a transfer, handed back with its outcome.
@@ -73,7 +73,8 @@ pub struct Intake {
     question: Question,
     reports: Reports,
     timeout: Timeout,
-    reports_declines: bool,
+    /// Only if declines are to be reported.
+    declines: Option<(Client, SignedBy)>,
 }
 
 /// What a timeout is counted from.
@@ -112,12 +113,18 @@ impl Intake {
                 }
             };
             let order = Order { kind: self.kind, question: self.question, deadline, avoided };
-            let ticket = |tag| Caller {
+            let ticket = |tag, transfer: &Transfer| Caller {
                 tag,
                 reports: self.reports.clone(),
-                awaits_decline: self.reports_declines,
+                declines: self
+                    .declines
+                    .as_ref()
+                    .map(|(client, signed_by)| DeclineWatch::new(client, transfer, *signed_by)),
             };
-            let rows = rows.into_iter().map(|(tag, signed)| (ticket(tag), signed)).collect();
+            let rows = rows
+                .into_iter()
+                .map(|(tag, signed)| (ticket(tag, &signed.transfer), signed))
+                .collect();
             let command = Command::Submit(order, rows, permits);
             _ = self.driver.commands.send(command).await;
         }
@@ -130,8 +137,8 @@ impl Intake {
         _ = self.driver.commands.send(Command::Abandon).await;
     }
 
-    pub(crate) fn with_declines(self) -> Self {
-        Self { reports_declines: true, ..self }
+    pub(crate) fn with_declines(self, client: &Client, signed_by: SignedBy) -> Self {
+        Self { declines: Some((client.clone(), signed_by)), ..self }
     }
 
     pub(crate) fn with_timeout(&self, timeout: Timeout) -> Self {
@@ -157,7 +164,6 @@ impl Outcomes {
 }
 
 pub(crate) enum Report {
-    /// At most one for a transfer.
     Declined(Tag, Code),
     /// Outcomes hold their share of the capacity until they are read. That bounds their channel.
     Delivered(Vec<Delivered>, Option<OwnedSemaphorePermit>),
@@ -169,7 +175,7 @@ type Reports = Arc<mpsc::UnboundedSender<Report>>;
 struct Caller {
     tag: Tag,
     reports: Reports,
-    awaits_decline: bool,
+    declines: Option<DeclineWatch>,
 }
 
 impl Ticket for Caller {
@@ -178,14 +184,18 @@ impl Ticket for Caller {
     }
 
     fn awaits_decline(&self) -> bool {
-        self.awaits_decline
+        self.declines.as_ref().is_some_and(DeclineWatch::is_waiting)
     }
 
     fn on_refusal(&mut self, code: Code) {
-        if self.awaits_decline && is_decline(code) {
-            self.awaits_decline = false;
-            _ = self.reports.send(Report::Declined(self.tag, code));
-        }
+        let Some(declines) = &mut self.declines else { return };
+        // The channel must close with the last outcome.
+        let (tag, reports) = (self.tag, Arc::downgrade(&self.reports));
+        declines.on_refusal(code, move || {
+            if let Some(reports) = reports.upgrade() {
+                _ = reports.send(Report::Declined(tag, code));
+            }
+        });
     }
 }
 
@@ -220,8 +230,7 @@ impl Handle {
     pub fn open(self, kind: Kind, question: Question, timeout: Timeout) -> (Intake, Outcomes) {
         let (reports, outcomes) = mpsc::unbounded_channel();
         let reports = Arc::new(reports);
-        let intake =
-            Intake { driver: self, kind, question, reports, timeout, reports_declines: false };
+        let intake = Intake { driver: self, kind, question, reports, timeout, declines: None };
         (intake, Outcomes(outcomes))
     }
 }

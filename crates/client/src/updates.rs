@@ -58,14 +58,21 @@ impl<T> Updates<T> {
     /// If the call's task ends early, as when its runtime shuts down, each payment that it left is `Unknown`.
     pub async fn next(&mut self) -> Option<Vec<(usize, Update<T>)>> {
         let mut updates = Vec::new();
-        if self.receiver.recv_many(&mut updates, CHANNEL_MESSAGES_MAX).await == 0 {
-            let left = (0..self.is_done.len()).filter(|&index| !self.is_done[index]);
-            updates.extend(left.map(|index| (index, Update::Done((self.unknown)()))));
+        while updates.is_empty() {
+            if self.receiver.recv_many(&mut updates, CHANNEL_MESSAGES_MAX).await == 0 {
+                let left = (0..self.is_done.len()).filter(|&index| !self.is_done[index]);
+                updates.extend(left.map(|index| (index, Update::Done((self.unknown)()))));
+                self.is_done.fill(true);
+                return (!updates.is_empty()).then_some(updates);
+            }
+            // A capture's decline can trail its outcome.
+            updates.retain(|(index, update)| {
+                let was_done = self.is_done[*index];
+                self.is_done[*index] |= matches!(update, Update::Done(_));
+                !was_done
+            });
         }
-        for (index, update) in &updates {
-            self.is_done[*index] |= matches!(update, Update::Done(_));
-        }
-        (!updates.is_empty()).then_some(updates)
+        Some(updates)
     }
 
     /// Waits for the outcomes that have not been read, and returns them in the order of the call.
@@ -86,23 +93,4 @@ pub(crate) fn outcomes_among<T>(
         Update::Declined(_) => None,
         Update::Done(outcome) => Some((index, outcome)),
     })
-}
-
-/// Whether a refusal is about the payment, and not about the node or the moment.
-pub(crate) fn is_decline(code: Code) -> bool {
-    matches!(
-        code,
-        Code::InsufficientReserve
-            | Code::UnknownAccount
-            | Code::BadSignature
-            | Code::AccountsFull
-            | Code::NotEnabled
-            | Code::WrongKey
-            | Code::Frozen
-            | Code::TooManyHolds
-            | Code::OverHold
-            | Code::NotController
-            | Code::TapUsed
-            | Code::TapExpired
-    )
 }

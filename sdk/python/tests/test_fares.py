@@ -146,3 +146,22 @@ async def test_or_cancel_waits_out_a_certified_grant_and_cancels_without_one(
         await paid(client, key(issuer), issuer, Terms.unfreeze(card))
         assert await ends("unfrozen", card, till, 5) == Paid
         assert await ends("nobody", issuer, 1_000_000, 5) == Cancelled
+
+
+async def test_or_cancel_waits_for_a_top_up_and_cancels_the_capture_of_a_used_hold(
+    folder: Folder,
+) -> None:
+    card, bank, gate, key = 4793, 4794, 4795, folder.test_key
+    async with folder.client() as client:
+        await paid(client, key(card), card, bank, BALANCE - 1)
+        await paid(client, key(bank), bank, card, 1000)
+        tap_in = "in", ago(0), card, Terms.hold(gate, 7200), 900, key(card)
+        hold = await client.pay(*tap_in, or_cancel=key(gate))
+        assert isinstance(hold, Paid)
+        declines: list[Declined] = []
+        for name, ending in ("out", Paid), ("again", Cancelled):
+            assert declines == []
+            tap_out = name, ago(0), gate, Terms.capture(card, hold.position), 100, key(gate)
+            outcome = await client.pay(*tap_out, on_decline=declines.append, or_cancel=True)
+            assert isinstance(outcome, ending)
+    assert declines == [Declined(Code.UNKNOWN_HOLD)]

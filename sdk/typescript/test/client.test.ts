@@ -144,6 +144,14 @@ test("a hold, a tap and a split are paid, and a decline is made final", async ()
   assert(out.status === "paid");
   const { balance } = await client.balance(gate, { minHeight: out.position.height });
   assert.equal(balance, BALANCE + 15n + 200n + 340n - 3n);
+  const again = await pay("again", { from: gate, to, amount: 340n }, folder.testKey(gate));
+  assert.equal(again.status, "cancelled");
+});
+
+test("a rider who has just been topped up is not cancelled", async () => {
+  assert.equal((await client.pay(...order("top-up", 22, 23, 1000n))).status, "paid");
+  const fare = order("fare", 23, 24, BALANCE + 900n);
+  assert.equal((await client.pay(...fare, { orCancel: folder.testKey(24) })).status, "paid");
 });
 
 test("a call ends when it is aborted or its client is closed", async () => {

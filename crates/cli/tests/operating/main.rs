@@ -11,6 +11,7 @@ mod ceremony;
 mod change_risks;
 mod changes;
 mod data_folder;
+mod declines;
 mod deploy;
 mod devnet;
 mod durability;

@@ -1,14 +1,16 @@
 //! Whether a decline may be lifted by a grant that is certified and does not count yet.
 //!
-//! An opening, an unfreeze, a new key or controller and the end of a hold count only k blocks later. A
+//! A top-up, an opening, an unfreeze, a new key or controller and the end of a hold count only k blocks later. A
 //! cancel is for good, so it must not follow from a refusal that comes in between.
 
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
-use tollway_protocol::{AccountId, Code, Header, Height, Transfer, api, limits::HOLDS_MAX};
+use tollway_protocol::{
+    AccountId, Amount, Code, Debit, Header, Height, SecretKey, Transfer, api, limits::HOLDS_MAX,
+};
 
-use crate::{Client, Error, Node, limits::READ_TIMEOUT};
+use crate::{Client, Error, Node, Signer, limits::READ_TIMEOUT};
 
 pub enum Finding {
     /// No such grant is on its way.
@@ -20,7 +22,8 @@ pub enum Finding {
 pub fn may_lift(code: Code) -> bool {
     matches!(
         code,
-        Code::UnknownAccount
+        Code::InsufficientReserve
+            | Code::UnknownAccount
             | Code::Frozen
             | Code::WrongKey
             | Code::NotController
@@ -31,17 +34,25 @@ pub fn may_lift(code: Code) -> bool {
 /// Takes k blocks, unless the accounts can be read, and show the same reason after the latest block.
 pub async fn examine(
     client: Client,
-    transfer: Transfer,
+    (transfer, key): (Transfer, Arc<SecretKey>),
     code: Code,
     reads: Arc<Semaphore>,
 ) -> Finding {
     let height = block_where(&client, |_| true).await.height;
+    let accounts = Accounts { client: &client, key, height };
     let stands = async {
-        let _turn = reads.acquire().await;
-        stands_after(&client, height, &transfer, code).await
+        loop {
+            let turn = reads.acquire().await;
+            if accounts.show(code, &transfer).await? {
+                return Ok::<_, Error>(());
+            }
+            drop(turn);
+            // What took the money or the last hold may have been pending, and show only a block later.
+            tokio::time::sleep(client.spec().newest_epoch().rules().block_interval()).await;
+        }
     };
     tokio::select! {
-        Ok(true) = stands => Finding::Stands,
+        Ok(()) = stands => Finding::Stands,
         _ = block_where(&client, |block| block.carried.height >= height) => Finding::TryAgain,
     }
 }
@@ -57,45 +68,69 @@ async fn block_where(client: &Client, is_wanted: impl Fn(&Header) -> bool) -> He
     }
 }
 
-/// On one node's word, as the decline is.
-async fn stands_after(
-    client: &Client,
+/// The accounts after block `height` or a later one. They are one node's word, as the decline is.
+struct Accounts<'a> {
+    client: &'a Client,
+    /// The payer's, with which a till that has no credential reads a private network.
+    key: Arc<SecretKey>,
     height: Height,
-    transfer: &Transfer,
-    code: Code,
-) -> Result<bool, Error> {
-    let profile = |account| profile_after(client, height, account);
-    let is_frozen = |profile: Option<api::Profile>| profile.is_some_and(|it| it.frozen);
-    let (signer, card) = (transfer.signer(), transfer.needs().card.map(|card| card.account));
-    Ok(match (code, transfer.subject()) {
-        (Code::UnknownAccount, _) => profile(transfer.last_account()).await?.is_none(),
-        (Code::Frozen, _) => match card {
-            Some(card) if is_frozen(profile(card).await?) => true,
-            _ => is_frozen(profile(signer).await?),
-        },
-        (Code::NotController, Some(subject)) => {
-            profile(subject).await?.is_some_and(|it| it.controller != Some(signer))
-        }
-        (Code::TooManyHolds, _) => {
-            let holds = profile(signer).await?.into_iter().flat_map(|profile| profile.holds);
-            holds.filter(|hold| !hold.inherited).count() >= HOLDS_MAX
-        }
-        _ => false,
-    })
 }
 
-/// `None` if there is no such account.
-async fn profile_after(
-    client: &Client,
-    height: Height,
-    account: AccountId,
-) -> Result<Option<api::Profile>, Error> {
-    let query = api::AccountQuery { min_height: Some(height), proof: false };
-    let read = |node: Node| async move {
-        match node.account(account, query).await {
-            Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),
-            found => found.map(|found| Some(found.profile.unwrap_or_default())),
-        }
-    };
-    client.reader.any(READ_TIMEOUT, None, read).await
+impl Accounts<'_> {
+    /// Whether they give this reason to refuse the transfer.
+    async fn show(&self, code: Code, transfer: &Transfer) -> Result<bool, Error> {
+        let (signer, card) = (transfer.needs().signer, transfer.needs().card);
+        Ok(match (code, transfer.subject()) {
+            (Code::InsufficientReserve, _) => match card {
+                Some(card) => self.lacks(signer).await? || self.lacks(card).await?,
+                None => self.lacks(signer).await?,
+            },
+            (Code::UnknownAccount, _) => self.read(transfer.last_account()).await?.is_none(),
+            (Code::Frozen, _) => match card {
+                Some(card) if self.profile(card.account).await?.frozen => true,
+                _ => self.profile(signer.account).await?.frozen,
+            },
+            (Code::NotController, Some(subject)) => {
+                self.profile(subject).await?.controller != Some(signer.account)
+            }
+            (Code::TooManyHolds, _) => {
+                let holds = self.profile(signer.account).await?.holds;
+                holds.iter().filter(|hold| !hold.inherited).count() >= HOLDS_MAX
+            }
+            _ => false,
+        })
+    }
+
+    async fn lacks(&self, Debit { account, amount }: Debit) -> Result<bool, Error> {
+        let Some(api::Account { balance, profile, .. }) = self.read(account).await? else {
+            return Ok(true);
+        };
+        let held = profile.into_iter().flat_map(|profile| profile.holds).map(|hold| hold.amount);
+        Ok(balance < held.fold(amount, Amount::saturating_add))
+    }
+
+    async fn profile(&self, account: AccountId) -> Result<api::Profile, Error> {
+        Ok(self.read(account).await?.and_then(|found| found.profile).unwrap_or_default())
+    }
+
+    /// `None` if there is no such account.
+    async fn read(&self, account: AccountId) -> Result<Option<api::Account>, Error> {
+        let query = api::AccountQuery { min_height: Some(self.height), proof: false };
+        let read = |node: Node| {
+            let key = self.key.clone();
+            async move {
+                let mut found = node.account(account, query).await;
+                if found.as_ref().is_err_and(|error| error.code().is_some_and(Code::denies_access))
+                {
+                    let owner = Signer::owner(SecretKey::clone(&key));
+                    found = node.with_signer(owner).account(account, query).await;
+                }
+                match found {
+                    Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),
+                    found => found.map(Some),
+                }
+            }
+        };
+        self.client.reader.any(READ_TIMEOUT, None, read).await
+    }
 }

@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     Client, Intake, Outcome, Outcomes, Policy, Tag, Update,
+    declines::SignedBy,
     limits::{BULK_READS_MAX, REQUEST_ROWS_MAX},
     off_thread,
     pipeline::{Report, Timeout},
@@ -187,7 +188,7 @@ pub async fn run(
     // Sending may wait for outcomes to be read, so the two run side by side.
     tokio::select! {
         () = payer.run(outcomes) => {}
-        () = sign_and_send(client.spec(), unsigned, intake.with_declines()) => {}
+        () = sign_and_send(client.spec(), unsigned, intake.with_declines(&client, SignedBy::Client)) => {}
     }
 }
 
@@ -286,7 +287,7 @@ impl Payer {
                 let transfer = open.attempts.order.attempt(self.client.spec(), 0);
                 let finding = grants::examine(
                     self.client.clone(),
-                    transfer,
+                    (transfer, open.key.clone()),
                     code,
                     self.account_reads.clone(),
                 );

@@ -13,10 +13,10 @@ use super::{
     request::{Purpose, Request},
 };
 use crate::{
+    declines::is_decline,
     limits::{
         DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, REQUEST_ROWS_MAX, STEADY_ROWS_MAX, SUBMISSION_WAIT,
     },
-    updates::is_decline,
 };
 
 pub(super) const NEW: [Line; 2] = [Line::New(Senders::Riders), Line::New(Senders::Hot)];

@@ -10,7 +10,7 @@ use tollway_protocol::{
     limits::{TAP_LIFETIME_MAX, TAP_WINDOW},
 };
 
-use crate::{limits::TAP_DECLINES_MAX, updates::is_decline};
+use crate::{declines::is_decline, limits::TAP_DECLINES_MAX};
 
 /// A card, a counter, and the transfer's place in the order of handing over.
 type Tap = (AccountId, u64, u64);
