@@ -387,11 +387,7 @@ impl Node {
     ) -> Result<api::Statement, Error> {
         let path = format!("accounts/{account}/statement");
         let statement: api::Statement = self.json(Read::long(&path, query)).await?;
-        match statement.network {
-            Some(network) => require(network == self.spec().id(), "it is of another network")?,
-            // A node of 0.2.0 names its network only in its status.
-            None => drop(self.status().await?),
-        }
+        require(statement.network == self.spec().id(), "it is of another network")?;
         require(statement.account == account, "it is about another account").map(|()| statement)
     }
 

@@ -279,7 +279,7 @@ async fn the_command_the_status_and_the_log_name_one_version() {
     let mut network = network(root.path(), "");
     network.start(0).unwrap();
     let status = eventually("it answers", async || network.probe(0).full_status().await.ok()).await;
-    assert_eq!(status.version.as_deref(), Some(version));
+    assert_eq!(status.version, version);
     let is_logged = async || {
         let log = fs::read_to_string(network.log_path(0)).unwrap();
         log.lines().find(|line| line.contains("started") && line.contains(version)).map(drop)

@@ -42,7 +42,7 @@ async fn hides_keys_and_frees_a_card(earlier: Option<&str>) {
         }
         run("change --protocol-version 4");
         let is_raised = async || {
-            network.probe(0).full_status().await.ok()?.protocol_version.filter(|it| it.0 == 4)
+            network.probe(0).full_status().await.ok().filter(|it| it.protocol_version.0 == 4)
         };
         eventually("version 4 is in force", is_raised).await;
     }

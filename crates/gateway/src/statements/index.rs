@@ -324,7 +324,9 @@ impl Index {
         let (first, last) = route.covered.into_inner();
         let first_height = low.map_or(first, |low| low.max(first));
         let last_height = high.map_or(last, |high| high.min(last));
-        Ok(Ok(Statement { network: None, account, first_height, last_height, lines, next }))
+        // The caller names the network.
+        let network = Hash([0; 32]);
+        Ok(Ok(Statement { network, account, first_height, last_height, lines, next }))
     }
 }
 

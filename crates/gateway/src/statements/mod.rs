@@ -125,7 +125,7 @@ impl Statements {
             page = read(self.fresh_reach(gateway).await).await?;
         }
         match page {
-            Ok(statement) => Ok(Statement { network: Some(gateway.node.spec.id()), ..statement }),
+            Ok(statement) => Ok(Statement { network: gateway.node.spec.id(), ..statement }),
             Err(Hole::Unknown) => Err(not_ready()),
             Err(Hole::Filling(run)) => Err(still_filling(gateway, run)),
             Err(Hole::Pruned(run)) => {

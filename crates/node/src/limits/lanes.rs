@@ -2,10 +2,6 @@
 
 use std::time::Duration;
 
-use tollway_protocol::limits::TRANSFER_WEIGHT_MAX;
-
-use super::FETCH_BYTES;
-
 /// A cut for a view further than this from ours is dropped.
 pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 
@@ -17,10 +13,6 @@ pub const CUT_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The pause after every peer was asked in vain.
 pub const FETCH_RETRY: Duration = Duration::from_millis(50);
-
-/// The batches in one response. A node of 0.2.0 asks for [`FETCH_BYTES`] as if each transfer weighed 1.
-pub const SERVED_BATCHES_BYTES_MAX: usize = FETCH_BYTES * TRANSFER_WEIGHT_MAX;
-const _: () = assert!(SERVED_BATCHES_BYTES_MAX < super::MESSAGE_BYTES_MAX);
 
 /// Compact blocks that are fetched as their finalizations come, and kept until the node gets to them.
 pub const PREFETCHED_MAX: usize = 128;

@@ -31,7 +31,6 @@ impl Node {
     }
 
     /// A link between validators is found if either end tells of it, and a follower tells of its own to them.
-    /// Nodes of 0.2.0 tell nothing.
     pub(super) async fn ask_for_reports(&self, peers: Vec<PeerId>) -> Reports {
         let seat = self.seat();
         let ask = async |&peer: &PeerId| {

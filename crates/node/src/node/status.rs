@@ -49,8 +49,8 @@ impl Node {
         };
         api::Status {
             network: self.spec.id(),
-            version: Some(crate::VERSION.to_owned()),
-            protocol_version: Some(self.spec.version_at(ordered.next())),
+            version: crate::VERSION.to_owned(),
+            protocol_version: self.spec.version_at(ordered.next()),
             validator: seat.validator,
             ordered_height: proved,
             executed_height: executed.unwrap_or_default().min(proved),

@@ -192,7 +192,7 @@ impl Server {
         };
         // The compact block told the peer how many transfers there are. Only refusing would let it make
         // this node read the disk without being charged for the bytes.
-        if batches.iter().map(Bytes::len).sum::<usize>() > limits::SERVED_BATCHES_BYTES_MAX {
+        if batches.iter().map(Bytes::len).sum::<usize>() > limits::FETCH_BYTES {
             peers.block(peer, "a request for more than an answer holds");
             return None;
         }

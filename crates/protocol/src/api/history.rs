@@ -95,8 +95,8 @@ pub struct StatementQuery {
 /// follower's history is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
-    /// The id of the follower's network. A node of 0.2.0 does not say.
-    pub network: Option<Hash>,
+    /// The id of the follower's network.
+    pub network: Hash,
     pub account: AccountId,
     /// The page covers the blocks from here, and none that the follower does not keep. It claims no
     /// block beyond its own start and that of `next`, whose lines it may share with other pages.

@@ -11,10 +11,10 @@ use crate::{Hash, Height, Timestamp, Version};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub network: Hash,
-    /// The release that the node runs. 0.1.0 does not say.
-    pub version: Option<String>,
+    /// The release that the node runs.
+    pub version: String,
     /// The protocol version of the next block.
-    pub protocol_version: Option<Version>,
+    pub protocol_version: Version,
     /// The node's number in genesis, or null for a follower.
     pub validator: Option<u16>,
     /// The highest committed block that the node knows.
@@ -25,25 +25,20 @@ pub struct Status {
     pub settled_height: Height,
     /// How many blocks it has not executed itself since it started, having been too slow or too far behind.
     /// It took the state after each from a peer, and checked that against a root that it could trust.
-    #[serde(default)]
     pub adopted_blocks: u64,
     /// The block from which its history is unbroken, once it has any.
     pub earliest_height: Option<Height>,
     /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.
-    #[serde(default)]
     pub gaps: Vec<Gap>,
     /// How many more validators may lose their disks with no history lost, even if f others lie. It is
     /// from a poll of the last few seconds, and null without one. Wipe a validator only if it is 1 or more.
-    #[serde(default)]
     pub spare: Option<i32>,
     /// The days until the disk of `data` or `shares` is full, at the rate of the last day. Null if neither is
     /// filling, for ten minutes after a start, and on a private network without the scope `metrics`.
-    #[serde(default)]
     pub disk_days: Option<u32>,
     /// Whether its votes count now. If not, `activity` says why.
     pub voting: bool,
     /// Whether it can write in its lane. A follower has none, and a validator's is shut for a while after a start.
-    #[serde(default)]
     pub lane_open: bool,
     /// What it is doing, in a few words.
     pub activity: String,
