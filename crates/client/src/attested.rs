@@ -2,32 +2,25 @@
 
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
-use tollway_protocol::{AccountId, ChainSpec, Code, Height, Tally, api};
+use tollway_protocol::{AccountId, Code, Height, Tally, api};
 
-use crate::{Error, Node, timing::Timing};
+use crate::{Client, Error};
 
 type Heard = (usize, Result<api::AttestedAccount, Error>);
 
 /// Asks each node again and again, until f + 1 validators have signed one balance for one height.
 pub(crate) async fn balance(
-    spec: &ChainSpec,
-    nodes: &[Node],
+    client: &Client,
     account: AccountId,
     min_height: Height,
     timeout: Duration,
 ) -> Result<api::Account, Error> {
-    let epoch = spec.newest_epoch();
-    let interval = Timing::new(epoch.rules()).interval;
-    let mut nodes = nodes.to_vec();
-    nodes.shuffle(&mut rand::rng());
+    let (spec, nodes, interval) = (client.spec(), client.nodes(), client.interval());
     let (answers, mut heard) = mpsc::channel::<Heard>(nodes.len());
     let mut denies = vec![false; nodes.len()];
     let mut askers = JoinSet::new();
-    for (number, node) in nodes.into_iter().enumerate() {
-        // So many validators include f + 1 that answer.
-        let delay = if number <= 2 * epoch.faults() { Duration::ZERO } else { interval };
+    for (number, (node, delay)) in client.nodes_in_turn().enumerate() {
         let answers = answers.clone();
         askers.spawn(async move {
             sleep(delay).await;
@@ -71,6 +64,6 @@ pub(crate) async fn balance(
     if let Ok(Some(account)) = tokio::time::timeout(timeout, agreement).await {
         return Ok(account);
     }
-    let too_few = is_attested.then_some(Error::TooFewValidators(epoch.faults() + 1));
+    let too_few = is_attested.then_some(Error::TooFewValidators(spec.newest_epoch().faults() + 1));
     Err(denial.or(too_few).or(failure).unwrap_or(Error::TimedOut))
 }

@@ -184,7 +184,7 @@ impl Client {
                 .map(|leaves| leaves.iter().map(|leaf| leaf.to_vec()).collect())
                 .collect();
             let read = |leaves: Arc<[Vec<AccountId>]>| {
-                self.reader.any(left(), None, move |node: Node| {
+                self.ask_any(left(), move |node: Node| {
                     let leaves = leaves.clone();
                     async move { node.proved_balances(&leaves, min_height).await }
                 })

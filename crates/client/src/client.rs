@@ -177,7 +177,7 @@ impl Client {
         let found = if self.may_see_proofs() {
             let query = api::AccountQuery { min_height: Some(min_height), proof: true };
             let read = |node: Node| async move { node.account(account, query).await };
-            self.reader.any(left(), None, read).await
+            self.ask_any(left(), read).await
         } else {
             self.attested_balance(account, min_height, left()).await
         };
@@ -212,7 +212,7 @@ impl Client {
         min_height: Height,
         timeout: Duration,
     ) -> Result<api::Account, Error> {
-        attested::balance(&self.spec, &self.nodes, account, min_height, timeout).await
+        attested::balance(self, account, min_height, timeout).await
     }
 
     /// The account after the latest executed block, with its key and its profile, on one node's word.
@@ -264,7 +264,7 @@ impl Client {
             let proved = report.receipt.zip(report.receipt_proof.map(|proof| proof.0));
             proved.filter(|_| is_settled).ok_or(Error::TimedOut)
         };
-        self.reader.any(timeout, None, read).await
+        self.ask_any(timeout, read).await
     }
 
     /// A committed block that is no lower than any certificate that existed when the call began, on
@@ -278,7 +278,7 @@ impl Client {
         }
         let read = |node: Node| async move { node.latest_block().await };
         let (asked_at, left) = (Instant::now(), timeout.saturating_sub(began_at.elapsed()));
-        let header = self.reader.any(left, None, read).await?;
+        let header = self.ask_any(left, read).await?;
         *latest = Some(Latest { asked_at, header: header.clone() });
         Ok(header)
     }

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
-use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tollway_protocol::{
     AccountId, Code, Finality, Header, Height, PerProcess, ProofError, PublicKey, SecretKey,
     Version, api,
@@ -18,7 +17,6 @@ use tollway_protocol::{
 use crate::{
     Client, Error, Node, Policy, Signer,
     limits::{BULK_READS_MAX, WITNESS_PATIENCE, WITNESS_PATIENCE_AMONG_FEW},
-    timing::Timing,
 };
 
 /// The keys that recent signers had to name. To forget one only costs time.
@@ -36,15 +34,6 @@ impl NamedKeys {
     pub fn insert(&self, account: AccountId, key: PublicKey) {
         self.0.insert(account, key);
     }
-}
-
-/// What one or more nodes answered.
-struct Heard<T> {
-    answers: Vec<T>,
-    /// They are f + 1, or all that are listed.
-    are_enough: bool,
-    /// Every other node has failed, so no answer is still to come.
-    are_all: bool,
 }
 
 impl Client {
@@ -73,7 +62,7 @@ impl Client {
             }
             Err(Error::Refused(api::Problem::new(Code::NotReady, 0).into()))
         };
-        self.reader.any(timeout.saturating_sub(began_at.elapsed()), None, read).await?;
+        self.ask_any(timeout.saturating_sub(began_at.elapsed()), read).await?;
         Ok(latest)
     }
 
@@ -134,10 +123,7 @@ impl Client {
                 Err(error) => Err(error),
             }
         };
-        let heard = self.hear_several(timeout.min(WITNESS_PATIENCE), must_name).await;
-        if heard.is_ok_and(|heard| {
-            (heard.are_enough || heard.are_all) && !heard.answers.contains(&true)
-        }) {
+        if self.do_all_deny(timeout.min(WITNESS_PATIENCE), must_name).await {
             return None;
         }
         self.named_keys.insert(account, public);
@@ -168,56 +154,31 @@ impl Client {
                 Ok(())
             }
         };
-        self.reader.any(timeout, None, read).await
+        self.ask_any(timeout, read).await
     }
 
-    /// Asks until enough nodes have answered, the rest have failed, or they are long after the first.
-    async fn hear_several<T, Asking>(
+    /// Whether f + 1 nodes say no, or all that can be reached, before any says yes.
+    async fn do_all_deny<Asking>(
         &self,
         mut limit: Duration,
-        ask: impl Fn(Node) -> Asking,
-    ) -> Result<Heard<T>, Error>
+        ask: impl Fn(Node) -> Asking + Copy,
+    ) -> bool
     where
-        Asking: Future<Output = Result<T, Error>>,
+        Asking: Future<Output = Result<bool, Error>>,
     {
         let (began_at, faults) = (Instant::now(), self.spec().faults());
-        let interval = Timing::new(self.spec().newest_epoch().rules()).interval;
-        let (mut nodes, ask) = (self.nodes().to_vec(), &ask);
-        nodes.shuffle(&mut rand::rng());
-        let enough = nodes.len().min(faults + 1);
-        let patience =
-            if nodes.len() > 2 * faults { WITNESS_PATIENCE } else { WITNESS_PATIENCE_AMONG_FEW };
-        // A lone address may be a balancer, which deals the next request to another node.
-        let is_alone = nodes.len() == 1;
-        let ask_in_turn = |(number, node): (usize, Node)| async move {
-            // So many include f + 1 that answer.
-            if number > 2 * faults {
-                sleep(interval).await;
+        let (mut answers, mut denials) = (self.ask_several(ask), 0);
+        while denials <= faults {
+            match timeout(limit.saturating_sub(began_at.elapsed()), answers.next()).await {
+                Ok(Some(Ok(false))) => denials += 1,
+                Ok(Some(Err(_))) => continue,
+                Ok(None) => return denials > 0,
+                Ok(Some(Ok(true))) | Err(_) => return false,
             }
-            loop {
-                match ask(node.clone()).await {
-                    Err(error) if error.code().map_or(is_alone, Code::is_retryable) => {}
-                    answer => return answer,
-                }
-                sleep(interval / 8).await;
-            }
-        };
-        let mut asked =
-            stream::FuturesUnordered::from_iter(nodes.into_iter().enumerate().map(ask_in_turn));
-        let (mut answers, mut failure) = (Vec::new(), Error::TimedOut);
-        while answers.len() < enough {
-            match timeout(limit.saturating_sub(began_at.elapsed()), asked.next()).await {
-                Ok(Some(Ok(answer))) => {
-                    answers.push(answer);
-                    limit = limit.min(began_at.elapsed().saturating_add(patience));
-                }
-                Ok(Some(Err(error))) => failure = error,
-                Ok(None) | Err(_) => break,
+            if self.nodes().len() <= 2 * faults {
+                limit = limit.min(began_at.elapsed() + WITNESS_PATIENCE_AMONG_FEW);
             }
         }
-        if answers.is_empty() {
-            return Err(failure);
-        }
-        Ok(Heard { are_enough: answers.len() == enough, are_all: asked.is_empty(), answers })
+        true
     }
 }

@@ -37,6 +37,7 @@
 //! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`]. For an order,
 //! have each of its [attempts](tollway_protocol::Order::attempts) signed and delivered in turn, until one does not expire.
 
+mod asking;
 mod attempt;
 mod attested;
 mod bulk;

@@ -88,10 +88,10 @@ pub const BULK_READS_MAX: usize = 16;
 /// The payers of one call whose keys are asked about at once. They share a fresh block.
 pub const KEY_INQUIRIES_MAX: usize = 64;
 
-/// How long after one node's unproved word on a key the client waits for that of f + 1.
+/// How long the client waits for the word of f + 1 nodes on a key.
 pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The same where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.
+/// The same after the first answer, where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.
 pub const WITNESS_PATIENCE_AMONG_FEW: Duration = Duration::from_millis(500);
 
 /// However slow the link, a page of the feed may have so many entries.

@@ -3,21 +3,15 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use futures::{StreamExt, stream::FuturesUnordered};
-use tokio::time::timeout;
+use futures::{StreamExt, future::ready};
+use tokio::time::sleep;
 use tollway_client::{Client, Node};
 use tollway_protocol::{Edit, Epoch, SignedChange};
 
-use crate::{exit::Exit, not_ready};
+use crate::exit::Exit;
 
-/// How long a node has to answer.
+/// How long the nodes have to answer.
 const RISK_TIMEOUT: Duration = Duration::from_secs(10);
-
-#[derive(Default)]
-struct Answers {
-    safe: usize,
-    risks: Vec<String>,
-}
 
 /// Up to f nodes may invent a risk or hide one. So it takes f + 1 that see none, or all that are listed.
 pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoch) -> Result<()> {
@@ -27,7 +21,11 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
         return Ok(());
     }
     let enough = client.nodes().len().min(ended.faults() + 1);
-    let Answers { safe, risks } = ask(client, signed, ended).await;
+    let answers = client.ask_several(|node: Node| async move { node.risk_of_change(signed).await });
+    let answers = answers.filter_map(|answer| ready(answer.ok())).take(2 * ended.faults() + 1);
+    let answers: Vec<_> = answers.take_until(sleep(RISK_TIMEOUT)).collect().await;
+    let risks = Vec::from_iter(answers.iter().flatten());
+    let safe = answers.len() - risks.len();
     if safe >= enough && risks.len() < enough {
         return Ok(());
     }
@@ -42,22 +40,4 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
         )
         .context(Exit::Unknown)),
     }
-}
-
-async fn ask(client: &Client, signed: &SignedChange, ended: &Epoch) -> Answers {
-    let ask = async |node: &Node| {
-        timeout(RISK_TIMEOUT, not_ready::wait_out(async || node.risk_of_change(signed).await)).await
-    };
-    let (mut asked, mut answers) =
-        (FuturesUnordered::from_iter(client.nodes().iter().map(ask)), Answers::default());
-    while answers.safe + answers.risks.len() <= 2 * ended.faults()
-        && let Some(answer) = asked.next().await
-    {
-        match answer {
-            Ok(Ok(None)) => answers.safe += 1,
-            Ok(Ok(Some(risk))) => answers.risks.push(risk),
-            _ => {}
-        }
-    }
-    answers
 }

@@ -5,14 +5,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tollway_client::{Client, Node, Signer};
+use futures::{StreamExt, future::ready};
+use tollway_client::{Client, Error, Node, Signer};
 use tollway_protocol::{
     Action, Code, Position, SecretKey, Timestamp, Transfer,
     api::{Account, AccountQuery},
 };
-
-use crate::not_ready;
 
 /// How long the nodes have to show the account.
 const READ_TIME: Duration = Duration::from_secs(5);
@@ -42,18 +40,16 @@ pub async fn may_be_undone(
         needed = needed.min(client.nodes().len());
         reader = client.with_signer(Signer::owner(key));
     }
-    let read = async |node: &Node| {
-        let query = AccountQuery { min_height, proof: false };
-        not_ready::wait_out(async || node.account(account, query).await).await
-    };
+    let query = AccountQuery { min_height, proof: false };
+    let answers =
+        reader.ask_several(|node: Node| async move { node.account(account, query).await });
     // Whoever has handed control on cannot do so again, and a repeat would be reported as refused.
     if matches!(action, Action::SetController { .. }) {
-        let denies = async |node: &Node| read(node).await.is_ok_and(|found| !is_in_force(found));
-        let is_denied = FuturesUnordered::from_iter(reader.nodes().iter().map(denies)).any(ready);
+        let is_denied = answers.any(|answer| ready(answer.is_ok_and(|found| !is_in_force(found))));
         return Ok(tokio::time::timeout(READ_TIME, is_denied).await == Ok(true));
     }
-    let confirms = async |node: &Node| {
-        match read(node).await {
+    let confirms = |answer: Result<Account, Error>| {
+        match answer {
             Ok(found) => Some(is_in_force(found)),
             // A private node shows nothing to a key that has been replaced.
             Err(error) if is_own && !is_hold && error.code() == Some(Code::Forbidden) => {
@@ -62,7 +58,7 @@ pub async fn may_be_undone(
             Err(_) => None,
         }
     };
-    let answers = FuturesUnordered::from_iter(reader.nodes().iter().map(confirms));
+    let answers = answers.map(confirms);
     let mut answers =
         std::pin::pin!(answers.filter_map(ready).take_until(tokio::time::sleep(READ_TIME)));
     let (mut confirmed, mut denied) = (0, 0);

@@ -131,6 +131,6 @@ impl Accounts<'_> {
                 }
             }
         };
-        self.client.reader.any(READ_TIMEOUT, None, read).await
+        self.client.ask_any(READ_TIMEOUT, read).await
     }
 }

@@ -148,5 +148,5 @@ async fn was_accounts_key(client: &Client, mut named: Unsigned) -> bool {
         }
         Err(Error::TimedOut)
     };
-    client.reader.any(READ_TIMEOUT, None, ask).await.unwrap_or(false)
+    client.ask_any(READ_TIMEOUT, ask).await.unwrap_or(false)
 }
