@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, fmt, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tollway_client::Included;
 use tollway_datadir::read_json;
 use tollway_host::durable;
 use tollway_ledger::{Profile, ProvedProfiles};
@@ -12,7 +13,7 @@ use tollway_protocol::{
     Version, api::Hex,
 };
 
-use crate::{exit::Exit, payments::ended::Included, setup::accounts::Accounts};
+use crate::{exit::Exit, setup::accounts::Accounts};
 
 pub const PROOF_FILE: &str = "proof.json";
 pub const ACCOUNTS_FILE: &str = "accounts.csv";
@@ -137,6 +138,11 @@ impl Coverage {
              on without them, add --leave-out-above {height}"
         )
     }
+}
+
+/// What to say of a payment that a search of these blocks has ruled out.
+pub fn absence(included: &Included) -> String {
+    format!("it is not in blocks 1 to {} (verified against genesis)", included.last)
 }
 
 impl Proof {

@@ -10,6 +10,8 @@ pub enum Error {
     Address(String),
     #[error("the key is not that of the credential's holder")]
     NotHolder,
+    #[error("that key did not sign these bytes for this network, so they may be a damaged copy")]
+    NotSigner,
     #[error(
         "a private balance needs the word of {0} validators, and fewer agreed in time: list more"
     )]

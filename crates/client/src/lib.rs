@@ -56,6 +56,7 @@ mod per_runtime;
 mod pipeline;
 mod reader;
 mod resolver;
+mod search;
 mod signer;
 pub mod submitter;
 mod threads;
@@ -71,6 +72,7 @@ pub use node::Node;
 pub use order::{Canceller, OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
+pub use search::{Included, Sought, Unpaid};
 pub use signer::Signer;
 #[doc(hidden)]
 pub use threads::off_thread;

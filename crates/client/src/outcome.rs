@@ -28,7 +28,8 @@ pub enum Outcome {
     /// Bytes that the nodes refuse as [`Code::BadSignature`] end so too, at once if all of them do.
     /// Nobody signs that refusal, and the bytes may be a payment that another network has made, or a
     /// damaged copy of one that this network has. So do expired bytes whose sender is an
-    /// [`Code::UnknownAccount`], since nothing can check which network they were signed for.
+    /// [`Code::UnknownAccount`], since nothing can check which network they were signed for. Given the key
+    /// that signed them, [`prove_unpaid`](crate::Client::prove_unpaid) settles both.
     Unknown {
         /// Why a node last turned it away.
         last_refusal: Option<Code>,

@@ -97,6 +97,12 @@ impl Transfer {
         expiry >= self.expires_at.minus(longest_lifetime)
     }
 
+    /// Whether they differ only in the fee limit, and in naming the key. The ledger takes at most one.
+    pub fn is_version_of(&self, other: &Self) -> bool {
+        let bare = |it: &Self| Self { to: it.to.with_key(None), fee_limit: Amount::ZERO, ..*it };
+        bare(self) == bare(other)
+    }
+
     /// Whether this and a transfer with its sender and id, which expires at `expiry`, are never both ordered.
     pub fn rivals(&self, expiry: Timestamp, longest_lifetime: Duration) -> bool {
         self.overlaps(expiry, longest_lifetime) && expiry <= self.expires_at.plus(longest_lifetime)

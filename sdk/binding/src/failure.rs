@@ -68,7 +68,9 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let message = error.with_causes();
         match error {
-            Error::NoNodes | Error::Address(_) | Error::NotHolder => Self::Value { message },
+            Error::NoNodes | Error::Address(_) | Error::NotHolder | Error::NotSigner => {
+                Self::Value { message }
+            }
             Error::TimedOut => Self::Timeout { message },
             Error::Refused(problem) => {
                 let retry_after_ms = problem.retry_after_ms.unwrap_or(0);

@@ -52,6 +52,10 @@ enum Request {
         #[serde(default)]
         sole_signer: bool,
     },
+    ProveUnpaid {
+        transfer: Box<api::Transfer>,
+        signer: PublicKey,
+    },
     OpenAccounts {
         batch_id: String,
         placed_at: Timestamp,
@@ -148,6 +152,9 @@ async fn answer_whole(
             let client = if sole_signer { &client.as_sole_signer() } else { client };
             let outcomes = client.resolve(&signed(transfers), timeout).await;
             answer(Batch::of_outcomes(client, outcomes))
+        }
+        Request::ProveUnpaid { transfer, signer } => {
+            answer(client.prove_unpaid(&(*transfer).into(), &signer, timeout).await?.is_some())
         }
         Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts, controller } => {
             let new_account = |(owner, amount)| NewAccount { owner, amount, controller };

@@ -214,3 +214,26 @@ async def test_an_id_that_is_taken_after_the_expiry_makes_a_duplicate_too(folder
         for ask in (client.deliver, client.resolve):
             [outcome] = await ask([saved])
             assert isinstance(outcome, Duplicate) and outcome.position == paid
+
+
+async def test_a_transfer_with_the_wrong_key_or_no_sender_is_proved_unpaid_once_it_has_expired(
+    folder: Folder,
+) -> None:
+    spec, key = folder.spec, folder.test_key(4780)
+    paid, wrong_key, no_sender = (
+        Transfer.new(spec, sender, 4781, 5, lifetime=5).sign(spec, key)
+        for sender in (4780, 4782, 1_000_000)
+    )
+    live = Transfer.new(spec, 4782, 4781, 5, lifetime=600).sign(spec, key)
+    async with folder.client() as client:
+        assert isinstance((await client.deliver([paid]))[0], Certified)
+        while (await client.latest_block()).time_ms <= no_sender.transfer.expires_at:
+            await asyncio.sleep(0.1)
+        outcomes = await client.resolve([wrong_key, no_sender])
+        assert list(map(type, outcomes)) == [Unknown, Unknown]
+        transfers = paid, live, wrong_key, no_sender
+        proofs = [await client.prove_unpaid(signed, key.public) for signed in transfers]
+        assert proofs == [False, False, True, True]
+        damaged = SignedTransfer(replace(paid.transfer, amount=6), paid.signature)
+        with pytest.raises(ValueError, match="damaged"):
+            await client.prove_unpaid(damaged, key.public)

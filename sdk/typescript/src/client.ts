@@ -172,6 +172,15 @@ export class Client {
     return updatesOf<Outcome>(await this.#session.ask(request, patient(options)));
   }
 
+  /**
+   * Settles one that ends as `unknown` because its key is wrong or its sender does not exist: true if
+   * it has expired and is in no block. `signer` is the public key that signed it. If the sender exists
+   * this reads blocks, which on a private network takes the scope `ledger`.
+   */
+  proveUnpaid(transfer: SignedTransfer, signer: Hex, options: CallOptions = {}): Promise<boolean> {
+    return this.#session.ask({ proveUnpaid: { transfer, signer } }, patient(options));
+  }
+
   /** Learns the fees in force. Call it before the first `Network.newTransfer`. */
   learnEpochs(options: CallOptions = {}): Promise<void> {
     return this.#session.ask({ learnEpochs: {} }, options);

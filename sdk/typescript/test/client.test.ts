@@ -154,6 +154,16 @@ test("a rider who has just been topped up is not cancelled", async () => {
   assert.equal((await client.pay(...fare, { orCancel: folder.testKey(24) })).status, "paid");
 });
 
+test("a transfer with the wrong key is proved unpaid once it has expired", async () => {
+  const key = SecretKey.generate();
+  const sign = (lifetimeMs: number) =>
+    network.sign(network.newTransfer({ from: 25, to: 26, amount: 5n }, lifetimeMs), key);
+  const [expired, live] = [sign(-20_000), sign(600_000)];
+  assert.equal((await client.resolve([expired]))[0]?.status, "unknown");
+  assert.equal(await client.proveUnpaid(expired, publicKey(key)), true);
+  assert.equal(await client.proveUnpaid(live, publicKey(key)), false);
+});
+
 test("a call ends when it is aborted or its client is closed", async () => {
   const [dear, stop, other] = [
     order("dear", 9, 6, 2n * BALANCE),

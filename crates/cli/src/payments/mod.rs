@@ -5,7 +5,6 @@ mod batch_file;
 mod cancel;
 mod control;
 mod describe;
-pub mod ended;
 mod fares;
 pub mod look;
 mod order;

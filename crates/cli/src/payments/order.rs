@@ -6,16 +6,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tollway_client::{Client, OrderOutcome, Payment};
+use tollway_client::{Client, OrderOutcome, Payment, Sought};
 use tollway_datadir::read_json;
 use tollway_protocol::{ChainSpec, Order};
 
 use super::{
-    ended::{self, Sought},
     pay::{Options, Paid, because, explaining_delay, why_unknown},
     record::Record,
 };
-use crate::{exit::Exit, output::note, state_proof::Proof};
+use crate::{
+    exit::Exit,
+    output::note,
+    state_proof::{Proof, absence},
+};
 
 pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     let client = options.connection.client()?;
@@ -78,10 +81,10 @@ async fn find_in_export(
     timeout: Duration,
 ) -> Result<OrderOutcome> {
     let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;
-    let found = ended::find(client, Sought::Order(*order), &included, timeout).await;
+    let found = client.search_blocks(Sought::Order(*order), &included, timeout).await;
     match found.context(Exit::Unknown)? {
         Some(payment) => Ok(OrderOutcome::of_payment(order, payment)),
-        None => Err(anyhow!(included.absence()).context(Exit::Refused)),
+        None => Err(anyhow!(absence(&included)).context(Exit::Refused)),
     }
 }
 

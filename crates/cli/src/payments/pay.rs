@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Holder, Node, Outcome, Payment};
+use tollway_client::{Client, Holder, Node, Outcome, Payment, Sought, Unpaid};
 use tollway_datadir::read_json;
 use tollway_host::durable;
 use tollway_protocol::{
@@ -22,9 +22,8 @@ use tollway_protocol::{
 use super::{
     Connection, control,
     describe::{Described, describe},
-    ended::{self, Sought},
     order,
-    record::{self, Record, are_versions},
+    record::{self, Record},
     signing,
     unfinished::{Claim, Turn},
 };
@@ -33,7 +32,7 @@ use crate::{
     exit::Exit,
     output::{Output, note},
     setup::accounts::Accounts,
-    state_proof::{ACCOUNTS_FILE, Proof},
+    state_proof::{ACCOUNTS_FILE, Proof, absence},
 };
 
 pub const HELP: &str = "\
@@ -64,12 +63,6 @@ const QUIET_TIME: Duration = Duration::from_secs(3);
 /// How long to spend finding out why no outcome came.
 /// It outlasts the client's time to look up a name and connect, so that a hang in either is named.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(4);
-
-/// How long to spend on the proof that a sender does not exist.
-const PROOF_TIME: Duration = Duration::from_secs(10);
-
-/// How long one node has for a search of its blocks before the next is asked too.
-const SEARCH_HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 #[group(skip)]
@@ -421,8 +414,8 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
     let included = read_json::<Proof>(&proof)?.included(client.spec()).context(Exit::Unproven)?;
     let sought = Sought::HolderOfId(signed[0].transfer);
-    let found = ended::find(&client, sought, &included, timeout).await.context(Exit::Unknown)?;
-    if found.as_ref().is_none_or(|it| !are_versions(&it.signed.transfer, &signed[0].transfer)) {
+    let found = client.search_blocks(sought, &included, timeout).await.context(Exit::Unknown)?;
+    if found.as_ref().is_none_or(|it| !it.signed.transfer.is_version_of(&signed[0].transfer)) {
         ensure_signed(&record, &proof, client.spec()).context(Exit::Unknown)?;
         if let Some(Payment { signed: holder, position, certificate }) = found {
             let holder = Holder { signed: holder, position, certificate: (*certificate).clone() };
@@ -433,7 +426,7 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     if let Some(payment) = found {
         record.adopt(client.spec(), payment.signed, &payment.certificate);
     }
-    let absent = || included.absence();
+    let absent = || absence(&included);
     let position = record.position(client.spec())?.with_context(absent).context(Exit::Refused)?;
     let file = record.update(&file).context(Exit::Unknown)?;
     Ok(Paid {
@@ -515,7 +508,7 @@ async fn finish(
                 save_certified(client.spec(), (&mut record, &mut file), position, &certificate)?
             }
             Outcome::Duplicate(holder)
-                if are_versions(&holder.signed.transfer, &signed.transfer) =>
+                if holder.signed.transfer.is_version_of(&signed.transfer) =>
             {
                 let Holder { position, certificate, .. } = &*holder;
                 save_certified(client.spec(), (&mut record, &mut file), *position, certificate)?
@@ -534,22 +527,16 @@ async fn finish(
                 let clock = slow_clock(signed.transfer.expires_at, SystemTime::now().into());
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}{clock}")));
             }
-            Outcome::Unknown { last_refusal: Some(code @ Code::UnknownAccount), .. }
-                if record.is_intact(client.spec())
-                    && expired_without_sender(client, &signed.transfer).await =>
-            {
-                let why = because(Some(code));
-                return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
-            }
             Outcome::Unknown {
                 last_refusal:
                     Some(code @ (Code::BadSignature | Code::WrongKey | Code::UnknownAccount)),
                 ..
-            } if record.is_intact(client.spec())
-                && expired_in_no_block(client, &record, timeout).await =>
+            } if let Some(signer) = record.signer()
+                && let Ok(Some(proved)) = client.prove_unpaid(&signed, &signer, timeout).await =>
             {
                 // A node also says `unknown_account` of a named key that the sender never had.
-                let code = if code == Code::UnknownAccount { Code::WrongKey } else { code };
+                let is_about_key = (proved, code) == (Unpaid::InNoBlock, Code::UnknownAccount);
+                let code = if is_about_key { Code::WrongKey } else { code };
                 let why = because(Some(code));
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
@@ -622,36 +609,6 @@ fn unpaid(file: &Path, why: anyhow::Error) -> anyhow::Error {
             why.context(doubt).context(Exit::Unknown)
         }
     }
-}
-
-/// Validators sign no absence for an unknown sender, whose bytes may be another network's. For an
-/// intact record a block proves as much if it is past the expiry, and its base lacks the sender.
-async fn expired_without_sender(client: &Client, transfer: &Transfer) -> bool {
-    let latest = client.latest_block(PROOF_TIME).await;
-    latest.is_ok_and(|block| {
-        block.time > transfer.expires_at && block.carried.accounts <= transfer.from.0
-    })
-}
-
-/// Nor do they for a bad signature. An intact record that was signed with the wrong key is shown to
-/// be unpaid by reading every block of its life.
-async fn expired_in_no_block(client: &Client, record: &Record, timeout: Duration) -> bool {
-    let signed = record.signed();
-    // Another run may have paid another version of it.
-    let sought = Sought::AnyVersion(signed.transfer);
-    let latest = client.latest_block(PROOF_TIME).await.ok();
-    let Some(anchor) = latest.filter(|block| block.time > signed.transfer.expires_at) else {
-        return false;
-    };
-    let included = ended::Included { last: anchor.height, anchor };
-    // One node may use up all the time, so the others join in one by one.
-    let search = async |(node, turn): (&Node, u32)| {
-        tokio::time::sleep(SEARCH_HEAD_START * turn).await;
-        ended::find(&client.through(node), sought, &included, timeout).await
-    };
-    let searches = client.nodes().iter().zip(0..).map(|next| Box::pin(search(next)));
-    let first = tokio::time::timeout(timeout, futures::future::select_ok(searches));
-    matches!(first.await, Ok(Ok((None, _))))
 }
 
 /// The last refusal, or else why no node can be reached, such as a certificate that is not trusted.

@@ -15,8 +15,7 @@ use tollway_client::Client;
 use tollway_datadir::read_json;
 use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::{
-    AccountId, Amount, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
-    Transfer,
+    AccountId, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
     api::{self, Hex},
 };
 
@@ -92,7 +91,7 @@ impl Record {
     }
 
     pub fn is_version_of(&self, other: &Self) -> bool {
-        are_versions(&self.signed().transfer, &other.signed().transfer)
+        self.signed().transfer.is_version_of(&other.signed().transfer)
     }
 
     /// The ledger has taken this version of it.
@@ -289,13 +288,6 @@ pub fn first_draft(path: &Path) -> io::Result<NewFile> {
     Ok(draft)
 }
 
-/// Whether they differ only in the fee limit, and in naming the key. The ledger takes at most one.
-pub fn are_versions(one: &Transfer, other: &Transfer) -> bool {
-    let bare =
-        |it: &Transfer| Transfer { to: it.to.with_key(None), fee_limit: Amount::ZERO, ..*it };
-    bare(one) == bare(other)
-}
-
 /// Locks the file that has this name now. `None` if there is none.
 pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
     let deadline = Instant::now() + patience;
@@ -320,7 +312,7 @@ pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Payee, Signature, Timestamp, TransferId};
+    use tollway_protocol::{Amount, Payee, Signature, Timestamp, Transfer, TransferId};
 
     use super::*;
 

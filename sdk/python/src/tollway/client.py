@@ -194,6 +194,18 @@ class Client:
         updates = await self._ask("resolve", timeout, transfers=rows, sole_signer=sole_signer)
         return [outcome for _, outcome in read_updates(updates)]
 
+    async def prove_unpaid(
+        self, signed: SignedTransfer, public_key: bytes, timeout: float = 120
+    ) -> bool:
+        """Settles one that ends as `Unknown` because its key is wrong or its sender does not exist.
+
+        True if it has expired and is in no block. `public_key` signed it, and shows that the bytes
+        are whole and of this network. If the sender exists this reads blocks, which on a private
+        network takes the scope `ledger`.
+        """
+        row, signer = signed.to_json(), public_key.hex()
+        return bool(await self._ask("prove_unpaid", timeout, transfer=row, signer=signer))
+
     async def balance(self, account: int, min_height: int = 0, timeout: float = 30) -> Account:
         """A settled balance, at most k blocks behind any certificate held when the call began.
 

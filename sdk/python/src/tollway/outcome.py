@@ -56,7 +56,7 @@ class Unknown:
     Bytes that the nodes refuse as `bad_signature` end so too, at once if all of them do. Nobody
     signs that refusal, and the bytes may be a payment that another network has made, or a damaged
     copy of one that this network has. So do expired bytes whose sender is an `unknown_account`,
-    since nothing can check which network they were signed for.
+    since nothing can check which network they were signed for. `prove_unpaid` settles both.
     """
 
     last_refusal: Code | None
