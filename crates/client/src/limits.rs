@@ -143,8 +143,7 @@ pub const REVISIT_ONE_IN: u32 = 3;
 /// one, or a liar that kept them waiting could use up the client's sockets.
 pub const SINGLE_USE_CONNECTIONS_MAX: usize = 4;
 
-/// A sender that has lately handed over this many transfers is hot, if it has at least one in so many of all.
-pub const HOT_TRANSFERS_MIN: u32 = 8;
+/// A sender is found to be hot only if it has at least one in this many of all transfers.
 pub const HOT_COUNTERS: usize = 4096;
 
 /// Transfers resent to find out whether a network that certifies nothing has room again.

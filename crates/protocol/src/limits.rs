@@ -70,6 +70,10 @@ pub const K_MAX: u64 = 32;
 /// No account opens once this many exist, which leaves room for those already ordered.
 pub const ACCOUNTS_MAX: u32 = 1 << 31;
 
+/// A sender is hot once it has lately offered this many transfers. Gateways give it a flow of its own, and
+/// clients keep its transfers apart from the riders'.
+pub const HOT_TRANSFERS_MIN: u32 = 8;
+
 /// Validators in one network.
 pub const VALIDATORS_MAX: usize = 1024;
 

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use tollway_protocol::AccountId;
+use tollway_protocol::{AccountId, limits::HOT_TRANSFERS_MIN};
 
 use super::queue::Senders;
-use crate::limits::{HOT_COUNTERS, HOT_TRANSFERS_MIN};
+use crate::limits::HOT_COUNTERS;
 
 pub(super) struct HotSenders {
     counters: Vec<(AccountId, u32)>,

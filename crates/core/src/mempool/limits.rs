@@ -38,8 +38,7 @@ pub const QUANTUM_TRANSFERS: i64 = 4;
 /// Expiries are compared to this precision, which bounds the cost of counting the earlier ones.
 pub const EXPIRY_STEP_MS: u64 = 128;
 
-/// A sender is hot, and has a flow of its own, once it has lately offered this many transfers.
-pub const HOT_TRANSFERS_MIN: u32 = 8;
+pub use tollway_protocol::limits::HOT_TRANSFERS_MIN;
 
 /// A transfer with fewer intervals than this to live is about to expire. Behind a flood of ones with
 /// more, a fare is the oldest for long enough to be offered a few times.
