@@ -11,6 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use backon::{ExponentialBuilder, Retryable};
 use clap::{Args, value_parser};
 use futures::{StreamExt, stream};
 use serde::Serialize;
@@ -288,7 +289,7 @@ async fn with_retries<T, Reading>(read: impl Fn() -> Reading) -> Result<T, Error
 where
     Reading: Future<Output = Result<T, Error>>,
 {
-    let (began_at, mut pause) = (Instant::now(), RETRY_PAUSE);
+    let began_at = Instant::now();
     let patience = |error: &Error| match error {
         Error::Status(429) => RATE_LIMIT_TIMEOUT,
         _ => TIMEOUT,
@@ -298,18 +299,17 @@ where
         matches!(error, Error::Interrupted(_) | Error::Status(429 | 502..=504))
             || error.code().is_some_and(|code| code.is_retryable() || code == Code::NotFound)
     };
-    loop {
-        match read().await {
-            Err(error) if may_pass(&error) && began_at.elapsed() < patience(&error) => {
-                tokio::time::sleep(pause).await;
-                // Some proxies count the requests that they refuse.
-                if matches!(error, Error::Status(_)) {
-                    pause = (2 * pause).min(PROXY_PAUSE_MAX);
-                }
-            }
-            result => return result,
-        }
-    }
+    let doubling =
+        ExponentialBuilder::new().with_min_delay(RETRY_PAUSE).with_max_delay(PROXY_PAUSE_MAX);
+    read.retry(doubling.without_max_times())
+        .when(|error| may_pass(error) && began_at.elapsed() < patience(error))
+        // Some proxies count the requests that they refuse.
+        .adjust(
+            |error, doubled| {
+                if matches!(error, Error::Status(_)) { doubled } else { Some(RETRY_PAUSE) }
+            },
+        )
+        .await
 }
 
 /// A CSV file that gets its name only once it is whole, and replaces no other.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
+use backon::Retryable;
 use clap::{Args, Subcommand};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tollway_client::{Client, Error, Node};
@@ -20,7 +21,7 @@ pub use self::{
     proof::{Unreachable, find, verify},
 };
 use crate::{
-    not_ready::RETRY_PAUSE,
+    not_ready::{RETRY_PAUSE, STEADILY},
     output::Output,
     payments::{Connection, look::explain},
 };
@@ -89,16 +90,10 @@ async fn until<T>(deadline: Instant, read: impl AsyncFn() -> Result<T, Error>) -
     let is_final = |code: Code| {
         code.denies_access() || [Code::NotFound, Code::Pruned, Code::UnknownAccount].contains(&code)
     };
-    loop {
-        let outcome = tokio::time::timeout_at(deadline.into(), read()).await;
-        match outcome.unwrap_or(Err(Error::TimedOut)) {
-            Err(error) if error.is_lie() || error.code().is_some_and(is_final) => {
-                return Err(error);
-            }
-            Err(_) if Instant::now() + 2 * RETRY_PAUSE < deadline => {
-                tokio::time::sleep(RETRY_PAUSE).await
-            }
-            outcome => return outcome,
-        }
-    }
+    let may_pass = |error: &Error| !error.is_lie() && !error.code().is_some_and(is_final);
+    let read_in_time = || async {
+        tokio::time::timeout_at(deadline.into(), read()).await.unwrap_or(Err(Error::TimedOut))
+    };
+    let has_time = || Instant::now() + 2 * RETRY_PAUSE < deadline;
+    read_in_time.retry(STEADILY).when(|error| may_pass(error) && has_time()).await
 }
