@@ -4,7 +4,7 @@ Found by a trial of the clients as a fare operator would use them.
 
 **The hold.** A node says `unknown_hold` of a hold that is captured or over, but also in the k blocks before it counts. So that was no decline, and the
 call ended as `Unknown` after 60 s. Now the client reads a fresh block after that refusal (`declines.rs`). It is a decline if the hold's block is 2k blocks old, so that
-it counts even at a node that is k behind, or does not exist yet. That needs no right to read.
+it counts even at a node that is k behind, or does not exist yet. That needs no right to read. The commands now tell a terminal of any decline at once.
 
 Not chosen: declining every `unknown_hold` shows a red light for a short journey. A new code cannot be read by clients of 0.3.0. Leaving out the hint to retry breaks promise A20.
 

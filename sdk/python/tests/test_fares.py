@@ -1,9 +1,13 @@
 """Splits, holds, lost cards, cancels and taps."""
 
 import asyncio
+import os
+import pty
+import subprocess
 
 import pytest
 from conftest import BALANCE, PAUPER
+from program import PROGRAM
 from test_examples import final_balance
 from test_orders import ago
 
@@ -165,3 +169,18 @@ async def test_or_cancel_waits_for_a_top_up_and_cancels_the_capture_of_a_used_ho
             outcome = await client.pay(*tap_out, on_decline=declines.append, or_cancel=True)
             assert isinstance(outcome, ending)
     assert declines == [Declined(Code.UNKNOWN_HOLD)]
+
+
+@pytest.mark.parametrize("by_order", [False, True])
+def test_the_command_tells_a_terminal_at_once_that_a_capture_is_declined(
+    folder: Folder, by_order: bool
+) -> None:
+    words = f"capture --hold 4796-{4797 + by_order}-1000000-0 --amount 1 --dir {folder.path}"
+    order = ["--order", "out", "--placed-at", str(ago(0))] if by_order else []
+    screen, terminal = pty.openpty()
+    with subprocess.Popen([PROGRAM, *words.split(), *order], stderr=terminal) as command:
+        os.close(terminal)
+        with open(screen) as lines:
+            first = next(line for line in lines if "unknown_hold" in line)
+            command.kill()
+    assert first.startswith("A node declines it")

@@ -4,6 +4,7 @@ mod batch;
 mod batch_file;
 mod cancel;
 mod control;
+mod declines;
 mod describe;
 mod fares;
 pub mod look;

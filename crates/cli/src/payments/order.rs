@@ -11,6 +11,7 @@ use tollway_datadir::read_json;
 use tollway_protocol::{ChainSpec, Order};
 
 use super::{
+    declines::telling_of_decline,
     pay::{Options, Paid, because, explaining_delay, why_unknown},
     record::Record,
 };
@@ -41,7 +42,8 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
                 if options.key.is_some() {
                     client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
                 }
-                client.pay(order, &key, timeout.saturating_sub(began_at.elapsed())).await
+                let left = timeout.saturating_sub(began_at.elapsed());
+                telling_of_decline(client.pay_each(vec![(*order, key.into())], left)).await
             };
             explaining_delay(pay, format!("transfer {id}")).await
         }

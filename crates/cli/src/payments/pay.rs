@@ -21,6 +21,7 @@ use tollway_protocol::{
 
 use super::{
     Connection, control,
+    declines::telling_of_decline,
     describe::{Described, describe},
     order,
     record::{self, Record},
@@ -350,7 +351,7 @@ async fn deliver(
         (record.signed(), record.signer().filter(|_| record.is_intact(client.spec())));
     let left = || timeout.saturating_sub(began_at.elapsed());
     let errand = async {
-        let outcomes = client.deliver(&[signed], left()).await;
+        let outcomes = vec![telling_of_decline(client.deliver_each(vec![signed], left())).await];
         if let [Outcome::Unknown { last_refusal: Some(Code::BadSignature), .. }] = outcomes[..]
             && let Some(named) = name_key(client, signed.transfer, signer, options, left()).await
         {
