@@ -25,3 +25,6 @@ The browser entry took its one node's list as it came. Its `learnEpochs` now che
 (`known_bug_a_new_client_that_has_asked_nothing_signs_for_the_fee_in_force`). It is refused as `fee_raised`, and the next transfer is right. That call is synchronous, and
 in TypeScript it has no node to ask. Blocking in it would stall the caller's runtime and break offline signing. A limit with room for a rise would hold back
 money that the sender may need, and still be a guess. So such a program must call `learn_epochs` first.
+
+If it does not, `deliver_each` now declines the transfer at once, where it used to be silent for 90 s. The same id and expiry can then be signed with the new fee limit, and
+the ledger takes only one of the two (`a_transfer_that_missed_a_rise_is_declined_at_once…`).

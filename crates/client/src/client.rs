@@ -107,6 +107,9 @@ impl Client {
 
     /// A transfer ready to sign, with a random id and the least fee limit. It lives for half the
     /// longest lifetime, which leaves the other half for clocks to differ by.
+    ///
+    /// It asks no node, so call [`Self::learn_epochs`] first. A transfer that has missed a rise is declined as
+    /// [`Code::FeeRaised`]. Sign its id and expiry again with the new [`ChainSpec::fee_limit`]: only one is paid.
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
         let rules = self.spec.newest_epoch().rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use axum::{http::StatusCode, response::IntoResponse};
 use serde_json::{Map, Value};
-use tollway_client::Client;
-use tollway_protocol::{Amount, Payee};
+use tollway_client::{Client, Outcome, Update};
+use tollway_protocol::{Amount, Code, Payee, Transfer};
 use tollway_rig::local::{LocalNetwork, TIMEOUT};
 
 use super::{Condition::RisenFees, RIDER, TILL, Till, lying};
@@ -76,6 +76,24 @@ async fn a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_en
         let misled = misled.iter().map(|nodes| check(nodes, Duration::from_secs(3), None));
         futures::future::join_all(misled).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transfer_that_missed_a_rise_is_declined_at_once_and_paid_once_with_the_new_fee() {
+    let till = Till::new(&[RisenFees]).await;
+    let (client, key) = (till.new_client(), till.key(RIDER));
+    let (spec, low) = (client.spec(), client.new_transfer(RIDER, Payee::Account(TILL), Amount(5)));
+    let mut first = client.deliver_each(vec![low.sign(spec, &key)], TIMEOUT);
+    assert_eq!(first.next().await, Some(vec![(0, Update::Declined(Code::FeeRaised))]));
+
+    let raised =
+        Transfer { fee_limit: spec.fee_limit(&low.to, low.amount), ..low }.sign(spec, &key);
+    assert!(client.deliver(&[raised], TIMEOUT).await[0].position().is_some());
+    let outcomes = first.outcomes().await;
+    assert!(
+        matches!(&outcomes[..], [Outcome::Duplicate(it)] if it.signed == raised),
+        "{outcomes:?}"
+    );
 }
 
 /// `journal/bugs/bug-fee-on-one-word.md` says why it cannot.
