@@ -1,15 +1,20 @@
 //! The objects of a backup on an S3 server.
 
-use std::{env, error::Error as _, iter, time::Duration};
+use std::{cell::Cell, env, error::Error as _, iter, time::Duration};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ok, stream};
 use object_store::{
-    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryError, aws::AmazonS3Builder,
-    path::Path, prefix::PrefixStore,
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryError, UpdateVersion,
+    aws::{AmazonS3Builder, Checksum},
+    client::HttpError,
+    path::Path,
+    prefix::PrefixStore,
 };
 use tokio::time::{sleep, timeout};
+
+use super::server::Server;
 
 /// A request may take this long, and the time that its bytes need.
 const ANSWER_TIME: Duration = Duration::from_secs(30);
@@ -22,80 +27,120 @@ const REQUEST_TIME_MAX: Duration = Duration::from_secs(600);
 
 const STALLS_MAX: u32 = 3;
 
-/// After each answer that says to try later. The library's own retries are over within seconds.
+/// After each failure that may pass. The library's own retries are over within seconds.
 const BUSY_PAUSES_SECONDS: [u64; 7] = [1, 2, 4, 8, 15, 30, 60];
 
-pub struct Bucket(Box<dyn ObjectStore>);
+pub struct Bucket {
+    usual: Box<dyn ObjectStore>,
+    /// For what the server refuses of the usual client. It sends a checksum with each object, which a bucket
+    /// under Object Lock demands and some servers reject, and it deletes one object at a time.
+    fallback: Box<dyn ObjectStore>,
+    /// Remembered, so that only the first parts are sent twice.
+    needs_checksums: Cell<bool>,
+    /// Until it has, a server that cannot be reached is more likely mistyped than restarting.
+    has_answered: Cell<bool>,
+}
+
+pub struct Object {
+    pub bytes: Bytes,
+    tag: Option<String>,
+}
 
 impl Bucket {
     /// `place` is `BUCKET/PREFIX`.
-    pub fn open(place: &str, endpoint: Option<&str>, region: &str) -> Result<Self> {
+    pub fn open(place: &str, server: &Server) -> Result<Self> {
         let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
         ensure!(!bucket.is_empty(), "give a folder, or s3://BUCKET/PREFIX");
-        let mut client = ClientOptions::new().with_timeout(REQUEST_TIME_MAX);
-        let mut builder = with_keys(|name| env::var(name).ok())?;
-        if let Some(endpoint) = endpoint {
-            client = match endpoint.parse().as_ref().map(url::Url::scheme) {
-                Ok("http") => client.with_allow_http(true).with_no_system_certificates(true),
-                Ok("https") => client,
-                _ => bail!("the endpoint must be an http or https address"),
-            };
-            builder = builder.with_endpoint(endpoint);
-        }
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
-        ensure!(
-            bucket.chars().chain(region.chars()).all(is_plain),
-            "that is no name of a bucket or region"
-        );
-        let builder = builder.with_client_options(client).with_region(region);
-        let bucket = builder.with_bucket_name(bucket).build()?;
-        Ok(Self(Box::new(PrefixStore::new(bucket, Path::parse(prefix)?))))
+        let client = ClientOptions::new().with_timeout(REQUEST_TIME_MAX);
+        let builder = server.builder(bucket, client, |name| env::var(name).ok())?;
+        let build = |builder: AmazonS3Builder| -> Result<Box<dyn ObjectStore>> {
+            Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+        };
+        let fallback = builder.clone().with_checksum_algorithm(Checksum::SHA256);
+        Ok(Self {
+            usual: build(builder)?,
+            fallback: build(fallback.with_disable_bulk_delete(true))?,
+            needs_checksums: Cell::new(false),
+            has_answered: Cell::new(false),
+        })
     }
 
-    /// The object and its tag. `length` is what it should be, if that is known.
-    pub async fn get(
-        &self,
-        name: &str,
-        length: Option<u64>,
-    ) -> Result<Option<(Bytes, Option<String>)>> {
-        let get = async || match self.0.get(&name.into()).await {
+    /// `length` is what it should be, if that is known.
+    pub async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Object>> {
+        let get = async || match self.usual.get(&name.into()).await {
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(error),
             Ok(found) => {
                 let tag = found.meta.e_tag.clone();
-                Ok(Some((found.bytes().await?, tag)))
+                Ok(Some(Object { bytes: found.bytes().await?, tag }))
             }
         };
-        Ok(persist(length.map_or(REQUEST_TIME_MAX, time_for), get).await?)
+        match persist(length.map_or(REQUEST_TIME_MAX, time_for), &self.has_answered, get).await {
+            Err(error @ Error::PermissionDenied { .. }) => Err(anyhow::Error::new(error)
+                .context("the keys are wrong, or lack s3:GetObject or s3:ListBucket")),
+            outcome => Ok(outcome?),
+        }
     }
 
-    /// A server that has no conditional writes gets a plain one.
-    pub async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<()> {
-        let (path, time) = (Path::from(name), time_for(bytes.len() as u64));
-        let put = async |mode: PutMode| {
-            let put =
-                async || self.0.put_opts(&path, bytes.clone().into(), mode.clone().into()).await;
-            persist(time, put).await.map(drop)
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        Ok(self.write(name, &bytes, PutMode::Overwrite).await?)
+    }
+
+    /// Fails unless the object is still `old`. A server that has no conditional writes gets a plain one.
+    pub async fn replace(&self, name: &str, old: Option<Object>, new: Bytes) -> Result<()> {
+        let if_tagged = |tag: &str| {
+            PutMode::Update(UpdateVersion { e_tag: Some(tag.to_owned()), version: None })
         };
-        match put(mode).await {
-            Err(error) if matches!(answer_in(&error), Some((501, _))) => {
-                Ok(put(PutMode::Overwrite).await?)
+        let tag = old.as_ref().and_then(|old| old.tag.as_deref());
+        let mode = match (&old, tag) {
+            (None, _) => PutMode::Create,
+            (_, None) => PutMode::Overwrite,
+            (_, Some(tag)) => if_tagged(tag),
+        };
+        let Err(error) = self.write(name, &new, mode).await else { return Ok(()) };
+        let mode = match (answer_in(&error), tag) {
+            (Some((501, _)), _) => PutMode::Overwrite,
+            // Some servers know their own tags only without the quotes. Another might ignore such a
+            // condition, so it is sent only if the object has not changed.
+            (Some((412, _)), Some(tag))
+                if self.get(name, None).await?.is_some_and(|it| it.tag.as_deref() == Some(tag)) =>
+            {
+                if_tagged(tag.trim_matches('"'))
             }
-            outcome => Ok(outcome?),
+            _ => return Err(error.into()),
+        };
+        Ok(self.write(name, &new, mode).await?)
+    }
+
+    async fn write(&self, name: &str, bytes: &Bytes, mode: PutMode) -> Result<(), Error> {
+        let (path, time) = (Path::from(name), time_for(bytes.len() as u64));
+        let put = async |client: &dyn ObjectStore| {
+            let put =
+                async || client.put_opts(&path, bytes.clone().into(), mode.clone().into()).await;
+            persist(time, &self.has_answered, put).await.map(drop)
+        };
+        if self.needs_checksums.get() {
+            return put(&self.fallback).await;
+        }
+        match put(&self.usual).await {
+            Err(error) if matches!(answer_in(&error), Some((400, _))) => {
+                put(&self.fallback).await.inspect(|()| self.needs_checksums.set(true))
+            }
+            outcome => outcome,
         }
     }
 
     /// The names and lengths of the objects in a folder.
     pub async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
         let list = async || {
-            let objects = self.0.list(Some(&folder.into()));
+            let objects = self.usual.list(Some(&folder.into()));
             objects
                 .map_ok(|it| (it.location.filename().unwrap_or_default().into(), it.size))
                 .try_collect()
                 .await
         };
         let is_no_bucket = |(_, body): (_, &str)| body.contains("<Code>NoSuchBucket</Code>");
-        match persist(Duration::MAX, list).await {
+        match persist(Duration::MAX, &self.has_answered, list).await {
             // Some servers make a bucket when it is first written to.
             Err(error) if answer_in(&error).is_some_and(is_no_bucket) => Ok(Vec::new()),
             listed => Ok(listed?),
@@ -107,8 +152,14 @@ impl Bucket {
     }
 
     pub async fn remove(&self, names: Vec<String>) -> Result<()> {
-        let removed = self.0.delete_stream(stream::iter(names).map(|it| Ok(it.into())).boxed());
-        Ok(removed.try_for_each(|_| ok(())).await?)
+        let remove = async |client: &dyn ObjectStore| {
+            let paths = stream::iter(names.clone()).map(|name| Ok(name.into())).boxed();
+            client.delete_stream(paths).try_for_each(|_| ok(())).await
+        };
+        if remove(&self.usual).await.is_err() {
+            remove(&self.fallback).await?;
+        }
+        Ok(())
     }
 }
 
@@ -116,18 +167,19 @@ fn time_for(bytes: u64) -> Duration {
     ANSWER_TIME + Duration::from_secs(bytes / BYTES_A_SECOND_MIN)
 }
 
-/// Repeats a request that stalls, or that the server is too busy for.
+/// Repeats a request that stalls, or whose failure may pass.
 async fn persist<T>(
     time: Duration,
+    has_answered: &Cell<bool>,
     request: impl AsyncFn() -> Result<T, Error>,
 ) -> Result<T, Error> {
     let (mut pauses, mut stalls) = (BUSY_PAUSES_SECONDS.into_iter(), 0);
     loop {
         match timeout(time, request()).await {
-            Ok(Err(error)) if is_busy(&error) => {
+            Ok(Err(error)) if is_busy(&error) || (has_answered.get() && is_unanswered(&error)) => {
                 sleep(Duration::from_secs(pauses.next().ok_or(error)?)).await;
             }
-            Ok(outcome) => return outcome,
+            Ok(outcome) => return outcome.inspect(|_| has_answered.set(true)),
             Err(_) if stalls < STALLS_MAX => stalls += 1,
             Err(_) => {
                 return Err(Error::Generic {
@@ -141,28 +193,27 @@ async fn persist<T>(
 
 fn is_busy(error: &Error) -> bool {
     answer_in(error).is_some_and(|(status, body)| {
-        matches!(status, 408 | 429 | 503) || body.contains("<Code>RequestTimeout</Code>")
+        matches!(status, 408 | 429 | 500 | 502..=599)
+            || body.contains("<Code>RequestTimeout</Code>")
     })
+}
+
+/// Whether the connection was refused or broke.
+fn is_unanswered(error: &Error) -> bool {
+    causes_of(error).any(|cause| {
+        cause.is::<HttpError>()
+            || cause.downcast_ref().is_some_and(|it: &RetryError| it.status().is_none())
+    })
+}
+
+fn causes_of(error: &Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    iter::successors(error.source(), |&cause| cause.source())
 }
 
 /// The status and body of the server's last answer.
 fn answer_in(error: &Error) -> Option<(u16, &str)> {
-    let mut causes = iter::successors(error.source(), |&cause| cause.source());
-    let failed: &RetryError = causes.find_map(|cause| cause.downcast_ref())?;
+    let failed: &RetryError = causes_of(error).find_map(|cause| cause.downcast_ref())?;
     Some((failed.status()?.as_u16(), failed.body().unwrap_or_default()))
-}
-
-/// Without keys, the library would ask a cloud's metadata address for some.
-fn with_keys(variable: impl Fn(&str) -> Option<String>) -> Result<AmazonS3Builder> {
-    let read = |name| variable(name).filter(|value| !value.is_empty());
-    let require = |name| read(name).with_context(|| format!("S3 needs credentials: set {name}"));
-    let builder = AmazonS3Builder::new()
-        .with_access_key_id(require("AWS_ACCESS_KEY_ID")?)
-        .with_secret_access_key(require("AWS_SECRET_ACCESS_KEY")?);
-    Ok(match read("AWS_SESSION_TOKEN") {
-        Some(token) => builder.with_token(token),
-        None => builder,
-    })
 }
 
 #[cfg(test)]
@@ -179,19 +230,8 @@ mod tests {
                 }
                 Ok(())
             };
-            assert_eq!(persist(Duration::from_millis(1), request).await.is_ok(), is_answered);
-        }
-    }
-
-    #[test]
-    fn no_client_is_made_unless_both_keys_are_given() {
-        for lacking in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
-            for value in [None, Some(String::new())] {
-                let variable =
-                    |name: &str| if name == lacking { value.clone() } else { Some("key".into()) };
-                let refusal = with_keys(variable).unwrap_err().to_string();
-                assert_eq!(refusal, format!("S3 needs credentials: set {lacking}"));
-            }
+            let outcome = persist(Duration::from_millis(1), &Cell::new(true), request).await;
+            assert_eq!(outcome.is_ok(), is_answered);
         }
     }
 }

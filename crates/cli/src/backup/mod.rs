@@ -9,6 +9,7 @@ mod index;
 mod parts;
 mod restore;
 mod save;
+mod server;
 mod store;
 mod versions;
 
@@ -31,11 +32,10 @@ pub use self::{
 
 pub const HELP: &str = "\
 For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_SESSION_TOKEN if the keys are
-temporary. No other source of credentials is tried.
+temporary. No other source of credentials is tried. The keys need s3:ListBucket and s3:GetObject,
+and for a backup also s3:PutObject and s3:DeleteObject.
 
 A backup has no key, no votes and no settings. It has the ledger, and is not encrypted.";
-
-const ENDPOINT_VARIABLE: &str = "AWS_ENDPOINT_URL";
 
 /// A file is checked in memory, so that the bytes that are checked are the ones that are copied.
 const FILES_AT_ONCE: usize = 8;
@@ -48,12 +48,8 @@ pub struct Options {
     /// The node's folder, with its node.toml.
     #[arg(long)]
     dir: PathBuf,
-    /// The S3 server, if it is not Amazon's.
-    #[arg(long, env = ENDPOINT_VARIABLE, value_name = "URL")]
-    endpoint: Option<String>,
-    /// The bucket's region.
-    #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
-    region: String,
+    #[command(flatten)]
+    server: server::Server,
 }
 
 /// A node's files. Only one command at a time has them.

@@ -2,25 +2,21 @@
 
 use std::{
     collections::BTreeMap,
-    env,
     fs::{DirBuilder, File, TryLockError},
-    io::{ErrorKind, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use object_store::{PutMode, UpdateVersion};
 use tokio::{fs, task::spawn_blocking};
 use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::Hash;
 
-use super::{ENDPOINT_VARIABLE, Options, bucket::Bucket, index::Index, versions};
+use super::{Options, bucket::Bucket, versions};
 
 const INDEX: &str = "tollway-backup.json";
-/// In a folder, for when the index rots or is lost. A bucket has its [`versions`].
-const INDEX_COPY: &str = "tollway-backup-copy.json";
 const PARTS: &str = "tollway-parts";
 const LOCK: &str = "tollway-backup.lock";
 
@@ -34,9 +30,9 @@ pub enum Store {
 
 impl Store {
     /// It refuses what was meant for a server and would name a folder, or the backup would stay on the machine.
-    pub fn at(Options { location, endpoint, region, .. }: &Options) -> Result<Self> {
+    pub fn at(Options { location, server, .. }: &Options) -> Result<Self> {
         if let Some(place) = location.strip_prefix("s3://") {
-            return Bucket::open(place, endpoint.as_deref(), region).map(Self::Bucket);
+            return Bucket::open(place, server).map(Self::Bucket);
         }
         let first = location.split('/').next().unwrap_or_default().trim().to_ascii_lowercase();
         let is_address = location.contains("://")
@@ -47,9 +43,8 @@ impl Store {
             !is_address,
             "give a folder, or s3://BUCKET/PREFIX. If {location} is meant as a folder, put ./ before it"
         );
-        // The variable may be set for other programs.
         ensure!(
-            *endpoint == env::var(ENDPOINT_VARIABLE).ok(),
+            server.endpoint.is_none(),
             "--endpoint is for s3://BUCKET/PREFIX, and {location} is a folder on this machine"
         );
         Ok(Self::Folder(location.into()))
@@ -59,10 +54,11 @@ impl Store {
     /// conditional writes instead.
     pub fn lock(&self) -> Result<Option<File>> {
         let Self::Folder(folder) = self else { return Ok(None) };
-        let parts = folder.join(PARTS);
         let create = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(&parts)?;
-            durable::sync_folder_names(&parts.join(INDEX))?;
+            for inner in [PARTS, versions::FOLDER].map(|name| folder.join(name)) {
+                DirBuilder::new().recursive(true).mode(0o700).create(&inner)?;
+                durable::sync_folder_names(&inner.join(INDEX))?;
+            }
             File::create(folder.join(LOCK))
         };
         let lock = create().with_context(|| format!("cannot create {}", folder.display()))?;
@@ -74,16 +70,12 @@ impl Store {
     }
 
     pub async fn get_index(&self) -> Result<Option<Bytes>> {
-        let index = match (self, self.get(INDEX, None).await) {
-            (Self::Bucket(bucket), Ok(Some(found))) => {
-                versions::newest(bucket, found).await.map(Some)
-            }
-            (Self::Folder(_), Ok(Some(found))) if !Index::is_damaged(&found) => Ok(Some(found)),
-            (Self::Folder(_), found) => {
-                let copy = self.get(INDEX_COPY, None).await.unwrap_or_default();
-                copy.filter(|copy| !Index::is_damaged(copy)).map_or(found, |copy| Ok(Some(copy)))
-            }
-            (_, found) => found,
+        let index = match self.get(INDEX, None).await {
+            Ok(found) => versions::newest(self, found).await,
+            Err(error) => match versions::newest(self, None).await {
+                Ok(Some(copy)) => Ok(Some(copy)),
+                _ => Err(error),
+            },
         };
         index.context("cannot read the backup's index")
     }
@@ -98,15 +90,8 @@ impl Store {
                 _ => return Err(error.context("cannot write to the backup")),
             }
         }
-        let bucket = match self {
-            Self::Bucket(bucket) => bucket,
-            Self::Folder(folder) => {
-                let written = replace(&folder.join(INDEX_COPY), new.clone()).await;
-                return written.context("cannot write to the backup");
-            }
-        };
-        ensure!(versions::newest(bucket, new.clone()).await? == new, OVERTAKEN);
-        versions::add(bucket, new).await.context("cannot write to the backup")
+        ensure!(versions::newest(self, Some(new.clone())).await?.as_ref() == Some(new), OVERTAKEN);
+        versions::add(self, new).await.context("cannot write to the backup")
     }
 
     async fn try_replace_index(&self, old: Option<&Bytes>, new: Bytes) -> Result<()> {
@@ -117,18 +102,10 @@ impl Store {
                 replace(&folder.join(INDEX), new).await
             }
             Self::Bucket(bucket) => {
-                let (found, tag) = bucket.get(INDEX, None).await?.unzip();
-                let found = match found {
-                    Some(found) => Some(versions::newest(bucket, found).await?),
-                    None => None,
-                };
-                ensure!(found.as_ref() == old, CHANGED);
-                let mode = match tag {
-                    None => PutMode::Create,
-                    Some(None) => PutMode::Overwrite,
-                    Some(e_tag) => PutMode::Update(UpdateVersion { e_tag, version: None }),
-                };
-                bucket.put(INDEX, new, mode).await
+                let found = bucket.get(INDEX, None).await?;
+                let bytes = found.as_ref().map(|found| found.bytes.clone());
+                ensure!(versions::newest(self, bytes).await?.as_ref() == old, CHANGED);
+                bucket.replace(INDEX, found, new).await
             }
         }
     }
@@ -141,48 +118,64 @@ impl Store {
     }
 
     pub async fn put_part(&self, hash: Hash, bytes: Bytes) -> Result<()> {
-        let written = match self {
-            Self::Folder(folder) => replace(&folder.join(name_of(hash)), bytes).await,
-            Self::Bucket(bucket) => bucket.put(&name_of(hash), bytes, PutMode::Overwrite).await,
-        };
-        written.context("cannot write to the backup")
+        self.put(&name_of(hash), bytes).await.context("cannot write to the backup")
     }
 
     /// With their lengths.
     pub async fn parts(&self) -> Result<BTreeMap<Hash, u64>> {
-        let objects = match self {
-            Self::Folder(folder) => list(&folder.join(PARTS)).await,
-            Self::Bucket(bucket) => bucket.list(PARTS).await,
-        };
-        let objects = objects.context("cannot list the backup")?.into_iter();
+        let objects = self.list(PARTS).await.context("cannot list the backup")?.into_iter();
         Ok(objects.filter_map(|(name, length)| Some((name.parse().ok()?, length))).collect())
     }
 
     /// In a folder, the drafts of runs that were killed go too.
     pub async fn remove_parts(&self, hashes: Vec<Hash>) -> Result<()> {
         let mut names = Vec::from_iter(hashes.into_iter().map(name_of));
-        let folder = match self {
-            Self::Folder(folder) => folder,
-            Self::Bucket(bucket) => return bucket.remove(names).await,
-        };
-        for (name, _) in list(&folder.join(PARTS)).await? {
-            if name.starts_with('.') && name.ends_with(".partial") {
-                names.push(format!("{PARTS}/{name}"));
+        if matches!(self, Self::Folder(_)) {
+            for folder in [PARTS, versions::FOLDER] {
+                for (name, _) in self.list(folder).await? {
+                    if name.starts_with('.') && name.ends_with(".partial") {
+                        names.push(format!("{folder}/{name}"));
+                    }
+                }
             }
         }
-        for name in names {
-            fs::remove_file(folder.join(name)).await?;
-        }
-        Ok(())
+        self.remove(names).await
     }
 
-    async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Bytes>> {
+    /// `length` is what it should be, if that is known.
+    pub async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Bytes>> {
         match self {
-            Self::Folder(folder) => match fs::read(folder.join(name)).await {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-                read => Ok(Some(read?.into())),
-            },
-            Self::Bucket(bucket) => Ok(bucket.get(name, length).await?.map(|(bytes, _)| bytes)),
+            Self::Folder(folder) => {
+                Ok(unless_absent(fs::read(folder.join(name)).await)?.map(Bytes::from))
+            }
+            Self::Bucket(bucket) => Ok(bucket.get(name, length).await?.map(|found| found.bytes)),
+        }
+    }
+
+    pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        match self {
+            Self::Folder(folder) => replace(&folder.join(name), bytes).await,
+            Self::Bucket(bucket) => bucket.put(name, bytes).await,
+        }
+    }
+
+    /// The names and lengths of the objects in one of the backup's folders.
+    pub async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        match self {
+            Self::Folder(root) => list(&root.join(folder)).await,
+            Self::Bucket(bucket) => bucket.list(folder).await,
+        }
+    }
+
+    pub async fn remove(&self, names: Vec<String>) -> Result<()> {
+        match self {
+            Self::Folder(folder) => {
+                for name in names {
+                    unless_absent(fs::remove_file(folder.join(name)).await)?;
+                }
+                Ok(())
+            }
+            Self::Bucket(bucket) => bucket.remove(names).await,
         }
     }
 }
@@ -191,10 +184,21 @@ fn name_of(hash: Hash) -> String {
     format!("{PARTS}/{hash}")
 }
 
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 async fn list(folder: &Path) -> Result<Vec<(String, u64)>> {
-    let (mut entries, mut files) = (fs::read_dir(folder).await?, Vec::new());
+    let mut files = Vec::new();
+    let Some(mut entries) = unless_absent(fs::read_dir(folder).await)? else { return Ok(files) };
     while let Some(entry) = entries.next_entry().await? {
-        files.push((entry.file_name().to_string_lossy().into(), entry.metadata().await?.len()));
+        // A backup that is running beside a restore renames and removes files.
+        if let Some(metadata) = unless_absent(entry.metadata().await)? {
+            files.push((entry.file_name().to_string_lossy().into(), metadata.len()));
+        }
     }
     Ok(files)
 }

@@ -1,15 +1,19 @@
-//! Numbered copies of a backup's index on an S3 server.
+//! Numbered copies of a backup's index.
 //!
-//! A server that ignores conditional writes lets a delayed write put an earlier index in place of the last.
-//! So each index is then written again under a name of its own, and the highest number counts.
+//! Each index is written under the usual name, and then again under a name of its own. The highest number
+//! counts. So the backup outlives an index that rots or is lost, and a delayed write that puts an earlier
+//! index in its place on a server that ignores conditions.
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use bytes::Bytes;
 use tollway_protocol::Hash;
 
-use super::{bucket::Bucket, index::Index};
+use super::{bucket::Bucket, index::Index, store::Store};
 
-const FOLDER: &str = "tollway-indexes";
+pub const FOLDER: &str = "tollway-indexes";
+
+/// Release 0.3.0 gave a backup in a folder this copy, and no numbered one.
+const UNNUMBERED: &str = "tollway-backup-copy.json";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Version {
@@ -32,32 +36,42 @@ impl Version {
     }
 }
 
-/// The index that counts, given the one that was `found` under the usual name. If that has the number of a
-/// copy and other bytes, it is a failed run's.
-pub async fn newest(bucket: &Bucket, found: Bytes) -> Result<Bytes> {
-    let own = Version::of(&found);
-    let highest = list(bucket).await?.into_iter().max_by_key(|it| (it.writes, *it == own));
-    let Some(later) = highest.filter(|it| it.writes >= own.writes && *it != own) else {
-        return Ok(found);
-    };
-    let copy = bucket.get(&later.path(), None).await?.map(|(bytes, _)| bytes);
-    copy.filter(|bytes| Version::of(bytes) == later)
-        .with_context(|| format!("{} is missing or damaged. Try again, or remove it", later.path()))
+/// The index that counts, given what was `found` under the usual name. If that has the number of a copy and
+/// other bytes, it is a failed run's. The result is damaged only if every copy is.
+pub async fn newest(store: &Store, found: Option<Bytes>) -> Result<Option<Bytes>> {
+    let is_sound = |index: &Bytes| !Index::is_damaged(index);
+    let mut sound = found.clone().filter(is_sound);
+    if sound.is_none() && matches!(store, Store::Folder(_)) {
+        sound = store.get(UNNUMBERED, None).await.unwrap_or_default().filter(is_sound);
+    }
+    let own = sound.as_deref().map(Version::of);
+    let highest = list(store).await?.into_iter().max_by_key(|it| (it.writes, Some(*it) == own));
+    let is_later = |copy: &Version| own.is_none_or(|own| copy.writes >= own.writes && *copy != own);
+    let Some(later) = highest.filter(is_later) else { return Ok(sound.or(found)) };
+    match store.get(&later.path(), None).await? {
+        Some(copy) if Version::of(&copy) == later => Ok(Some(copy)),
+        damaged if sound.is_none() => Ok(found.or(damaged)),
+        _ => bail!("{} is missing or damaged. Try again, or remove it", later.path()),
+    }
 }
 
 /// For an index that has been written under the usual name.
-pub async fn add(bucket: &Bucket, index: &Bytes) -> Result<()> {
+pub async fn add(store: &Store, index: &Bytes) -> Result<()> {
     let own = Version::of(index);
-    bucket.put(&own.path(), index.clone(), object_store::PutMode::Overwrite).await?;
+    store.put(&own.path(), index.clone()).await?;
     // Those that stay do no harm, and the next run removes them.
-    let earlier = list(bucket).await.unwrap_or_default().into_iter();
-    let earlier = Vec::from_iter(earlier.filter(|it| it.writes < own.writes).map(Version::path));
-    let _ = bucket.remove(earlier).await;
+    let earlier = list(store).await.unwrap_or_default().into_iter();
+    let mut earlier =
+        Vec::from_iter(earlier.filter(|it| it.writes < own.writes).map(Version::path));
+    if matches!(store, Store::Folder(_)) {
+        earlier.push(UNNUMBERED.into());
+    }
+    let _ = store.remove(earlier).await;
     Ok(())
 }
 
-async fn list(bucket: &Bucket) -> Result<Vec<Version>> {
-    let objects = match bucket.list(FOLDER).await {
+async fn list(store: &Store) -> Result<Vec<Version>> {
+    let objects = match store.list(FOLDER).await {
         // Keys that may only read objects can restore. A backup fails later, as it lists its parts.
         Err(error) if Bucket::is_forbidden(&error) => Vec::new(),
         listed => listed?,

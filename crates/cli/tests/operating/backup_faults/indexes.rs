@@ -5,13 +5,12 @@ use std::{fs, os::unix::fs::MetadataExt};
 use serde_json::Value;
 
 use super::{
-    INDEX, assert_restores, back_up,
+    COPIES, INDEX, assert_restores, assert_restores_from, back_up,
     past::{DIR, Past},
     restore,
+    server::Server,
 };
 use crate::program::{fail, preload, succeed, tollway};
-
-const COPY: &str = "tollway-backup-copy.json";
 
 #[tokio::test]
 async fn the_copy_stands_in_for_an_index_that_is_unreadable_or_lost() {
@@ -35,6 +34,39 @@ async fn the_copy_stands_in_for_an_index_that_is_unreadable_or_lost() {
 }
 
 #[tokio::test]
+async fn the_copy_that_0_3_0_wrote_in_a_folder_is_read_until_a_numbered_one_takes_its_place() {
+    let mut past = Past::of(1, "forever").await;
+    back_up(&past);
+    let saved = past.root().join("saved");
+    let copy = saved.join("tollway-backup-copy.json");
+    fs::remove_dir_all(saved.join(COPIES)).unwrap();
+    fs::rename(saved.join(INDEX), &copy).unwrap();
+    assert_restores(&mut past, 0).await;
+    for _ in 0..2 {
+        back_up(&past);
+        assert_eq!(fs::read_dir(saved.join(COPIES)).unwrap().count(), 1);
+        assert!(!copy.exists());
+    }
+}
+
+/// Its number may have rotted to a higher one than the copy's.
+#[tokio::test]
+async fn the_copy_in_a_bucket_stands_in_for_an_index_that_has_rotted_or_is_lost() {
+    let (mut past, server) = (Past::of(1, "forever").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    let sound = server.objects.lock().unwrap().remove(INDEX).unwrap();
+    assert_restores_from(&server, &mut past, 0).await;
+    let rotten = String::from_utf8_lossy(&sound).replace(r#""writes":2"#, r#""writes":6"#);
+    assert!(rotten != sound);
+    server.objects.lock().unwrap().insert(INDEX.into(), rotten.into());
+    past.lose(&["data"]);
+    let output = server.spawn(past.root(), "restore", DIR).await.unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    assert!(server.run(past.root(), "backup", DIR).await);
+    assert_restores_from(&server, &mut past, 0).await;
+}
+
+#[tokio::test]
 async fn a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part() {
     let mut past = Past::of(2, "forever").await;
     let (saved, file) = (past.root().join("saved"), past.files("data/blocks").remove(0));
@@ -43,7 +75,7 @@ async fn a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part() {
     for (digit, has_checksum) in [(3, true), (60, false)] {
         past.return_to(1);
         back_up(&past);
-        fs::remove_file(saved.join(COPY)).unwrap();
+        fs::remove_dir_all(saved.join(COPIES)).unwrap();
         let mut text = fs::read_to_string(saved.join(INDEX)).unwrap();
         let mut index: Value = serde_json::from_str(&text).unwrap();
         if !has_checksum {
@@ -77,7 +109,7 @@ async fn a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore()
     past.go_on(|past| past.files("shares").first().is_some_and(is_finished)).await;
     back_up(&past);
     let path = past.root().join("saved").join(INDEX);
-    fs::remove_file(path.with_file_name(COPY)).unwrap();
+    fs::remove_dir_all(path.with_file_name(COPIES)).unwrap();
     let mut index: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     index.as_object_mut().unwrap().remove("checksum");
     index["format"] = 1.into();

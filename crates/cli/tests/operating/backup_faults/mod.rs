@@ -4,6 +4,7 @@ mod disks;
 mod followers;
 mod indexes;
 mod past;
+mod providers;
 mod restoring;
 mod rot;
 mod series;
@@ -35,6 +36,7 @@ use crate::{
 };
 
 const PARTS: &str = "tollway-parts";
+const COPIES: &str = "tollway-indexes";
 
 fn back_up(past: &Past) -> Value {
     succeed(past.root(), &format!("backup saved {DIR}"))

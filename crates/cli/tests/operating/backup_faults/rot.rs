@@ -9,7 +9,7 @@ use std::{
 use tollway_protocol::encode;
 
 use super::{
-    INDEX, assert_restores, back_up,
+    COPIES, INDEX, assert_restores, back_up,
     past::{DIR, Past, cut, flip},
     restore,
 };
@@ -150,7 +150,7 @@ async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it(
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
     let index = past.root().join("saved").join(INDEX);
-    fs::remove_file(index.with_file_name("tollway-backup-copy.json")).unwrap();
+    fs::remove_dir_all(index.with_file_name(COPIES)).unwrap();
     let name = past.files("data/blocks")[0].file_name().unwrap().to_str().unwrap().to_owned();
     let wrong = format!("{}{}", &name[..23], if name.ends_with('0') { 1 } else { 0 });
     let sound = fs::read_to_string(&index).unwrap();

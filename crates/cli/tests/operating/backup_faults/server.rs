@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     path::Path,
-    process::Output,
+    process::{Command, Output},
     sync::{Arc, Mutex},
 };
 
@@ -28,7 +28,7 @@ pub struct Request {
     pub method: Method,
     pub key: String,
     pub body: Bytes,
-    headers: HeaderMap,
+    pub headers: HeaderMap,
 }
 
 type Hook = Box<dyn FnMut(Request) -> BoxFuture<'static, Option<StatusCode>> + Send>;
@@ -64,16 +64,18 @@ impl Server {
         *self.hook.lock().unwrap() = Some(Box::new(move |request| hook(request).boxed()));
     }
 
+    pub fn url(&self) -> String {
+        format!("http://127.0.0.1:{}", self.port)
+    }
+
     pub fn heal(&self) {
         *self.hook.lock().unwrap() = None;
     }
 
     /// Starts `tollway VERB s3://bucket ARGUMENTS`. A folder `no-authorities` takes the place of the machine's own.
     pub fn spawn(&self, root: &Path, verb: &str, arguments: &str) -> JoinHandle<Output> {
-        let endpoint = format!("--endpoint http://127.0.0.1:{}", self.port);
-        let mut command = tollway(root, &format!("{verb} s3://bucket {arguments} {endpoint}"));
-        command.env("AWS_ACCESS_KEY_ID", "any").env("AWS_SECRET_ACCESS_KEY", "any");
-        command.env("NO_PROXY", "127.0.0.1");
+        let arguments = format!("{verb} s3://bucket {arguments} --endpoint {}", self.url());
+        let mut command = command(root, &arguments);
         if root.join("no-authorities").exists() {
             command.env("SSL_CERT_FILE", "/dev/null").env("SSL_CERT_DIR", "no-authorities");
         }
@@ -103,7 +105,9 @@ impl Server {
         };
         match (method, objects.get(&key)) {
             (Method::PUT, old) => {
-                let is_stale = |wanted| old.is_none_or(|old| tag_of(old) != wanted);
+                let is_stale = |wanted: &str| {
+                    old.is_none_or(|old| tag_of(old).trim_matches('"') != wanted.trim_matches('"'))
+                };
                 if headers.get("if-match").is_some_and(|it| is_stale(it.to_str().unwrap()))
                     || (headers.contains_key("if-none-match") && old.is_some())
                 {
@@ -111,6 +115,10 @@ impl Server {
                 }
                 objects.insert(key, body.clone());
                 tagged(&body).into_response()
+            }
+            (Method::DELETE, _) => {
+                objects.remove(&key);
+                StatusCode::NO_CONTENT.into_response()
             }
             (Method::POST, _) => {
                 let (text, mut rows) = (String::from_utf8_lossy(&body), String::new());
@@ -135,6 +143,14 @@ impl Server {
             (_, None) => StatusCode::NOT_FOUND.into_response(),
         }
     }
+}
+
+/// With keys for any such server.
+pub fn command(root: &Path, arguments: &str) -> Command {
+    let mut command = tollway(root, arguments);
+    command.env("AWS_ACCESS_KEY_ID", "any").env("AWS_SECRET_ACCESS_KEY", "any");
+    command.env("NO_PROXY", "127.0.0.1");
+    command
 }
 
 async fn answer(
