@@ -60,6 +60,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [validators-keep-history.md](validators-keep-history.md) | Why history rests on no follower |
 | [coded-history.md](coded-history.md) | Keeping old blocks as shares, and voting before they are back |
 | [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
+| [deleting.md](deleting.md) | What lets a node or a backup delete a block or a share |
 | [backups.md](backups.md) | What a backup holds, and how a running node is restored |
 | [bug-lone-validator-lacks-old-blocks.md](bugs/bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
 | [seats.md](seats.md) | Keeping shares while the validators change |

@@ -552,3 +552,12 @@ The last changes were read by another model that wrote none of them, except the 
 | `test_each_fare_is_charged_once_across_crashes`, and the other tests that run `fares.py` | A stale transfer was put in the last fare, which was not yet placed. A header alone finished open fares | It is put in one more fare, since all are now placed at once. They leave out `--taps` for that, and declare their ids | The example is shorter | Verdict: pending |
 | `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough` | Below protocol version 4, nodes that gave no proof of their epochs had to be believed | At every version they must not be. An honest node beside a broken one, or beside such a liar, must be | Only nodes of 0.2.0 gave none, and a rolling upgrade starts from 0.3.0 | Verdict: pending |
 | `known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4` | Expected to fail | Deleted. Its case is `bare_liar` in the test above, at versions 3 and 4 | The bug is fixed | Verdict: pending |
+| `nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers`, now `nodes_whose_disks_are_all_full_prune_as_they_start_together` | Three nodes each pruned alone | All five start at once on full disks, and prune as far | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date`, now `a_node_on_a_full_disk_prunes_only_while_a_quorum_says_that_it_keeps_the_blocks` | A follower pruned with no note or an old one | It and a validator prune as far beside a quorum, and nothing without one | The notes are gone | Verdict: pending |
+| `a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares` | Its peers were stopped | Two run. The bounds are the same | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `restored_blocks_end_the_notes_by_which_a_follower_would_prune_them_unasked` | `restore` removed the notes | Deleted | The notes are gone. The second row here covers the loss | Verdict: pending |
+| `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` | They left a stopped follower's backup | They stay while the validator is down, and leave once it answers | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_file` | A damaged second share was left out | It is restored, and any damaged one gets a mark | [That was the bug](bugs/bug-restore-drops-a-damaged-share.md) | Verdict: pending |
+| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent`, `a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_it`, `a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left` | Needed no headers, and the first no answer | The same cases with those given, and six more | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `headers_that_fill_several_parts_are_mended_across_the_parts_ends` | Made up headers from the file's end | Leaves 100 slots empty first | It failed once because the log was a commit ahead of that file, so its made-up header was rightly taken for another chain's | Verdict: pending |
+| `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part` | Removed `tollway-backup-copy.json` | Removes `tollway-indexes` | A folder's copy is numbered | Verdict: pending |

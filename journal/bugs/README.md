@@ -376,3 +376,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-witness-exits-before-the-halt.md](bug-witness-exits-before-the-halt.md) | The first chain's node exited, and the second chain never halted |
 | [bug-wrong-key-in-doubt-for-good.md](bug-wrong-key-in-doubt-for-good.md) | A payment that was signed with the wrong key stayed in doubt for good |
 | [bug-zeroed-key-signs-anything.md](bug-zeroed-key-signs-anything.md) | A zeroed page of `accounts.keys` let anyone sign for its accounts |
+| [bug-deleted-on-a-note.md](bug-deleted-on-a-note.md) | A backup, a follower and a validator deleted blocks on a height or an old note |
+| [bug-restore-drops-a-damaged-share.md](bug-restore-drops-a-damaged-share.md) | `restore` left out the sound rows of a damaged second share |
+| [bug-backups-on-other-servers.md](bug-backups-on-other-servers.md) | Backups failed on several kinds of S3 server, or went to the wrong one |

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 pub(crate) use tollway_core::history::limits::FETCH_BYTES;
+pub use tollway_core::history::limits::RETENTION_SLACK;
 pub(crate) use tollway_p2p::limits::{FETCH_TIMEOUT, PROPOSAL_HEDGE_DELAY};
 pub(crate) use tollway_store::limits::{
     PROOF_DESCENDANTS_TOLERATED, STORE_DESCENDANTS_MAX, STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE,
@@ -11,6 +12,9 @@ pub(crate) use tollway_store::limits::{
 
 /// The pause between two polls of what the nodes hold, and how long they have to answer.
 pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// An older poll says nothing of who holds what now.
+pub const POLL_AGE_MAX: Duration = POLL_INTERVAL.saturating_mul(4);
 
 /// The runs of blocks, and of shares, in one answer to a poll.
 pub const HELD_RUNS_MAX: usize = 256;
@@ -43,9 +47,6 @@ pub const SHARE_REREAD_REST_FACTOR: u32 = 10;
 /// The headers that one request asks for.
 pub const FETCH_HEADERS_MAX: u16 = 128;
 pub const FETCH_ANCESTORS_MAX: u16 = 1024;
-
-/// Blocks are kept this much longer than a transfer lives, for peers that are catching up.
-pub const RETENTION_SLACK: Duration = Duration::from_secs(20);
 
 /// The pause between two looks for gaps in history.
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);

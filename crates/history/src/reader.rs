@@ -122,17 +122,8 @@ impl Reader {
         self.poll.check_change(validators)
     }
 
-    /// Runs that do not fit are left out, which can only lower `spare`.
     pub fn claim(&self) -> Claim {
-        let blocks = self.store.runs(Height(1)).into_iter().map(RangeInclusive::into_inner);
-        let (linked, mut shares) = (self.lineage.linked(), Vec::new());
-        for shelf in self.shelves.all() {
-            for run in shelf.held().intersection(&linked) {
-                shares.push((shelf.code, Height(run.start), Height(run.end - 1)));
-            }
-        }
-        shares.truncate(limits::HELD_RUNS_MAX);
-        Claim { blocks: blocks.take(limits::HELD_RUNS_MAX).collect(), shares }
+        self.shelves.claim(&self.store, &self.lineage.linked())
     }
 
     pub(super) async fn own_file(&self, height: Height, code: Code) -> Option<Arc<ShareFile>> {

@@ -12,11 +12,12 @@ use std::{
 
 use prometheus_client::metrics::counter::Counter;
 use rangemap::RangeSet;
-use tollway_core::history::{Code, Seating};
+use tollway_core::history::{Claim, Claims, Code, Seating};
 use tollway_host::{Host, Watch, disk::Disk};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
+use tollway_store::Store;
 
-use super::{ShareName, Shelf, shelf::Role};
+use super::{ShareName, Shelf, limits, shelf::Role};
 
 pub struct Shelves {
     host: Host,
@@ -161,6 +162,36 @@ impl Shelves {
     /// The heights that are no gap: it has a share in some code, or needs none.
     pub fn kept(&self) -> RangeSet<u64> {
         self.all().flat_map(|shelf| shelf.held()).chain(self.unseated()).collect()
+    }
+
+    /// What this node holds, with its shares only at the heights in `with_headers`. Runs that do not fit are
+    /// left out, which can only lower `spare`.
+    pub fn claim(&self, store: &Store, with_headers: &RangeSet<u64>) -> Claim {
+        let blocks = store.runs(Height(1)).into_iter().map(RangeInclusive::into_inner).collect();
+        let mut shares = Vec::new();
+        for shelf in self.all() {
+            for run in shelf.held().intersection(with_headers) {
+                shares.push((shelf.code, Height(run.start), Height(run.end - 1)));
+            }
+        }
+        Claim { blocks, shares }.at_most(limits::HELD_RUNS_MAX)
+    }
+
+    /// The heights up to `top` whose whole blocks these answers let this node delete.
+    pub fn released(&self, claims: &Claims, top: Height) -> RangeSet<u64> {
+        claims.released(&self.seating(), &self.identity, top).iter().map(range_of).collect()
+    }
+
+    /// Compares the shares with the headers in the block log, from the bottom up, before the node has started.
+    pub async fn place_by(&self, store: &Store) {
+        let Some(lowest) = store.lowest(Height(1)) else { return };
+        for shelf in self.all() {
+            for segment in shelf.unplaced_from(lowest) {
+                if let Some((last, _)) = store.header(segment.last).await {
+                    shelf.place(segment, last.hash());
+                }
+            }
+        }
     }
 
     /// The heights at which it has no seat: all, for a follower.

@@ -230,6 +230,11 @@ impl Peers {
         inboxes.lock()[channel as usize].take().expect("a channel has one reader")
     }
 
+    /// For the next reader of a channel that is not for one committee.
+    pub fn return_inbox(&self, channel: Channel, inbox: Inbox) {
+        self.0.inboxes.lock()[channel as usize] = Some(inbox);
+    }
+
     pub fn send(&self, to: To, channel: Channel, bytes: impl Into<Bytes>) {
         if channel.is_for_one_committee() && self.1.as_ref().is_some_and(|it| it.host.has_ended()) {
             return;

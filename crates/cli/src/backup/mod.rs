@@ -21,6 +21,7 @@ use tokio::{
     sync::{Semaphore, SemaphorePermit},
     task::spawn_blocking,
 };
+use tollway_core::history::Expiry;
 use tollway_daemon::Config;
 use tollway_datadir::backup::{Examiner, Inventory, Loss, NodeFiles, Release};
 use tollway_protocol::PublicKey;
@@ -81,12 +82,13 @@ impl Node {
 
     /// For a section in which the node has these files.
     fn release<'a>(&'a self, present: &'a BTreeSet<String>) -> Release<'a> {
+        let (spec, retention) = (&self.examiner.spec, self.config.history.retention.period());
         Release {
-            spec: &self.examiner.spec,
+            spec,
             node: self.identity,
-            retention: self.config.history.retention.period(),
+            expiry: retention.map(|period| Expiry::new(period, spec)),
             first_height: self.config.history.first_height,
-            kept_by_validators: self.files.kept_by_validators(),
+            kept_by_validators: self.files.released(),
             present,
         }
     }

@@ -9,10 +9,11 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tollway_datadir::backup::{HeaderFile, Section};
+use tollway_datadir::backup::{BlockId, HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{
+    Node,
     index::{Index, PART_BYTES, Part, Saved},
     store::Store,
 };
@@ -101,6 +102,27 @@ impl<'a> SavedHeaders<'a> {
         self.is_whole &= found.is_some();
         Ok(self.current.insert((number, found.unwrap_or_default())).1.clone())
     }
+}
+
+/// Whether the last block of each share is on the chain, by the node's headers or else the `saved` ones. A
+/// share is left out if neither has that header.
+pub async fn place_shares(
+    node: &Node,
+    store: &Store,
+    index: &Index,
+    saved: Option<&Saved>,
+) -> Result<BTreeMap<BlockId, bool>> {
+    let (own, slots) = (node.files.headers(&node.examiner)?, node.examiner.slots());
+    let (mut saved, mut is_on_chain) = (SavedHeaders::new(store, saved, &own), BTreeMap::new());
+    let ends = index.files().filter_map(|(_, name, _)| BlockId::ending_share(name));
+    for last in BTreeSet::from_iter(ends) {
+        let verdict = match own.has(last)? {
+            None => last.is_in(&saved.read(&slots.at(last.height)).await?),
+            verdict => verdict,
+        };
+        is_on_chain.extend(verdict.map(|verdict| (last, verdict)));
+    }
+    Ok(is_on_chain)
 }
 
 /// How a part that is listed is known to be sound.

@@ -1,6 +1,12 @@
 //! Fetches what a node lacks or has damaged, and checks it against the backup's index.
 
-use std::{collections::BTreeSet, fmt, fs, io::Write, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt, fs,
+    io::Write,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -87,7 +93,7 @@ pub async fn restore(options: Options) -> Result<Restored> {
         contents: file.contents.as_ref(),
         is_whole: true,
     });
-    if let Some(loss) = run.node.loss_in(&Inventory::of(entries)) {
+    if let Some(loss) = run.node.loss_in(&Inventory::of(entries, &BTreeMap::new())) {
         note(format_args!(
             "warning: the node that was backed up was not whole, so this one needs its peers: {loss}"
         ));
@@ -266,9 +272,10 @@ impl Run {
         // Otherwise the index has a checksum, and says whether the file was sound.
         let (name, may_be_misnamed) = (name.to_owned(), saved.contents.is_none());
         let check = node.check(move |examiner| {
-            // A share never takes another file's name.
+            // A share never takes another file's name, and is of use even if some of its parts are lost.
+            let is_usable_share = section == Section::Shares && bytes.iter().any(|&byte| byte != 0);
             let is_absent = section == Section::Shares || !own.exists();
-            let gain = if is_absent && is_whole {
+            let gain = if is_usable_share || (is_absent && is_whole) {
                 bytes
             } else {
                 let (own, whole) = (OwnFile::read(&own), if is_whole { bytes.len() } else { 0 });

@@ -1,6 +1,7 @@
 //! Who holds which part of the history, and what a validator may therefore delete.
 //! `docs/design/history.md` has the argument.
 
+mod expiry;
 mod forecast;
 pub mod format;
 mod holdings;
@@ -13,6 +14,7 @@ mod segments;
 mod spare;
 
 pub use self::{
+    expiry::{Expiry, least_retention},
     forecast::DiskForecast,
     holdings::{Census, Holdings, Stretch},
     rule::{Code, Thresholds, Verdict},

@@ -89,6 +89,11 @@ impl Seating {
         self.segment_heights
     }
 
+    /// How many there are.
+    pub fn validators(&self) -> usize {
+        self.validators.len()
+    }
+
     pub fn is_validator(&self, node: &PublicKey) -> bool {
         self.seat(Code::among(self.validators.len()), node).is_some()
     }

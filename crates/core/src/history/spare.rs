@@ -20,6 +20,13 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// With no more than this many runs of blocks, and of shares.
+    pub fn at_most(mut self, runs: usize) -> Self {
+        self.blocks.truncate(runs);
+        self.shares.truncate(runs);
+        self
+    }
+
     pub fn codes_at(&self, height: Height) -> BTreeSet<Code> {
         let covering =
             self.shares.iter().filter(|(_, first, last)| (first..=last).contains(&&height));
@@ -53,6 +60,27 @@ impl Claims {
     /// Its validators are those with a seat in the code. The others may delete those heights by age.
     pub fn census_of(&self, seating: &Seating, code: Code) -> Census {
         self.select(|node| seating.seat(code, node).is_some(), |claimed| claimed == code)
+    }
+
+    /// The heights up to `top` whose whole blocks `node` may delete, as far as these answers go. Where it has a
+    /// seat, a quorum must have shares of the code that is due. Elsewhere see [`Census::kept`].
+    pub fn released(&self, seating: &Seating, node: &PublicKey, top: Height) -> Vec<Run> {
+        let (kept, mut released) =
+            (self.census(seating).kept(top, seating.validators()), Vec::new());
+        for (run, code) in seating.runs() {
+            let (first, last) = (*run.start(), top.min(*run.end()));
+            if seating.seat(code, node).is_some() {
+                let enough = seating.thresholds(code).holders_of_two();
+                let stretches =
+                    self.census_of(seating, code).stretches(&(first..=last)).into_iter();
+                released
+                    .extend(stretches.filter(|it| it.with_shares >= enough).map(|it| it.heights));
+            } else {
+                released.extend(kept.iter().map(|it| first.max(*it.start())..=last.min(*it.end())));
+            }
+        }
+        released.retain(|run| !run.is_empty());
+        released
     }
 
     fn select(&self, counts: impl Fn(&PublicKey) -> bool, wanted: impl Fn(Code) -> bool) -> Census {
@@ -187,6 +215,27 @@ mod tests {
             let mut claims = alike([0, 1, 2, 9], &whole);
             claims.0.extend(fourth.clone().map(|claim| (key(3), claim)));
             assert_eq!(claims.spare(&Seating::first(keys(0..4), 8), &HEIGHTS), spare, "{fourth:?}");
+        }
+    }
+
+    #[test]
+    fn blocks_are_released_only_as_far_as_a_quorum_has_shares_of_the_code_that_is_due() {
+        let seating = Seating::first(keys(0..4), 8);
+        // The third validator's claim, and the last height that is released to a validator and to a follower.
+        for (third, expected) in [
+            (claim(&[], &[(4, 1, 60)]), [60, 60]),
+            (claim(&[], &[(4, 1, 200)]), [80, 80]),
+            (claim(&[(1, 100)], &[]), [0, 0]),
+            (claim(&[(1, 100)], &[(4, 41, 60)]), [60, 60]),
+            (claim(&[], &[(7, 1, 60)]), [0, 60]),
+        ] {
+            let mut claims = alike([0, 1, 9], &claim(&[(1, 100)], &[(4, 1, 80)]));
+            claims.0.insert(key(2), third.clone());
+            let last = |node| {
+                let released = claims.released(&seating, &key(node), Height(100));
+                released.last().map_or(0, |run| run.end().0)
+            };
+            assert_eq!([last(0), last(9)], expected, "{third:?}");
         }
     }
 

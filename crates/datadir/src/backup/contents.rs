@@ -33,6 +33,12 @@ impl BlockId {
     pub(super) fn of(header: &Header) -> Self {
         Self { height: header.height, hash: header.hash() }
     }
+
+    /// The last block of the share with this name, which tells its chain.
+    pub fn ending_share(name: &str) -> Option<Self> {
+        let segment = ShareName::parse(name.as_bytes())?.segment;
+        Some(Self { height: segment.last, hash: segment.hash })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

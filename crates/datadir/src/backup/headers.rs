@@ -49,6 +49,11 @@ impl Slots {
         Contents::Headers(Vec::from_iter(Some(1..self.count(length)).filter(|it| !it.is_empty())))
     }
 
+    pub fn at(self, height: Height) -> Range<u64> {
+        let start = self.offset(height.0);
+        start..start.saturating_add(self.bytes)
+    }
+
     /// The slots of the chosen block and of the next, which show whether a choice gives up a chain.
     pub fn at_choice(self, choice: &Choice) -> Range<u64> {
         self.offset(choice.height.0)..self.offset(choice.height.0.saturating_add(2))
@@ -221,9 +226,7 @@ impl HeaderFile {
 
     /// Whether this is the file's block at its height. `None` if that slot is empty or damaged.
     pub fn has(&self, block: BlockId) -> Result<Option<bool>> {
-        let start = self.slots.offset(block.height.0);
-        let own = block_in(&self.read(&(start..start.saturating_add(self.slots.bytes)))?);
-        Ok(own.filter(|own| own.height == block.height).map(|own| own == block))
+        Ok(block.is_in(&self.read(&self.slots.at(block.height))?))
     }
 
     /// Whether it has a header at this height, which follows the one below.
@@ -242,6 +245,13 @@ impl HeaderFile {
     pub fn rules_out(&self, contents: &Contents) -> Result<bool> {
         let Some(block) = contents.last_block() else { return Ok(false) };
         Ok(self.has(block)? == Some(false))
+    }
+}
+
+impl BlockId {
+    /// Whether this is the block in the slot of its height. `None` if that is empty or damaged.
+    pub fn is_in(self, slot: &[u8]) -> Option<bool> {
+        block_in(slot).filter(|own| own.height == self.height).map(|own| own == self)
     }
 }
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tollway_core::history::format::SegmentId;
 use tollway_history::ShareName;
 use tollway_host::durable::{self, NewFile, Readers};
-use tollway_node::{UnusedKey, sync::Custody};
+use tollway_node::UnusedKey;
 use tollway_protocol::PublicKey;
 
 use super::{
@@ -154,10 +154,6 @@ impl NodeFiles {
         if self.data.join(ARRIVED).join(HAS_RUN).try_exists()? {
             // A folder that was made afresh for a key that has voted may wrongly have this mark.
             remove_folder(&self.data.join(UnusedKey::PARTITION))?;
-        }
-        if self.arrived(Section::Blocks).try_exists()? {
-            // The validators may have lost these blocks since, so only a new answer lets them be pruned.
-            remove_folder(&self.data.join(Custody::PARTITION))?;
         }
         if self.install_headers(examiner)? {
             examiner.learn_epochs(self, readable_files(&self.arrived(Section::Epochs))?)?;
@@ -312,13 +308,19 @@ impl ShareListing {
 
     /// Moves in the share that is in the folder `from`, unless the node has it. A node reads a seat's shares
     /// in one generation, so the other goes with it, even if that is damaged: most of its rows may be sound.
+    /// For that reason a damaged share is taken too, if the node has no file of it.
     fn take(&mut self, from: &Path, share: ShareName, examiner: &Examiner) -> io::Result<()> {
-        let own = self.of_seat(share, examiner);
-        if !own.is_empty() && !is_sound_in(from, share, examiner) {
+        let (own, is_sound) = (self.of_seat(share, examiner), is_sound_in(from, share, examiner));
+        if !is_sound && own.iter().any(|name| name.kind == share.kind) {
             return Ok(());
         }
         let (best, has_it) = self.best_of(&own, share, examiner);
         let generation = generation_for(&best, &own).unwrap_or(share.generation);
+        if !is_sound {
+            // Or the node would claim the share until its scrub came to it.
+            let mark = ShareName { generation, ..share }.damage_mark();
+            File::create(self.folder.join(mark.to_string()))?;
+        }
         let mut moves = Vec::from_iter(best.into_iter().map(|name| (&*self.folder, name)));
         if !has_it {
             moves.push((from, share));

@@ -9,6 +9,7 @@ mod headers;
 mod install;
 mod inventory;
 mod own_file;
+mod spent;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result};
@@ -101,10 +103,11 @@ impl NodeFiles {
         Ok(names)
     }
 
-    /// The heights that the node last saw the validators keep. None if its notes cannot be read.
-    pub fn kept_by_validators(&self) -> RangeSet<u64> {
-        let names = names_in(&self.data.join(Custody::PARTITION)).unwrap_or_default();
-        Custody::noted_in(names.iter().filter_map(|name| hex::decode(name).ok()))
+    /// The heights whose blocks the validators keep, as the node has just heard. None unless it is running.
+    pub fn released(&self) -> RangeSet<u64> {
+        let path = self.data.join(Custody::PARTITION).join(hex::encode(Custody::NAME));
+        let file = fs::read(path).unwrap_or_default();
+        Custody::released_by(contents::body_of(&file), SystemTime::now().into())
     }
 
     pub fn headers(&self, examiner: &Examiner) -> Result<HeaderFile> {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tollway_core::history::{Code, format::Coder};
+use tollway_core::history::{Code, Expiry, format::Coder};
 use tollway_host::{
     durable::{NewFile, Readers},
     testing::Testbed,
@@ -61,7 +61,16 @@ fn a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_fil
         [&[("1.share-2", cut)], &[("0.share-2", first)], &[("2.share-2", first)]],
         [&[("0.share-2", b"")], &[("0.share-2", first)], &[("1.share-2", first)]],
         [&[("0.damaged", b"")], &[("0.share-2", first)], &[("0.share-2", first)]],
-        [&[("0.share-2", first)], &[("1.share-2", cut), ("1.share-6", first)], &[]],
+        [
+            &[("0.share-2", first)],
+            &[("1.share-2", cut), ("1.share-6", cut)],
+            &[("0.share-6", cut), ("0.damaged", b"")],
+        ],
+        [
+            &[],
+            &[("0.share-2", first), ("0.share-6", cut)],
+            &[("0.share-2", first), ("0.share-6", cut), ("0.damaged", b"")],
+        ],
         [
             &[("0.share-2", cut), ("0.share-6", second)],
             &[("0.share-2", cut), ("0.share-6", second)],
@@ -71,7 +80,7 @@ fn a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_fil
         [
             &[],
             &[("0.share-2", cut), ("0.share-6", second)],
-            &[("0.share-2", cut), ("0.share-6", second)],
+            &[("0.share-2", cut), ("0.share-6", second), ("0.damaged", b"")],
         ],
     ];
     for [own, restored, added] in cases {
@@ -211,21 +220,6 @@ fn a_start_removes_what_an_unfinished_restore_left_only_from_a_full_disk() {
 }
 
 #[test]
-fn restored_blocks_end_the_notes_by_which_a_follower_would_prune_them_unasked() {
-    let (dir, examiner) = (tempfile::tempdir().unwrap(), examiner());
-    let files = NodeFiles::of(dir.path());
-    let notes = files.data.join(tollway_node::sync::Custody::PARTITION);
-    let note = write(&notes, &hex::encode(encode(&(1_u64, 900_u64))), b"");
-    files.note_key_has_run().unwrap();
-    assert!(files.finish_restore(&BTreeSet::new(), &examiner).unwrap());
-    assert!(note.exists());
-    let (name, bytes) = log_file(&examiner.spec, 0);
-    let fetched = write(&files.arriving(Section::Blocks), &name, &bytes);
-    assert!(files.finish_restore(&[fetched].into(), &examiner).unwrap());
-    assert!(!note.exists() && files.folder(Section::Blocks).join(name).exists());
-}
-
-#[test]
 fn headers_are_filled_slot_by_slot_across_windows_and_never_from_another_chain() {
     let examiner = examiner();
     let slots = examiner.slots();
@@ -263,13 +257,19 @@ fn entries(files: &[(String, Contents)]) -> Vec<Entry<'_>> {
         .collect()
 }
 
+/// With headers that match every share.
+fn inventory(files: &[(String, Contents)]) -> Inventory {
+    let ends = files.iter().filter_map(|(name, _)| BlockId::ending_share(name));
+    Inventory::of(entries(files), &ends.map(|last| (last, true)).collect())
+}
+
 fn share(first: u64, last: u64, rest: &str) -> String {
     format!("{first:012}-{last:012}-{}-{rest}", tollway_protocol::Hash::ZERO)
 }
 
 fn release<'a>(spec: &'a ChainSpec, node: PublicKey, present: &'a BTreeSet<String>) -> Release<'a> {
     let (first_height, kept_by_validators) = (Height(1), RangeSet::new());
-    Release { spec, node, retention: None, first_height, kept_by_validators, present }
+    Release { spec, node, expiry: None, first_height, kept_by_validators, present }
 }
 
 #[test]
@@ -279,9 +279,11 @@ fn only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent() {
         (share(1, 1, "1.share-2"), Contents::Sound),
         (share(2, 2, "0-among7.share-3"), Contents::Sound),
         (share(3, 3, "1.share-2"), Contents::Unsound),
+        (share(5, 5, "1.share-2"), Contents::Sound),
     ];
     let present = &own.iter().map(|(name, _)| name.clone()).collect();
-    let release = release(spec, PublicKey([0; 32]), present);
+    let kept_by_validators = RangeSet::from_iter(Some(1..5));
+    let release = Release { kept_by_validators, ..release(spec, PublicKey([0; 32]), present) };
     for (first, rest, contents, expected) in [
         (1, "0.share-2", Contents::Sound, true),
         (1, "1.share-6", Contents::Sound, false),
@@ -292,11 +294,12 @@ fn only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent() {
         (2, "0.share-2", Contents::Sound, false),
         (3, "0.share-2", Contents::Sound, false),
         (4, "0.share-2", Contents::Sound, false),
+        // No quorum has said that it keeps this one.
+        (5, "1.share-6", Contents::Unsound, false),
     ] {
         let name = share(first, first, rest);
         let files = [&own[..], &[(name.clone(), contents)]].concat();
-        let spent =
-            Inventory::of(entries(&files)).spent(Section::Shares, &entries(&files), &release);
+        let spent = inventory(&files).spent(Section::Shares, &entries(&files), &release);
         assert_eq!(spent, BTreeSet::from_iter(expected.then_some(name)), "{rest}");
     }
 }
@@ -327,6 +330,8 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
     let shared = (share(1, 1024, "0.share-0"), Contents::Sound);
     let whole = vec![headers.clone(), state(top - 9)];
     let with = |file| [whole.clone(), vec![file]].concat();
+    let both =
+        [with(shared.clone()), vec![(share(1, 1024, "0.share-4"), Contents::Sound)]].concat();
     for (case, node, retention, others, expected) in [
         ("expired", follower, Some(hour), whole.clone(), true),
         ("not kept by the validators", follower, Some(hour), whole.clone(), false),
@@ -336,15 +341,37 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
         ("the only copy of its headers", follower, Some(hour), vec![state(top - 9)], false),
         ("has another's batches", follower, Some(hour), with(blocks(1, 100..top, &[0])), false),
         ("not in a share", validator, Some(hour), whole.clone(), false),
-        ("in a share", validator, Some(hour), with(shared), true),
+        ("in a share", validator, Some(hour), with(shared.clone()), true),
+        (
+            "in one share, and not kept by the validators",
+            validator,
+            Some(hour),
+            with(shared),
+            false,
+        ),
+        (
+            "in both shares, and not kept by the validators",
+            validator,
+            Some(hour),
+            both.clone(),
+            true,
+        ),
+        ("in shares of another chain", validator, Some(hour), both.clone(), false),
+        ("in shares with no header", validator, Some(hour), both, false),
     ] {
         let files = [others, vec![blocks(0, 1..100, &[]), blocks(2, top - 100..top, &[])]].concat();
-        let first_kept = if case == "not kept by the validators" { 2 } else { 1 };
+        let first_kept = if case.ends_with("not kept by the validators") { 2 } else { 1 };
         let (kept_by_validators, present) =
             (RangeSet::from_iter(Some(first_kept..top)), BTreeSet::new());
-        let release = Release { retention, kept_by_validators, ..release(spec, node, &present) };
-        let spent =
-            Inventory::of(entries(&files)).spent(Section::Blocks, &entries(&files), &release);
+        let expiry = retention.map(|period| Expiry::new(period, spec));
+        let release = Release { expiry, kept_by_validators, ..release(spec, node, &present) };
+        let last = BlockId::ending_share(&share(1, 1024, "0.share-0")).unwrap();
+        let inventory = match case {
+            "in shares of another chain" => Inventory::of(entries(&files), &[(last, false)].into()),
+            "in shares with no header" => Inventory::of(entries(&files), &[].into()),
+            _ => inventory(&files),
+        };
+        let spent = inventory.spent(Section::Blocks, &entries(&files), &release);
         assert_eq!(spent, BTreeSet::from_iter(expected.then(|| log_file(spec, 0).0)), "{case}");
     }
 }
@@ -369,8 +396,14 @@ fn a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left() {
     for (retention, files, lost) in
         [(hour, &files[..], None), (hour, &files[..2], Some(1)), (None, &files[..], Some(46))]
     {
-        let release = Release { retention, ..release(spec, validator, &present) };
-        let loss = Inventory::of(entries(files)).loss(&release);
+        let expiry = retention.map(|period| Expiry::new(period, spec));
+        let release = Release { expiry, ..release(spec, validator, &present) };
+        let loss = inventory(files).loss(&release);
         assert_eq!(loss, lost.map(|height| Loss::Block(Height(height))));
     }
+    let expiry = hour.map(|period| Expiry::new(period, spec));
+    let abandoned = [(BlockId::ending_share(&files[2].0).unwrap(), false)].into();
+    let loss = Inventory::of(entries(&files), &abandoned)
+        .loss(&Release { expiry, ..release(spec, validator, &present) });
+    assert_eq!(loss, Some(Loss::Block(Height(1))));
 }

@@ -141,6 +141,11 @@ impl Shelf {
         self.catalogue.lock().unplaced.range(range).next_back().copied()
     }
 
+    /// The segments that end at or above the height, and have yet to be compared with the headers.
+    pub fn unplaced_from(&self, from: Height) -> Vec<SegmentId> {
+        self.catalogue.lock().unplaced.range(before(from)..).copied().collect()
+    }
+
     /// `hash` is that of the chain's block at the segment's last height.
     pub fn place(&self, segment: SegmentId, hash: Hash) {
         let mut catalogue = self.catalogue.lock();
@@ -163,7 +168,7 @@ impl Shelf {
         segments.filter(|segment| catalogue.agreed.contains(segment)).collect()
     }
 
-    /// It is noted on disk, so that a node that starts on a full disk can prune without its peers.
+    /// It is noted on disk, since a manifest never changes. The note does not say who has shares now.
     pub async fn note_agreed(&self, segment: SegmentId) {
         let Some(name) = self.name_of(segment, Kind::Agreed) else { return };
         if self.create(name).await.is_some() {
@@ -171,8 +176,8 @@ impl Shelf {
         }
     }
 
-    /// For a start on a full disk. Release 0.2.0 wrote no such notes under `"forever"`, but a second share is
-    /// dropped only once over a quorum agrees. If one was lost instead, this disk is among the lost ones.
+    /// For a start on a full disk. A restored folder has no such notes, but a second share is dropped only
+    /// once over a quorum agrees.
     pub fn infer_agreed(&self) {
         let Catalogue { entries, with_second, agreed, .. } = &mut *self.catalogue.lock();
         let sound = entries.iter().filter(|(_, entry)| entry.standing != Standing::Doubted);

@@ -47,6 +47,11 @@ impl Name {
         near.any(|it| (it.code, it.kind) == (self.code, self.kind) && it.is_sound(files))
     }
 
+    /// The file that has a node read this share in whole before it counts.
+    pub fn damage_mark(self) -> Self {
+        self.with(Kind::Damaged)
+    }
+
     pub fn is_unfinished_mark(self) -> bool {
         self.kind == Kind::Unfinished
     }

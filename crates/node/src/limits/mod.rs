@@ -9,7 +9,7 @@ mod sync;
 
 pub(crate) use tollway_core::history::limits::FETCH_BYTES;
 pub(crate) use tollway_history::limits::{
-    BACKFILL_PAUSE, FETCH_HEADERS_MAX, POLL_INTERVAL, RETENTION_SLACK,
+    BACKFILL_PAUSE, FETCH_HEADERS_MAX, HELD_RUNS_MAX, POLL_AGE_MAX, POLL_INTERVAL,
 };
 pub use tollway_p2p::limits::{
     CATCH_UP_BLOCKS_AHEAD, FETCH_BATCHES_MAX, FETCH_TIMEOUT, MESSAGE_BYTES_MAX, OFFERS_MAX,

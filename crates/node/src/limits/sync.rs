@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_core::sync::fetch::limits::WINDOW_BYTES_MAX;
 
-use super::{FETCH_TIMEOUT, REQUEST_BYTES_MAX, RETENTION_SLACK};
+use super::{FETCH_TIMEOUT, REQUEST_BYTES_MAX};
 
 // Catching up
 
@@ -67,11 +67,6 @@ pub const CHUNKS_WANTED_MAX: usize = WINDOW_BYTES_MAX / CHUNK_BYTES;
 /// An offer's turn ends once all its holders have failed to supply so many chunks.
 pub const CHUNK_FAILURES_MAX: usize = 3;
 
-/// A starting node needs the ids in two lifetimes of blocks, and time to fetch them.
-pub fn least_retention(lifetime: Duration) -> Duration {
-    (lifetime + RETENTION_SLACK).max(3 * lifetime)
-}
-
 /// Stretches of missing blocks that are fetched at once.
 pub const FILLS_AT_ONCE: usize = 12;
 
@@ -114,8 +109,8 @@ pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
 /// How often a vote journal that could not be read is tried again.
 pub const JOURNAL_REREAD_PAUSE: Duration = Duration::from_secs(1);
 
-/// The runs of heights that a follower notes as kept by the validators.
-pub const NOTED_RUNS_MAX: usize = 32;
+/// The pause after a failure to write down the validators' answer for backups.
+pub const CUSTODY_RETRY: Duration = Duration::from_secs(60);
 
 /// What a peer is charged for having a page opened: more than the catalogues that it takes to read.
 pub const STORE_PAGE_COST_BYTES: usize = 2 << 20;

@@ -26,8 +26,9 @@ use crate::{
     metrics::Metrics,
     misbehaviour::Recorder,
     sync::{
-        Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, Journal, Proofs,
-        Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned, stop_if_sealed_further,
+        Backfill, BlockSource, Committer, Conflicts, Custody, Finalizations, FullDisk, Journal,
+        Proofs, Retention, Server, Snapshots, Syncer, Upkeep, stop_if_abandoned,
+        stop_if_sealed_further,
     },
 };
 
@@ -85,21 +86,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     let shelves =
         Shelves::open(&host, &spec, setup.shares.take(), seating, identity.public()).await;
     let retention = Retention::new(log.store.clone(), Some(shelves.clone()), &setup);
-    let custody = Custody {
-        peers: peers.clone(),
-        store: log.store.clone(),
-        shelves: shelves.clone(),
-        notes: disk::partition(context.child("custody"), Custody::PARTITION).into(),
-    };
     let lacks_room = || (setup.room_wanted_bytes)() > 0;
     if lacks_room() && retention.first_unexpired() > Some(Height(1)) {
         shelves.all().for_each(|shelf| shelf.infer_agreed());
-        let noted = custody.first_needed_as_noted().await;
-        retention.prune(&snapshots, noted).await;
-        let is_held_back = noted.is_some() && log.store.lowest(Height(1)) == noted;
-        if is_held_back && lacks_room() {
-            retention.prune(&snapshots, custody.first_needed_at_start(&host).await).await;
-        }
+        let (host, peers, store, shelves) = (&host, &peers, &log.store, &shelves);
+        FullDisk { host, peers, store, shelves, retention: &retention, snapshots: &snapshots }
+            .make_room(lacks_room)
+            .await;
     }
     let store = log.start().await;
     if let Some(choice) = setup.choice {
@@ -219,9 +212,12 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         write_sets: executor.write_sets.clone(),
     };
     let retention = node.retention.clone();
-    let census = history.poll.census.clone();
-    let upkeep =
-        Upkeep { source: source.clone(), snapshots, retention: retention.clone(), custody, census };
+    let poll = history.poll.clone();
+    if history.shelves.has_disk() {
+        let answers = disk::partition(context.child("custody"), Custody::PARTITION).into();
+        host.spawn("custody", Custody::publish(host.clone(), poll.clone(), answers));
+    }
+    let upkeep = Upkeep { source: source.clone(), snapshots, retention: retention.clone(), poll };
     host.spawn("serve", server.run());
     host.spawn("sync", syncer.run(node.join.clone()));
     host.spawn("upkeep", upkeep.snapshot_and_prune(interval));

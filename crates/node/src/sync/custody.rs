@@ -1,107 +1,95 @@
-//! Which of a follower's blocks the validators keep. Release 0.1.0 let them prune, so it may have the only copy.
+//! Tells `tollway backup` which blocks the validators keep just now.
 //!
-//! Each run of heights is noted as the name of an empty file. So a follower that starts on a full disk can prune
-//! without its peers, and a backup can tell a file that was pruned from one that was lost.
+//! That command runs beside the node and cannot ask them, so the node writes down each answer with its time.
+//! An old answer counts for nothing: the validators may have lost those blocks since.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeSet;
-use tollway_core::history::Census;
-use tollway_history::{Poll, Shelves};
+use tollway_history::Poll;
 use tollway_host::{
     Host,
-    disk::{Disk, DiskError},
+    disk::{Cache, Disk, DiskError},
 };
-use tollway_p2p::Peers;
-use tollway_protocol::{Height, decode, encode};
-use tollway_store::Store;
+use tollway_protocol::{Hash, Timestamp, encode};
 
-use crate::limits;
+use crate::limits::{CUSTODY_RETRY, POLL_AGE_MAX};
 
-#[derive(Clone)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Custody {
-    pub peers: Peers,
-    pub store: Store,
-    pub shelves: Arc<Shelves>,
-    pub notes: Arc<dyn Disk>,
+    asked_at: Timestamp,
+    /// The start and end of each run of heights.
+    runs: Vec<(u64, u64)>,
 }
 
 impl Custody {
     pub const PARTITION: &str = "held-by-validators";
+    pub const NAME: &[u8] = b"answer";
 
-    /// The heights that the notes with these names give.
-    pub fn noted_in(names: impl IntoIterator<Item = Vec<u8>>) -> RangeSet<u64> {
-        let runs = names.into_iter().filter_map(|name| decode::<(u64, u64)>(&name).ok());
-        runs.map(|(start, end)| start..end).filter(|run| !run.is_empty()).collect()
-    }
-
-    /// The height from which the node has to keep its blocks for the validators' sake, if there is one.
-    pub async fn first_needed(&self, census: &Census) -> Option<Height> {
-        if !self.applies() {
-            return None;
-        }
-        let runs = census.kept(self.store.next_height(), self.peers.validators().count());
-        let kept = runs.iter().map(|run| run.start().0..run.end().next().0).collect();
-        if self.is_informed(census)
-            && let Err(error) = self.note(&kept).await
-        {
-            tracing::warn!(%error, "cannot write in data/{}", Self::PARTITION);
-        }
-        self.first_outside(&kept)
-    }
-
-    /// The same by the notes, which may be long out of date.
-    pub async fn first_needed_as_noted(&self) -> Option<Height> {
-        if !self.applies() {
-            return None;
-        }
-        self.first_outside(&Self::noted_in(self.notes.names().await.unwrap_or_default()))
-    }
-
-    /// Asks the validators, before the node has started.
-    pub async fn first_needed_at_start(&self, host: &Host) -> Option<Height> {
-        if !self.applies() {
-            return None;
-        }
-        let poll = Poll::new(host.clone(), self.peers.clone(), self.shelves.clone());
-        let ask = async {
-            while !self.is_informed(&poll.census.get()) {
-                host.sleep(limits::FETCH_RETRY).await;
-                poll.ask(Default::default()).await;
-            }
+    /// The heights that a file with these contents releases. None if it is torn, old or from the future.
+    pub fn released_by(mut contents: &[u8], now: Timestamp) -> RangeSet<u64> {
+        // The end of a longer answer may follow.
+        let Ok((custody, checksum)) = <(Self, Hash)>::deserialize(&mut contents) else {
+            return RangeSet::new();
         };
-        host.timeout(4 * limits::POLL_INTERVAL, ask).await;
-        self.first_needed(&poll.census.get()).await
-    }
-
-    /// A validator goes by its shares, at the heights for which it has a seat. A node that can have none, as
-    /// only in tests, goes by age alone.
-    fn applies(&self) -> bool {
-        self.shelves.has_disk() && !self.shelves.unseated().is_empty()
-    }
-
-    /// The lowest of its blocks that is not `kept`, and of which it keeps no share.
-    fn first_outside(&self, kept: &RangeSet<u64>) -> Option<Height> {
-        let runs = self.store.runs(Height(1));
-        let own = RangeSet::from_iter(runs.iter().map(|run| run.start().0..run.end().next().0));
-        let unshared = &own & &self.shelves.unseated();
-        unshared.iter().find_map(|run| kept.gaps(run).next()).map(|gap| Height(gap.start))
-    }
-
-    fn is_informed(&self, census: &Census) -> bool {
-        census.validators.len() >= self.peers.epoch().quorum()
-    }
-
-    async fn note(&self, kept: &RangeSet<u64>) -> Result<(), DiskError> {
-        let runs = kept.iter().take(limits::NOTED_RUNS_MAX);
-        let wanted = Vec::from_iter(runs.map(|run| encode(&(run.start, run.end))));
-        let names = self.notes.names().await?;
-        for name in wanted.iter().filter(|name| !names.contains(name)) {
-            self.notes.open(name).await?;
+        let is_fresh = (now.minus(POLL_AGE_MAX)..=now).contains(&custody.asked_at);
+        if !is_fresh || checksum != custody.checksum() {
+            return RangeSet::new();
         }
-        for earlier in names.iter().filter(|earlier| !wanted.contains(earlier)) {
-            self.notes.remove(earlier).await?;
+        custody.runs.into_iter().map(|(start, end)| start..end).collect()
+    }
+
+    pub async fn publish(host: Host, poll: Poll, disk: Arc<dyn Disk>) {
+        loop {
+            let Err(error) = Self::write_each(&poll, &*disk).await;
+            tracing::warn!(%error, "cannot write in data/{}, so backups keep all blocks", Self::PARTITION);
+            host.sleep(CUSTODY_RETRY).await;
         }
-        Ok(())
+    }
+
+    /// No write is synced, since an answer is old by the time that a machine has restarted.
+    async fn write_each(poll: &Poll, disk: &dyn Disk) -> Result<Infallible, DiskError> {
+        let (mut asked_at, mut released) = poll.next_release(None).await;
+        // Release 0.3.0 kept its answers as the names of files.
+        for name in disk.names().await?.into_iter().filter(|name| name != Self::NAME) {
+            disk.remove(&name).await?;
+        }
+        let (file, _) = disk.open(Self::NAME).await?;
+        loop {
+            file.write(0, vec![Self::contents(asked_at, &released).into()], Cache::Keep).await?;
+            (asked_at, released) = poll.next_release(Some(asked_at)).await;
+        }
+    }
+
+    fn contents(asked_at: Timestamp, released: &RangeSet<u64>) -> Vec<u8> {
+        let runs = released.iter().map(|run| (run.start, run.end)).collect();
+        let custody = Self { asked_at, runs };
+        encode(&(&custody, custody.checksum()))
+    }
+
+    fn checksum(&self) -> Hash {
+        Hash::tagged("tollway/custody", self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_releases_blocks_only_while_it_is_fresh_and_whole() {
+        let (asked_at, released) = (Timestamp(1_000_000), RangeSet::from_iter([1..90, 95..99]));
+        let contents = [Custody::contents(asked_at, &released), vec![7; 16]].concat();
+        let last_moment = asked_at.plus(POLL_AGE_MAX);
+        assert_eq!(Custody::released_by(&contents, last_moment), released);
+        for now in [Timestamp(last_moment.0 + 1), Timestamp(asked_at.0 - 1)] {
+            assert!(Custody::released_by(&contents, now).is_empty());
+        }
+        for offset in 0..contents.len() - 16 {
+            let mut torn = contents.clone();
+            torn[offset] ^= 1;
+            assert!(Custody::released_by(&torn, last_moment).is_empty(), "at {offset}");
+        }
     }
 }

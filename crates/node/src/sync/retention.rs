@@ -6,22 +6,21 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use rangemap::RangeSet;
-use tollway_core::history::{Census, Thresholds};
+use tollway_core::history::{Census, Expiry, Thresholds};
 use tollway_history::{Shelves, old_blocks::OldBlocks};
 use tollway_protocol::{Height, Timestamp, Transfer};
 use tollway_store::{Search, Store};
 
 use super::Snapshots;
-use crate::{Setup, limits};
+use crate::Setup;
 
 type Run = RangeInclusive<Height>;
 
 #[derive(Clone)]
 pub struct Retention {
     store: Store,
-    /// How long whole blocks are kept. `None` keeps them all.
-    period: Option<Duration>,
-    block_interval: Duration,
+    /// `None` keeps all blocks whole.
+    expiry: Option<Expiry>,
     lifetime: Duration,
     first_height: Height,
     shelves: Option<Arc<Shelves>>,
@@ -29,13 +28,10 @@ pub struct Retention {
 
 impl Retention {
     pub fn new(store: Store, shelves: Option<Arc<Shelves>>, setup: &Setup) -> Self {
-        let rules = setup.spec.epoch_at(store.next_height()).rules();
-        let lifetime = setup.spec.longest_lifetime();
         Self {
             store,
-            period: setup.retention.map(|period| period.max(limits::least_retention(lifetime))),
-            block_interval: rules.block_interval(),
-            lifetime,
+            expiry: setup.retention.map(|period| Expiry::new(period, &setup.spec)),
+            lifetime: setup.spec.longest_lifetime(),
             first_height: setup.first_height.max(Height(1)),
             shelves,
         }
@@ -48,19 +44,13 @@ impl Retention {
 
     /// Whether it deletes blocks without keeping shares of them.
     pub fn prunes(&self) -> bool {
-        self.period.is_some() && self.shelves().is_none()
+        self.expiry.is_some() && self.shelves().is_none()
     }
 
-    /// The lowest block that has not outlived the period. `None` keeps all.
-    ///
-    /// A block has to be that old by the chain's time and also by the number of blocks since, because
-    /// nobody could fetch it or ask about it while the chain stood still. It goes by the store, which
-    /// knows its newest block even while the chain is being loaded.
+    /// `None` keeps all. It goes by the store, which knows its newest block even while the chain is being loaded.
     pub fn first_unexpired(&self) -> Option<Height> {
-        let (period, top) = (self.period?, *self.store.history()?.end());
-        let by_time = self.store.lowest_since(self.store.history_reach()?.minus(period));
-        let by_count = top.minus(period.div_duration_f64(self.block_interval) as u64);
-        Some(by_time.min(by_count).max(Height(1)))
+        let newest = (*self.store.history()?.end(), self.store.history_reach()?);
+        Some(self.expiry?.first_unexpired(newest, |time| self.store.lowest_since(time)))
     }
 
     /// Whether a block of this time or an earlier one may be among those to keep.
@@ -161,23 +151,48 @@ impl Retention {
         self.gaps().iter().map(|gap| gap.end().next().above(*gap.start())).sum()
     }
 
-    /// Keeps what has not expired, and whatever a start from any kept snapshot would need.
-    /// It also keeps all from `first_needed` up.
-    pub async fn prune(&self, snapshots: &Snapshots, first_needed: Option<Height>) {
-        let Some(unexpired) = self.first_unexpired() else { return };
+    /// It keeps what has not expired, and whatever a start from any kept snapshot would need.
+    fn first_needed(&self, snapshots: &Snapshots) -> Height {
         let oldest_snapshot = snapshots.heights().first().copied().unwrap_or_default();
-        let mut below = unexpired.min(oldest_snapshot).minus(1);
-        if let Some(shelves) = self.shelves() {
-            below = self.first_unreleased(shelves, below).await;
-        }
-        self.store.prune(first_needed.map_or(below, |needed| below.min(needed))).await;
+        self.first_unexpired().unwrap_or_default().min(oldest_snapshot).minus(1)
     }
 
-    /// The height, at most `wanted`, below which a quorum has sealed all that the log has, and a lifetime
-    /// of blocks beyond. So no search needs both the log and shares.
-    async fn first_unreleased(&self, shelves: &Shelves, wanted: Height) -> Height {
-        let (mut next, mut unreleased) = (Height(1), Height::GENESIS);
-        while unreleased < wanted
+    /// Whether the log has blocks that it keeps only until the validators release them.
+    pub fn has_expired_blocks(&self, snapshots: &Snapshots) -> bool {
+        self.store.lowest(Height(1)).is_some_and(|lowest| lowest < self.first_needed(snapshots))
+    }
+
+    /// Deletes expired blocks at heights that the validators have just `released`. False if none went.
+    ///
+    /// A validator reads its own shares first, so it takes about one segment at a time.
+    pub async fn prune_some(&self, snapshots: &Snapshots, released: &RangeSet<u64>) -> bool {
+        if !self.has_expired_blocks(snapshots) {
+            return false;
+        }
+        let (lowest, mut below) = (self.store.lowest(Height(1)), self.first_needed(snapshots));
+        // A node that can have no shares, as only in tests, goes by age alone.
+        if self.shelves.as_ref().is_some_and(|shelves| shelves.has_disk()) {
+            let runs = self.store.runs(Height(1)).into_iter();
+            let mut kept =
+                runs.filter_map(|run| released.gaps(&(run.start().0..run.end().next().0)).next());
+            below = kept.next().map_or(below, |kept| below.min(Height(kept.start)));
+        }
+        if let Some(shelves) = self.shelves() {
+            below = self.first_unsealed(shelves, below).await;
+        }
+        if Some(below) <= lowest {
+            return false;
+        }
+        self.store.prune(below).await;
+        true
+    }
+
+    /// A height, at most `wanted`, below which this validator has sound shares of all that the log has and of a
+    /// lifetime of blocks beyond, with a manifest that a quorum gave. So no search needs both the log and shares.
+    async fn first_unsealed(&self, shelves: &Shelves, wanted: Height) -> Height {
+        let lowest = self.store.lowest(Height(1)).unwrap_or_default();
+        let (mut next, mut sealed_below) = (Height(1), Height::GENESIS);
+        while sealed_below < wanted.min(lowest.next())
             && let Some(height) = self.store.lowest(next)
         {
             // Nothing rests on its copy of a height for which it has no seat.
@@ -185,21 +200,16 @@ impl Retention {
                 next = shelves.next_due(height);
                 continue;
             };
-            let mut own = None;
-            for segment in shelf.agreed_at(height) {
-                // At a start no share has been compared with the headers yet.
-                let last = self.store.header(segment.last).await;
-                if let Some((last, _)) = last.filter(|(last, _)| last.hash() == segment.hash) {
-                    unreleased = self.store.lowest_since(last.time.minus(self.lifetime)).minus(1);
-                    own = Some(segment);
-                } else if shelf.held_at(height) == Some(segment) {
-                    own = Some(segment);
-                }
+            let Some(segment) = shelf.held_at(height) else { break };
+            if !shelf.agreed_at(height).contains(&segment) || !shelf.is_checked(segment).await {
+                break;
             }
-            let Some(segment) = own else { break };
+            if let Some((last, _)) = self.store.header(segment.last).await {
+                sealed_below = self.store.lowest_since(last.time.minus(self.lifetime)).minus(1);
+            }
             next = segment.last.next();
         }
-        unreleased.min(wanted)
+        sealed_below.min(wanted)
     }
 }
 
@@ -219,8 +229,7 @@ mod tests {
             let block_interval = Duration::from_secs(1);
             let retention = Retention {
                 store: store.clone(),
-                period: Some(10 * block_interval),
-                block_interval,
+                expiry: Some(Expiry { period: 10 * block_interval, block_interval }),
                 first_height: Height(1),
                 lifetime: block_interval,
                 shelves: None,

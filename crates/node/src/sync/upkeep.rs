@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
-use tollway_core::{history::Census, sync::is_snapshot_due};
-use tollway_host::Watch;
+use tollway_core::sync::is_snapshot_due;
+use tollway_history::Poll;
 
-use super::{BlockSource, Custody, Retention, Snapshots};
+use super::{BlockSource, Retention, Snapshots};
 use crate::limits;
 
 #[derive(Clone)]
@@ -14,8 +14,7 @@ pub struct Upkeep {
     pub source: BlockSource,
     pub snapshots: Snapshots,
     pub retention: Retention,
-    pub custody: Custody,
-    pub census: Watch<Arc<Census>>,
+    pub poll: Poll,
 }
 
 impl Upkeep {
@@ -45,8 +44,8 @@ impl Upkeep {
                     upkeep.source.chain.report_damage(damage);
                 }
                 if let Ok(_turn) = pruning.try_lock_owned() {
-                    let needed = upkeep.custody.first_needed(&upkeep.census.get()).await;
-                    upkeep.retention.prune(&upkeep.snapshots, needed).await;
+                    let Self { retention, snapshots, poll, .. } = &upkeep;
+                    while retention.prune_some(snapshots, &poll.released()).await {}
                 }
             });
         }

@@ -10,8 +10,9 @@ use rand::{
 };
 use ron::ser::PrettyConfig;
 use serde::{Deserialize, Serialize};
+use tollway_core::history::least_retention;
 use tollway_core::lanes::limits::HEARTBEAT;
-use tollway_node::{Leaders, limits::least_retention};
+use tollway_node::Leaders;
 use tollway_p2p::{Channel, PeerId};
 use tollway_protocol::{Rules, Version, limits::BATCH_TRANSFERS_MAX};
 

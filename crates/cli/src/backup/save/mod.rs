@@ -18,7 +18,7 @@ use self::copy::Copier;
 use super::{
     FILES_AT_ONCE, Node, Options,
     index::{Index, Saved},
-    parts::{Parts, Trust, fetch, fetch_epochs},
+    parts::{Parts, Trust, fetch, fetch_epochs, place_shares},
     store::Store,
 };
 use crate::output::{note, progress};
@@ -66,6 +66,7 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
 
     let (mut flaw, mut loss, mut unread) = (None, None, Vec::new());
+    let mut inventory = Inventory::default();
     for pass in 0..PASSES_MAX {
         if pass > 1 {
             tokio::time::sleep(PASS_PAUSE).await;
@@ -73,7 +74,7 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
         run.node.examiner.learn_epochs(&run.node.files, Vec::new())?;
         unread = Copier { node: &run.node, parts: &run.parts }.copy_all(&mut run.index).await?;
         run.ensure_one_chain()?;
-        let inventory = run.inventory();
+        inventory = run.inventory().await?;
         (flaw, loss) = (inventory.flaw(earlier_tip), run.loss_in(&inventory)?);
         // A file that seems damaged at first may only have been half written.
         if flaw.is_none() && (loss.is_none() || pass > 1) {
@@ -82,7 +83,7 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     }
     unread.iter().for_each(|error| note(format_args!("warning: {error:#}")));
     match &flaw {
-        None => run.forget_spent()?,
+        None => run.forget_spent(&inventory)?,
         Some(flaw) if earlier_tip.is_some() => bail!(
             "the backup is left as it is, since a copy of the node would not restore: {flaw}. Let \
              the node catch up, or back it up to a new place"
@@ -230,8 +231,12 @@ impl Run {
         Ok(())
     }
 
-    fn inventory(&self) -> Inventory {
-        Inventory::of(self.index.files().map(|(_, name, file)| entry(&self.parts, name, file)))
+    async fn inventory(&self) -> Result<Inventory> {
+        let Self { node, parts, index, .. } = self;
+        let headers = index.file(Section::Headers, HeaderFile::NAME);
+        let is_on_chain = place_shares(node, &parts.store, index, headers).await?;
+        let entries = index.files().map(|(_, name, file)| entry(parts, name, file));
+        Ok(Inventory::of(entries, &is_on_chain))
     }
 
     /// Only the node's headers show that its newest blocks are lost.
@@ -241,8 +246,7 @@ impl Run {
         Ok(self.node.files.headers(&self.node.examiner)?.links(next)?.then_some(Loss::Block(next)))
     }
 
-    fn forget_spent(&mut self) -> Result<()> {
-        let inventory = self.inventory();
+    fn forget_spent(&mut self, inventory: &Inventory) -> Result<()> {
         let Self { node, parts, index, .. } = self;
         for section in Section::ALL {
             let present = node.files.names(section)?;

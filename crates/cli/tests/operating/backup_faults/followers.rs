@@ -7,6 +7,7 @@ use std::{
 
 use tempfile::tempdir;
 use tollway_daemon::Config;
+use tollway_datadir::backup::NodeFiles;
 use tollway_protocol::{Code, Height, api::Status};
 use tollway_rig::{
     funding::Funding,
@@ -85,6 +86,10 @@ impl Pair {
     /// Whether the backup then has the first file.
     async fn back_up(&mut self, root: &Path) -> bool {
         self.network.terminate(FOLLOWER).await.unwrap();
+        self.back_up_as_it_is(root)
+    }
+
+    fn back_up_as_it_is(&self, root: &Path) -> bool {
         succeed(root, &format!("backup saved {DIR}"));
         let index = fs::read_to_string(root.join("saved").join(INDEX)).unwrap();
         index.contains(self.first_file.file_name().unwrap().to_str().unwrap())
@@ -137,7 +142,15 @@ async fn blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_ba
     pair.restart_with("1s").await;
     eventually("the follower prunes", async || (!pair.first_file.exists()).then_some(())).await;
     pair.goes_on().await;
-    assert!(!pair.back_up(root.path()).await);
+
+    // The validator may have lost them since the follower last heard from it.
+    pair.network.terminate(0).await.unwrap();
+    follower_shows(&pair.network, |it| it.spare.is_none_or(|spare| spare < 0)).await;
+    let files = NodeFiles::of(&pair.network.folder().node_path(FOLLOWER));
+    eventually("its last answer is old", async || files.released().is_empty().then_some(())).await;
+    assert!(pair.back_up_as_it_is(root.path()));
+    pair.network.start(0).unwrap();
+    eventually("they leave", async || (!pair.back_up_as_it_is(root.path())).then_some(())).await;
 }
 
 #[tokio::test]

@@ -305,6 +305,47 @@ async fn neither_a_backup_nor_a_restore_mixes_two_chains() {
 }
 
 #[tokio::test]
+async fn a_share_of_an_abandoned_chain_lets_no_block_leave_a_backup() {
+    let mut past = Past::of(1, "12s").await;
+    let is_finished = |share: &std::path::PathBuf| !share.with_extension("unfinished").exists();
+    past.go_on(|past| past.files("shares").first().is_some_and(is_finished)).await;
+    past.return_to(0);
+    copy(&past.root().join("moment-1/shares"), &past.path("shares"));
+    let abandoned = past.files("shares");
+    past.go_on(|_| true).await;
+    back_up(&past);
+    past.go_on_until_pruned().await;
+    let is_first = |share: &&std::path::PathBuf| share.to_str().unwrap().contains("/000000000001-");
+    let own = past.files("shares");
+    for share in own.iter().filter(is_first).filter(|share| !abandoned.contains(share)) {
+        fs::remove_file(share).unwrap();
+    }
+    tollway(past.root(), &format!("backup saved {DIR}")).output().unwrap();
+    past.lose(&["data", "shares"]);
+    restore(&past);
+    past.start().await;
+    let (client, paid) = (traffic::client(past.network.folder(), [0]), &past.paid[2]);
+    for position in paid.keys() {
+        let block = async || client.nodes()[0].block_transfers(position.height).await.ok();
+        crate::program::eventually("it serves the block", block).await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_keeps_the_blocks_of_a_share_that_has_rotted_since_it_was_sealed() {
+    let mut past = Past::of(1, "forever").await;
+    let is_agreed = |share: &std::path::PathBuf| share.with_extension("agreed").exists();
+    past.go_on(|past| past.files("shares").iter().filter(|it| is_agreed(it)).count() > 2).await;
+    let share = past.files("shares").remove(0);
+    let rows = (0..share.metadata().unwrap().len() / 2).step_by(4096);
+    rows.for_each(|offset| flip(&share, offset));
+    let path = past.path("node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"forever\"", "\"12s\"")).unwrap();
+    past.go_on_until_pruned().await;
+    past.assert_proves(0).await;
+}
+
+#[tokio::test]
 async fn a_restore_gives_a_node_no_block_that_its_choice_gives_up() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
@@ -368,6 +409,8 @@ async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
         encode(&(&header, header.hash()))
     };
     let mut sound = fs::read(&path).unwrap();
+    // A commit reaches the log first, so the next few heights may have real blocks.
+    sound.resize(sound.len() + 100 * slot(0).len(), 0);
     for parts in [1, 2] {
         while sound.len() as u64 <= parts * PART_BYTES + 9999 {
             sound.extend(slot(((sound.len() - 4096) / slot(0).len()) as u64));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tollway_protocol::{Height, Rules};
 
 use super::{calm_network, scene::Scene};
@@ -56,25 +57,83 @@ fn a_follower_that_starts_on_a_full_disk_waits_for_no_peer() {
     });
 }
 
-/// Validator 0 and the follower have kept everything. Validator 1 has pruned, and the blocks are back at its start.
+/// Validator 0 and the follower have kept everything. The others have pruned, and the blocks are back at their start.
 #[test]
-fn nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers() {
+fn nodes_whose_disks_are_all_full_prune_as_they_start_together() {
     Scene::play(beside_shares(), async |scene @ Scene(world)| {
         scene.keep_all_from_now(0);
         scene.keep_all_from_now(4);
         world.sleep(Duration::from_secs(40)).await;
         let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
-        for node in [0, 1, 4] {
-            let machine = &world.machines[node];
-            *machine.keeps_all.lock() = false;
-            *machine.room_wanted_bytes.lock() = u64::MAX;
-            machine.start(world, disks[node].clone());
-            world.sleep(Duration::from_secs(5)).await;
-            let lowest = machine.gateway().expect("it has started").node.store.lowest(Height(1));
-            assert!(lowest > Some(Height(100)), "node {node} keeps all from {lowest:?}");
-            machine.stop(world, false);
+        let start = |(node, disk)| scene.lowest_after_a_full_start(node, disk);
+        let lowest = join_all(disks.into_iter().enumerate().map(start)).await;
+        assert!(lowest.iter().all(|it| *it > Some(Height(100))), "they keep all from {lowest:?}");
+    });
+}
+
+/// Its blocks may be the only copy by now, whatever it heard before.
+#[test]
+fn a_node_on_a_full_disk_prunes_only_while_a_quorum_says_that_it_keeps_the_blocks() {
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        scene.keep_all_from_now(0);
+        scene.keep_all_from_now(4);
+        world.sleep(Duration::from_secs(52)).await;
+        let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
+        let lowest = async |node: usize| {
+            let lowest = scene.lowest_after_a_full_start(node, disks[node].clone()).await;
+            world.machines[node].stop(world, false);
+            lowest
+        };
+        world.machines[1].start(world, disks[1].clone());
+        assert_eq!([lowest(0).await, lowest(4).await], [Some(Height(1)); 2]);
+        for node in [2, 3] {
+            world.machines[node].start(world, disks[node].clone());
         }
-        world.machines.iter().zip(disks).for_each(|(machine, disk)| machine.start(world, disk));
+        for node in [0, 4] {
+            let lowest = lowest(node).await;
+            assert!(lowest > Some(Height(200)), "node {node} keeps all from {lowest:?}");
+        }
+    });
+}
+
+/// The validators have gone back to old disks, and sealed the same heights of another chain.
+#[test]
+fn a_follower_on_a_full_disk_prunes_nothing_on_the_word_of_another_chains_validators() {
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        scene.keep_all_from_now(4);
+        let validators = &world.machines[..4];
+        let old = Vec::from_iter(validators.iter().map(|it| it.stop(world, false)));
+        let go_on_from_old_disks = async || {
+            validators.iter().zip(&old).for_each(|(it, disk)| it.start(world, disk.clone()));
+            world.sleep(Duration::from_secs(40)).await;
+            assert!(scene.height(0) > 300);
+        };
+        go_on_from_old_disks().await;
+        let disk = world.machines[4].stop(world, false);
+        validators.iter().for_each(|machine| drop(machine.stop(world, false)));
+        go_on_from_old_disks().await;
+        assert_eq!(scene.lowest_after_a_full_start(4, disk).await, Some(Height(1)));
+    });
+}
+
+/// Its marks say that a quorum once sealed them.
+#[test]
+fn a_validator_keeps_expired_blocks_of_which_the_others_have_lost_their_shares() {
+    Scene::play(beside_shares(), async |scene @ Scene(world)| {
+        scene.keep_all_from_now(0);
+        world.sleep(Duration::from_secs(40)).await;
+        let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, false)));
+        *world.machines[0].keeps_all.lock() = false;
+        world.machines[0].start(world, disks[0].clone());
+        world.machines[1].start(world, Image::default());
+        world.sleep(Duration::from_secs(20)).await;
+        assert_eq!(scene.gateway(0).node.store.lowest(Height(1)), Some(Height(1)));
+
+        for node in [2, 3] {
+            world.machines[node].start(world, disks[node].clone());
+        }
+        let has_pruned = || scene.gateway(0).node.store.lowest(Height(1)) > Some(Height(100));
+        assert!(scene.within(Duration::from_secs(30), has_pruned).await);
     });
 }
 
@@ -108,27 +167,7 @@ impl Scene {
     }
 }
 
-/// An old note may allow nothing, or only some of the first file's blocks, which frees no room.
-#[test]
-fn a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date() {
-    const NOTES: &str = "held-by-validators";
-    Scene::play(beside_shares(), async |scene @ Scene(world)| {
-        let follower = &world.machines[4];
-        scene.keep_all_from_now(4);
-        world.sleep(Duration::from_secs(12)).await;
-        let old_note = follower.process().unwrap().disk.lock().image().only(NOTES);
-        assert_eq!(old_note.names(NOTES).count(), 1);
-        world.sleep(Duration::from_secs(40)).await;
-        let disk = follower.stop(world, false).without(NOTES);
-        for note in [Image::default(), old_note] {
-            let lowest = scene.lowest_after_a_full_start(4, disk.clone().with(note)).await;
-            assert!(lowest > Some(Height(200)), "it keeps all from {lowest:?}");
-            follower.stop(world, false);
-        }
-    });
-}
-
-/// Release 0.2.0 wrote none under `"forever"`. While a validator is down, the others keep their second shares.
+/// A restored folder has none. While a validator is down, the others keep their second shares.
 #[test]
 fn a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares() {
     Scene::play(beside_shares(), async |scene @ Scene(world)| {
@@ -137,8 +176,7 @@ fn a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_
         let sealed_by_all = Height(scene.height(0));
         world.machines[3].stop(world, false);
         world.sleep(Duration::from_secs(40)).await;
-        let disks = [0, 1, 2].map(|node| world.machines[node].stop(world, false));
-        let disk = disks[0].clone().without_names_ending(".agreed");
+        let disk = world.machines[0].stop(world, false).without_names_ending(".agreed");
         let lowest = scene.lowest_after_a_full_start(0, disk).await;
         assert!(
             lowest > Some(Height(100)) && lowest < Some(sealed_by_all),
