@@ -13,9 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
+use commonware_cryptography::Crc32;
 use commonware_runtime::Storage;
 use futures::{FutureExt, future::ready};
-use tokio::{sync::Mutex, task::spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use super::durable;
 use crate::disk::{self, Cache, Disk, DiskError, Io, read_again_on_failure};
@@ -26,10 +27,22 @@ const MENDED_PARTITIONS: [&str; 3] = ["blocks", "headers", "snapshots"];
 /// The folders whose files can be large.
 const LARGE_PARTITIONS: [&str; 2] = ["blocks", "snapshots"];
 
-const BLANK_PARTITION: &str = "blank";
-
 /// The runtime's header has this length for good, and says nothing of the contents.
 pub const HEADER_BYTES: u64 = 4096;
+
+/// The runtime begins every file with these bytes: a magic word, two versions and a checksum. They are
+/// private to it, so a test compares them with a real file's.
+pub fn header() -> Vec<u8> {
+    let mut header = b"CWIK\0\x01\0\0".to_vec();
+    header.extend(Crc32::checksum(&header).to_be_bytes());
+    header.resize(HEADER_BYTES as usize, 0);
+    header
+}
+
+/// What follows the runtime's header in a file.
+pub fn body_of(file: &[u8]) -> &[u8] {
+    file.get(HEADER_BYTES as usize..).unwrap_or_default()
+}
 
 /// The runtime's files in the folder. Anything else there, such as `lost+found`, is passed over.
 pub async fn names(folder: PathBuf) -> Result<Vec<Vec<u8>>, DiskError> {
@@ -80,34 +93,22 @@ pub async fn rename(data: &Path, from: (&str, &[u8]), to: (&str, &[u8])) -> Resu
     Ok(spawn_blocking(rename).await.map_err(|_| DiskError::Closed)??)
 }
 
-/// Gives the file the header of a new one, which is the same for all. False if it could not.
-pub async fn mend_header(
-    storage: &impl Storage,
-    data: &Path,
-    partition: &str,
-    name: &[u8],
-) -> bool {
-    static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
-    let _turn = ONE_AT_A_TIME.lock().await;
-    if !MENDED_PARTITIONS.contains(&partition) || storage.open(BLANK_PARTITION, name).await.is_err()
-    {
+/// Writes the header again. False if it could not.
+pub async fn mend_header(data: &Path, partition: &str, name: &[u8]) -> bool {
+    if !MENDED_PARTITIONS.contains(&partition) {
         return false;
     }
-    let [blank, damaged] =
-        [BLANK_PARTITION, partition].map(|it| data.join(it).join(hex::encode(name)));
+    let damaged = data.join(partition).join(hex::encode(name));
     let mend = move || {
-        let (header, file) = (fs::read(blank)?, File::options().write(true).open(&damaged)?);
-        if file.metadata()?.len() <= header.len() as u64 {
+        let file = File::options().write(true).open(&damaged)?;
+        if file.metadata()?.len() <= HEADER_BYTES {
             return Ok(false);
         }
         tracing::warn!(file = %damaged.display(), "mending the damaged header of a file");
-        file.write_all_at(&header, 0)?;
+        file.write_all_at(&header(), 0)?;
         file.sync_all().map(|()| true)
     };
-    let is_mended = matches!(spawn_blocking(mend).await, Ok(Ok(true)));
-    // If it stays, it holds only an empty file.
-    let _ = storage.remove(BLANK_PARTITION, None).await;
-    is_mended
+    matches!(spawn_blocking(mend).await, Ok(Ok(true)))
 }
 
 /// A view of one of the runtime's folders that opens nothing for writing, and drops every change. A file
@@ -222,6 +223,21 @@ mod tests {
         async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, DiskError> {
             Err(DiskError::Closed)
         }
+    }
+
+    #[test]
+    fn the_header_is_the_one_that_the_runtime_writes() {
+        use commonware_runtime::{Runner, tokio as runtime};
+
+        let data = tempfile::tempdir().unwrap();
+        let config = runtime::Config::new().with_storage_directory(data.path());
+        runtime::Runner::new(config).start(async |context| {
+            let (file, _) = disk::partition(context, "blocks").open(&[7]).await.unwrap();
+            file.write_durably(0, "body".into()).await.unwrap();
+        });
+        let file = fs::read(data.path().join("blocks/07")).unwrap();
+        assert_eq!(file, [&header()[..], b"body"].concat());
+        assert_eq!(body_of(&file), b"body");
     }
 
     #[tokio::test]

@@ -290,7 +290,7 @@ impl<R: Storage> Storage for Reclocked<R> {
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         let opened = self.runtime.open_versioned(partition, name, versions.clone()).await;
         if let (Err(Error::BlobCorrupt(..)), Some(folder)) = (&opened, &self.folder)
-            && data_files::mend_header(&self.runtime, folder, partition, name).await
+            && data_files::mend_header(folder, partition, name).await
         {
             return self.runtime.open_versioned(partition, name, versions).await;
         }

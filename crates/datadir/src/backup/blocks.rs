@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+use tollway_host::data_files::{self, HEADER_BYTES, body_of};
 use tollway_protocol::{EpochMark, Hash, Height, Timestamp, decode};
 use tollway_store::{
     edit::{Change, Edit},
@@ -16,10 +17,7 @@ use tollway_store::{
     segment::Scan,
 };
 
-use super::{
-    BlockId, HEADER_BYTES,
-    contents::{Heights, body_of, runtime_header},
-};
+use super::{BlockId, contents::Heights};
 
 /// A node pads a write with fewer zeros than this.
 const PADDING_BYTES: usize = 4096;
@@ -124,7 +122,7 @@ fn holes(scan: &Scan, body: &[u8]) -> Vec<Range<usize>> {
 /// A damaged file, made such that a node can open it and knows what it lacks. A node believes a
 /// catalogue, and so would fetch none of the blocks that this wrongly lists. `None` if it needs no change.
 pub(super) fn correct(segment: SegmentName, file: &[u8]) -> Option<Bytes> {
-    let (header, body) = (runtime_header(), body_of(file));
+    let (header, body) = (data_files::header(), body_of(file));
     let scan = Scan::of(segment, body);
     let seal = scan.corrected_seal().map(|seal| seal.into_parts().concat());
     if scan.records.is_empty() || (seal.is_none() && file.starts_with(&header)) {
@@ -173,7 +171,7 @@ fn unite_records(segment: SegmentName, kept: &[u8], offered: &Bytes) -> Option<B
         return Some(offered.clone());
     }
     // Neither catalogue lists all of these. A node scans a file that has none.
-    let mut united = runtime_header();
+    let mut united = data_files::header();
     united.resize(united.len() + all.keys().map(|address| address.range().end).max()?, 0);
     for body in [body_of(kept), body_of(offered)] {
         for range in records(segment, body).into_keys().map(Address::range) {

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tollway_history::{ShareName, is_sound_share};
+use tollway_host::data_files::{self, body_of};
 use tollway_ledger::{GenesisKeys, Restore};
 use tollway_node::epochs::files::Name as EpochName;
 use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
 use tollway_store::{name::SegmentName, open::Label};
 
 use super::{
-    HEADER_BYTES, NodeFiles, OwnFile, Section,
+    NodeFiles, OwnFile, Section,
     blocks::{self, Blocks},
     headers::Slots,
     names_in,
@@ -229,7 +230,7 @@ impl Examiner {
     }
 
     fn is_sound_epoch(&self, file: &[u8]) -> bool {
-        let Some(body) = file.strip_prefix(&runtime_header()[..]) else { return false };
+        let Some(body) = file.strip_prefix(&data_files::header()[..]) else { return false };
         decode::<Boundary>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
             || decode::<Finality>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
             || decode::<SignedChange>(body).is_ok_and(|it| {
@@ -243,17 +244,4 @@ impl Examiner {
 pub(super) fn readable_files(folder: &Path) -> Result<Vec<Bytes>> {
     let names = names_in(folder).with_context(|| format!("cannot list {}", folder.display()))?;
     Ok(names.iter().filter_map(|name| fs::read(folder.join(name)).ok()).map(Bytes::from).collect())
-}
-
-/// What follows the runtime's header in a file of `data`.
-pub(super) fn body_of(file: &[u8]) -> &[u8] {
-    file.get(HEADER_BYTES as usize..).unwrap_or_default()
-}
-
-/// The runtime begins every file of `data` with these bytes: a magic word, two versions and a checksum.
-pub(super) fn runtime_header() -> Vec<u8> {
-    let mut header = b"CWIK\0\x01\0\0".to_vec();
-    header.extend(commonware_cryptography::Crc32::checksum(&header).to_be_bytes());
-    header.resize(HEADER_BYTES as usize, 0);
-    header
 }

@@ -13,10 +13,11 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tollway_core::sync::Choice;
-use tollway_host::durable;
-use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
+use tollway_history::lineage::slot;
+use tollway_host::{data_files, durable};
+use tollway_protocol::{ChainSpec, Height};
 
-use super::{BlockId, Contents, HEADER_BYTES, contents::runtime_header, own_file::read_sectors};
+use super::{BlockId, Contents, HEADER_BYTES, own_file::read_sectors};
 
 const WINDOW_SLOTS: u64 = 1 << 14;
 
@@ -32,7 +33,7 @@ pub struct Slots {
 
 impl Slots {
     pub(super) fn of(spec: &ChainSpec) -> Self {
-        Self { bytes: encode(&(spec.genesis_header(), Hash::ZERO)).len() as u64 }
+        Self { bytes: slot::bytes(spec) as u64 }
     }
 
     /// Cuts a file of this length between slots. The first window has the runtime's header too.
@@ -61,8 +62,9 @@ impl Slots {
 
     /// The first block in those slots that the choice gives up.
     pub fn first_abandoned(self, choice: &Choice, bytes: &[u8]) -> Option<Height> {
-        let mut headers = bytes.chunks_exact(self.bytes as usize).filter_map(header_in);
-        headers.find(|header| choice.abandons(header)).map(|header| header.height)
+        let slots = bytes.chunks_exact(self.bytes as usize).zip(choice.height.0..);
+        let mut headers = slots.filter_map(|(slot, height)| slot::decode(slot, Height(height)));
+        headers.find(|(header, _)| choice.abandons(header)).map(|(header, _)| header.height)
     }
 
     fn count(self, length: u64) -> u64 {
@@ -87,15 +89,15 @@ impl Merger {
 
     /// Copies the sound slots that `kept` lacks, in the window at `start`. False if it lacks none.
     pub fn fill(&mut self, start: u64, kept: &mut [u8], offered: &[u8]) -> Result<bool, TwoChains> {
-        let prefix = if start == 0 { runtime_header() } else { Vec::new() };
+        let prefix = if start == 0 { data_files::header() } else { Vec::new() };
         let mut has_gained = !kept.starts_with(&prefix);
         kept[..prefix.len()].copy_from_slice(&prefix);
         let slot_bytes = self.slots.bytes as usize;
         let kept = kept[prefix.len()..].chunks_exact_mut(slot_bytes);
         let pairs = kept.zip(offered[prefix.len()..].chunks_exact(slot_bytes));
         for (height, (kept, offered)) in (self.slots.count(start)..).map(Height).zip(pairs) {
-            let is_mark = height == Height::GENESIS;
-            let read = |slot: &[u8]| block_in(slot).filter(|it| is_mark || it.height == height);
+            let is_mark = height == slot::MARK;
+            let read = |slot: &[u8]| block_in(slot, height);
             let own = read(kept);
             let other = if kept == offered { own } else { read(offered) };
             match (own, other) {
@@ -234,11 +236,9 @@ impl HeaderFile {
         let bytes =
             self.read(&(self.slots.offset(height.minus(1).0)..self.slots.offset(height.next().0)))?;
         let (below, slot) = bytes.split_at(self.slots.bytes as usize);
-        let follows = |header: Header| {
-            height == Height(1)
-                || block_in(below).is_some_and(|parent| parent.hash == header.parent)
-        };
-        Ok(header_in(slot).is_some_and(follows))
+        let Some((header, _)) = slot::decode(slot, height) else { return Ok(false) };
+        let is_parent = |parent: BlockId| parent.hash == header.parent;
+        Ok(height == Height(1) || block_in(below, height.minus(1)).is_some_and(is_parent))
     }
 
     /// Whether these headers show that the contents are of another chain.
@@ -251,16 +251,10 @@ impl HeaderFile {
 impl BlockId {
     /// Whether this is the block in the slot of its height. `None` if that is empty or damaged.
     pub fn is_in(self, slot: &[u8]) -> Option<bool> {
-        block_in(slot).filter(|own| own.height == self.height).map(|own| own == self)
+        block_in(slot, self.height).filter(|own| own.height == self.height).map(|own| own == self)
     }
 }
 
-fn block_in(slot: &[u8]) -> Option<BlockId> {
-    let (header, hash) = decode::<(Header, Hash)>(slot).ok()?;
-    Some(BlockId::of(&header)).filter(|block| block.hash == hash)
-}
-
-fn header_in(slot: &[u8]) -> Option<Header> {
-    block_in(slot)?;
-    Some(decode::<(Header, Hash)>(slot).ok()?.0)
+fn block_in(slot: &[u8], height: Height) -> Option<BlockId> {
+    slot::decode(slot, height).map(|(header, hash)| BlockId { height: header.height, hash })
 }

@@ -29,7 +29,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 use tollway_history::ShareName;
-use tollway_host::data_files::HEADER_BYTES;
+use tollway_host::data_files::{self, HEADER_BYTES};
 use tollway_node::sync::Custody;
 
 pub use self::{
@@ -107,7 +107,7 @@ impl NodeFiles {
     pub fn released(&self) -> RangeSet<u64> {
         let path = self.data.join(Custody::PARTITION).join(hex::encode(Custody::NAME));
         let file = fs::read(path).unwrap_or_default();
-        Custody::released_by(contents::body_of(&file), SystemTime::now().into())
+        Custody::released_by(data_files::body_of(&file), SystemTime::now().into())
     }
 
     pub fn headers(&self, examiner: &Examiner) -> Result<HeaderFile> {

@@ -13,7 +13,7 @@ use tollway_store::{
     record::{Append, Kind},
 };
 
-use super::{blocks::Blocks, contents::runtime_header, *};
+use super::{blocks::Blocks, *};
 
 fn examiner() -> Examiner {
     let mut spec = None;
@@ -129,7 +129,7 @@ fn log_file(spec: &ChainSpec, number: u32) -> (String, Vec<u8>) {
     }
     (
         hex::encode(name.to_bytes(spec.id())),
-        [runtime_header(), append.into_parts().concat()].concat(),
+        [data_files::header(), append.into_parts().concat()].concat(),
     )
 }
 
@@ -224,7 +224,7 @@ fn headers_are_filled_slot_by_slot_across_windows_and_never_from_another_chain()
     let examiner = examiner();
     let slots = examiner.slots();
     let file = |time, has: &dyn Fn(u64) -> bool| {
-        let mut file = runtime_header();
+        let mut file = data_files::header();
         for height in 0..20_000 {
             let header = Header {
                 height: Height(height),

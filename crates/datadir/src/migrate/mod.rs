@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use tollway_host::data_files::HEADER_BYTES;
+use tollway_host::data_files::{HEADER_BYTES, body_of};
 pub use tollway_host::os::lock_folder;
 use tollway_protocol::Hash;
 use tollway_store::{
@@ -36,8 +36,8 @@ fn label(data: &Path) -> Result<Option<Label>> {
 /// What follows the runtime's header.
 fn contents(path: &Path) -> Result<Bytes> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let start = bytes.len().min(HEADER_BYTES as usize);
-    Ok(Bytes::from(bytes).slice(start..))
+    let bytes = Bytes::from(bytes);
+    Ok(bytes.slice_ref(body_of(&bytes)))
 }
 
 /// The runtime's files in a folder, in the order of their names.

@@ -6,14 +6,12 @@ use tollway_host::{
     Host, Priority,
     disk::{Cache, Disk, DiskError, File, is_damage, stop},
 };
-use tollway_protocol::{ChainSpec, Hash, Header, Height, decode, encode};
+use tollway_protocol::{ChainSpec, Header, Height};
 
+use super::slot::{self, MARK};
 use crate::limits::{STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE};
 
 pub const NAME: &[u8] = b"headers";
-
-/// Genesis needs no slot. This one has a copy of a header below which no slot was left empty.
-const MARK: Height = Height::GENESIS;
 
 #[derive(Clone)]
 pub struct HeaderFile {
@@ -53,7 +51,7 @@ impl HeaderFile {
     }
 
     pub fn of(host: &Host, spec: &ChainSpec, (file, length): (Arc<dyn File>, u64)) -> Self {
-        let slot_bytes = slot(&spec.genesis_header()).len();
+        let slot_bytes = slot::bytes(spec);
         Self { host: host.clone(), file, slot_bytes, slots: length / slot_bytes as u64 }
     }
 
@@ -62,7 +60,7 @@ impl HeaderFile {
         let height = self.highest();
         let Some(offset) = self.offset(height).filter(|_| height != MARK) else { return Ok(None) };
         let bytes = self.file.read(offset, self.slot_bytes, Cache::Keep).await?;
-        Ok(header_in(&bytes).filter(|header| header.height == height))
+        Ok(header_in(&bytes, height))
     }
 
     /// What the `count` slots from `top` down hold. It is empty if the file is too short or unreadable.
@@ -74,7 +72,7 @@ impl HeaderFile {
             return Vec::new();
         };
         let check = move || {
-            let at = |(slot, height)| header_in(slot).filter(|it| it.height == Height(height));
+            let at = |(slot, height)| header_in(slot, Height(height));
             bytes.rchunks(slot_bytes).zip((1..=top.0).rev()).map(at).collect()
         };
         self.host.compute(Priority::Intake, check).await
@@ -88,20 +86,21 @@ impl HeaderFile {
 
     pub async fn write_durably(&self, header: &Header) {
         let offset = self.offset(header.height).expect("no chain is that long");
-        self.or_stop(self.file.write_durably(offset, slot(header).into()).await).await;
+        self.or_stop(self.file.write_durably(offset, slot::encode(header).into()).await).await;
     }
 
     /// `headers` are consecutive, with the highest first.
     pub async fn write(&self, headers: &[Header]) {
         if let Some(lowest) = headers.last() {
-            self.write_at(lowest.height, headers.iter().rev().flat_map(slot).collect()).await;
+            self.write_at(lowest.height, headers.iter().rev().flat_map(slot::encode).collect())
+                .await;
         }
     }
 
     /// `None` also if the file has been cut short since.
     pub async fn mark(&self) -> Option<Header> {
         let bytes = self.file.read(self.offset(MARK)?, self.slot_bytes, Cache::Keep).await.ok()?;
-        let mark = header_in(&bytes)?;
+        let mark = header_in(&bytes, MARK)?;
         self.read(mark.height, 1).await.pop()?.filter(|header| *header == mark)
     }
 
@@ -109,7 +108,7 @@ impl HeaderFile {
     pub async fn sync(&self, mark: Option<&Header>) {
         self.or_stop(self.file.sync().await).await;
         if let Some(mark) = mark {
-            self.write_at(MARK, slot(mark)).await;
+            self.write_at(MARK, slot::encode(mark)).await;
         }
     }
 
@@ -130,11 +129,6 @@ impl HeaderFile {
     }
 }
 
-fn slot(header: &Header) -> Vec<u8> {
-    encode(&(header, header.hash()))
-}
-
-fn header_in(slot: &[u8]) -> Option<Header> {
-    let (header, hash) = decode::<(Header, Hash)>(slot).ok()?;
-    (header.hash() == hash).then_some(header)
+fn header_in(slot: &[u8], height: Height) -> Option<Header> {
+    slot::decode(slot, height).map(|(header, _)| header)
 }

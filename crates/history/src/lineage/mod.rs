@@ -8,6 +8,7 @@
 
 mod aside;
 mod file;
+pub mod slot;
 #[cfg(test)]
 mod tests;
 
