@@ -47,7 +47,7 @@ pub use self::{
     offline::OfflineShares,
     poll::Poll,
     reader::{Reader, groups},
-    share_check::is_sound_share,
+    share_check::{is_sound_share, share_name_of},
     shelf::Name as ShareName,
     shelves::Shelves,
 };

@@ -6,7 +6,7 @@ use tollway_protocol::{
     merkle::{Tree, root_from},
 };
 
-use super::{ShareName, share_file::Trailer};
+use super::{ShareName, share_file::Trailer, shelf::Kind};
 
 /// Whether every byte of `file` is that of the share with this name.
 pub fn is_sound_share(spec: &ChainSpec, name: ShareName, file: &[u8]) -> bool {
@@ -27,6 +27,26 @@ pub fn is_sound_share(spec: &ChainSpec, name: ShareName, file: &[u8]) -> bool {
     trailer.after(&leaves) == rest
         && root_from(code.shares(), vec![(share, Tree::new(leaves).root())], &trailer.path)
             == Some(manifest.root)
+}
+
+/// The name of the share in `file`, in the first generation. Its pieces may be damaged.
+pub fn share_name_of(spec: &ChainSpec, file: &[u8]) -> Option<ShareName> {
+    let Trailer { path, manifest, .. } = trailer_of(file)?;
+    let (code, rows) = (manifest.code, manifest.rows());
+    if !manifest.is_well_formed(spec, code) {
+        return None;
+    }
+    let leaves = file.get(rows * PIECE_BYTES..)?.as_chunks().0.get(..rows)?;
+    let root = Tree::new(leaves.iter().copied().map(Hash).collect()).root();
+    let is_it = |&share: &usize| {
+        root_from(code.shares(), vec![(share, root)], &path) == Some(manifest.root)
+    };
+    Some(ShareName {
+        segment: manifest.segment,
+        generation: 0,
+        code: Some(code).filter(|code| code.seats() != spec.genesis().validators.len()),
+        kind: Kind::Share((0..code.shares()).find(is_it)?),
+    })
 }
 
 fn trailer_of(file: &[u8]) -> Option<Trailer> {

@@ -21,11 +21,8 @@ pub struct Index {
     pub node: PublicKey,
     /// So that no index has the bytes of an earlier one, on which a delayed write may be conditional.
     #[serde(default)]
-    writes: u64,
+    pub writes: u64,
     pub sections: BTreeMap<Section, BTreeMap<String, Saved>>,
-    /// It is used even so, since each file can be checked by itself, and it may be the only backup.
-    #[serde(skip)]
-    pub fails_checksum: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,58 +43,36 @@ pub struct Part {
 
 impl Index {
     pub fn empty(network: Hash, node: PublicKey) -> Self {
-        Self {
-            format: FORMAT,
-            network,
-            node,
-            writes: 0,
-            sections: BTreeMap::new(),
-            fails_checksum: false,
-        }
+        Self { format: FORMAT, network, node, writes: 0, sections: BTreeMap::new() }
     }
 
-    pub fn parse(bytes: &[u8], network: Hash) -> Result<Self> {
+    /// `None` unless a checksum shows that it is as it was written.
+    pub fn verified(bytes: &[u8], network: Hash) -> Result<Option<Self>> {
         #[derive(Deserialize)]
         struct Versioned {
             format: u32,
         }
         const DAMAGED: &str = "the backup's index is damaged";
+        if matches_checksum(bytes) != Some(true) {
+            return Ok(None);
+        }
         let Versioned { format } = serde_json::from_slice(bytes).context(DAMAGED)?;
         ensure!(
-            (1..=FORMAT).contains(&format),
+            format == FORMAT,
             "the backup is in format {format}, and this program reads 1 to {FORMAT}"
         );
-        let mut index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
-        if format > 1 && matches_checksum(bytes) == Some(false) {
-            index.fails_checksum = true;
-            let files = index.sections.values_mut().flat_map(|files| files.values_mut());
-            files.for_each(|file| file.contents = None);
-        }
-        ensure!(index.network == network, "that is a backup of another network, {}", index.network);
+        let index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
+        index.ensure_network(network)?;
         let is_well_formed = |(_, name, file): (_, &str, &Saved)| {
-            Path::new(name).file_name() == Some(name.as_ref())
-                && file.bytes.div_ceil(PART_BYTES) == file.parts.len() as u64
+            is_plain_name(name) && file.has_consistent_length()
         };
         ensure!(index.files().all(is_well_formed), DAMAGED);
-        Ok(index)
+        Ok(Some(index))
     }
 
-    /// Gives each hash that has rotted in the index its part again. No two parts' hashes have a half in common.
-    pub fn mend_hashes(&mut self, listed: &BTreeMap<Hash, u64>) {
-        let halves = |hash: &Hash| hash.0.as_chunks::<16>().0.to_vec();
-        let mut by_half = BTreeMap::new();
-        for hash in listed.keys() {
-            by_half.extend(halves(hash).into_iter().map(|half| (half, *hash)));
-        }
-        let files = self.sections.values_mut().flat_map(BTreeMap::values_mut);
-        for hash in files.flat_map(|file| &mut file.parts).filter(|it| !listed.contains_key(it)) {
-            *hash = *halves(hash).iter().find_map(|half| by_half.get(half)).unwrap_or(hash);
-        }
-    }
-
-    /// Whether a checksum shows that it is as it was written.
-    pub fn is_verified(&self) -> bool {
-        self.format > 1 && !self.fails_checksum
+    pub fn ensure_network(&self, network: Hash) -> Result<()> {
+        ensure!(self.network == network, "that is a backup of another network, {}", self.network);
+        Ok(())
     }
 
     /// Whether the index with these bytes has rotted, as far as they show.
@@ -139,6 +114,11 @@ impl Index {
     }
 }
 
+/// Whether a file of this name stays in its folder.
+pub fn is_plain_name(name: &str) -> bool {
+    Path::new(name).file_name() == Some(name.as_ref()) && !name.contains('\0')
+}
+
 /// `None` if it has none.
 fn matches_checksum(bytes: &[u8]) -> Option<bool> {
     let (sum, rest) = bytes.strip_prefix(CHECKSUM_KEY)?.split_at_checked(2 * size_of::<Hash>())?;
@@ -150,6 +130,10 @@ fn checksum(bytes: &[u8]) -> Vec<u8> {
 }
 
 impl Saved {
+    pub fn has_consistent_length(&self) -> bool {
+        self.bytes.div_ceil(PART_BYTES) == self.parts.len() as u64
+    }
+
     pub fn each_part(&self) -> impl Iterator<Item = Part> {
         let offsets = (0..self.bytes).step_by(PART_BYTES as usize);
         let part = |(&hash, offset)| Part { hash, length: PART_BYTES.min(self.bytes - offset) };

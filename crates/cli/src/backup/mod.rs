@@ -8,6 +8,7 @@ mod bucket;
 mod index;
 mod parts;
 mod restore;
+mod salvage;
 mod save;
 mod server;
 mod store;

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tollway_datadir::backup::{BlockId, HeaderFile, Section};
+use tollway_datadir::backup::{BlockId, Contents, HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{
@@ -43,10 +43,32 @@ pub async fn fetch_epochs(store: &Store, index: &Index) -> Result<Vec<Bytes>> {
     Ok(files)
 }
 
+/// Examines the files of which the index does not say what they hold. Returns those that could not be read.
+pub async fn examine_unknown(
+    node: &Node,
+    store: &Store,
+    index: &mut Index,
+) -> Result<Vec<(Section, String)>> {
+    node.examiner.learn_epochs(&node.files, fetch_epochs(store, index).await?)?;
+    let is_unknown = |file: &Saved| file.contents.as_ref().is_none_or(Contents::is_outdated);
+    let mut unread = Vec::new();
+    for (&section, files) in index.sections.iter_mut().filter(|it| *it.0 != Section::Headers) {
+        for (name, file) in files.iter_mut().filter(|(_, file)| is_unknown(file)) {
+            let fetched = fetch(store, file).await?;
+            if fetched.is_whole {
+                file.contents = Some(node.examiner.examine(section, name, &fetched.bytes));
+            } else {
+                unread.push((section, name.clone()));
+            }
+        }
+    }
+    Ok(unread)
+}
+
 /// Fails only if the whole store is out of reach, so that one bad part costs no other.
 async fn fetch_part(store: &Store, part: Part) -> Result<Option<Bytes>> {
     match store.get_part(part.hash, part.length).await {
-        Err(error) if matches!(store.get_index().await, Ok(Some(_))) => {
+        Err(error) if store.get_index().await.is_ok() => {
             note(format_args!("warning: part {}: {error:#}", part.hash));
             Ok(None)
         }

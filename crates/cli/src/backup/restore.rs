@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 use tollway_datadir::backup::{
-    Contents, Entry, HeaderFile, Inventory, Merger, OwnFile, Section, ShareListing, TwoChains,
+    Contents, Entry, HeaderFile, Inventory, Loss, Merger, OwnFile, Section, ShareListing, TwoChains,
 };
 use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::Height;
@@ -22,7 +22,8 @@ use tollway_protocol::Height;
 use super::{
     FILES_AT_ONCE, Node, Options,
     index::{Index, Saved},
-    parts::{Fetched, SavedHeaders, fetch, fetch_epochs},
+    parts::{Fetched, SavedHeaders, examine_unknown, fetch, fetch_epochs},
+    salvage::{self, Doubts},
     store::Store,
 };
 use crate::output::{note, progress};
@@ -71,15 +72,9 @@ struct Tally {
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore(options: Options) -> Result<Restored> {
     let (node, store) = (Node::open(&options)?, Store::at(&options)?);
-    let index = store.get_index().await?.map(|it| Index::parse(&it, node.examiner.spec.id()));
-    let index = index.transpose()?.filter(|index| !index.sections.is_empty());
-    let mut index = index.with_context(|| format!("there is no backup at {}", options.location))?;
-    // Keys that may only read objects cannot list them.
-    if !index.is_verified()
-        && let Ok(listed) = store.parts().await
-    {
-        index.mend_hashes(&listed);
-    }
+    let text = store.get_index().await?.unwrap_or_default();
+    let (mut index, doubts) = salvage::open(&node, &store, &text).await?;
+    ensure!(!index.sections.is_empty(), "there is no backup at {}", options.location);
     node.files.ensure_owned_by(node.identity)?;
     ensure!(
         node.files.install_unless_running(&node.examiner)?,
@@ -88,24 +83,16 @@ pub async fn restore(options: Options) -> Result<Restored> {
     let run = Run { shares: Arc::new(node.files.share_listing()?), node, store };
     let Node { files, examiner, identity, .. } = &run.node;
     examiner.learn_epochs(files, fetch_epochs(&run.store, &index).await?)?;
-    let entries = index.files().map(|(_, name, file)| Entry {
-        name,
-        contents: file.contents.as_ref(),
-        is_whole: true,
-    });
-    if let Some(loss) = run.node.loss_in(&Inventory::of(entries, &BTreeMap::new())) {
-        note(format_args!(
-            "warning: the node that was backed up was not whole, so this one needs its peers: {loss}"
-        ));
-    }
+    let shortfall = run.shortfall(&mut index, &doubts).await?;
     let own_headers = files.headers(examiner)?;
     let saved_headers = index.section(Section::Headers).remove(HeaderFile::NAME);
     let mut header_bytes_max = u64::MAX;
     if index.node == *identity {
         files.note_key_has_run().context("cannot write in the node's `data`")?;
-    } else if run.has_other_blocks(&index)? {
+    }
+    if (index.node != *identity || doubts.is_owner_unknown) && run.has_other_blocks(&index)? {
         note(
-            "note: that is another node's backup and this one has blocks, so it takes only shares and headers",
+            "note: that is another node's backup, or may be, and this one has blocks, so it takes only shares and headers",
         );
         index.sections.retain(|section, _| *section == Section::Shares);
         // A header above a node's last commit would tell it that its log has lost some.
@@ -165,9 +152,6 @@ pub async fn restore(options: Options) -> Result<Restored> {
         );
     }
     if let Some(first) = damaged.first() {
-        if index.fails_checksum {
-            note("warning: the backup's index is damaged, so it may name a sound file wrongly");
-        }
         bail!(
             "{} file(s) are damaged in the backup, such as {first}, and what is lost of them is left to the node's peers. {result}",
             damaged.len()
@@ -179,14 +163,49 @@ pub async fn restore(options: Options) -> Result<Restored> {
             foreign.len()
         );
     }
-    ensure!(
-        !index.fails_checksum,
-        "the backup's index is damaged, so files may be missing. They are left to the node's peers. {result}"
-    );
+    if let Some(first) = doubts.unplaced.first() {
+        bail!(
+            "the backup's index is damaged, and {} part(s) fit no file, such as {first}. Keep the backup. \
+             What they held is left to the node's peers. {result}",
+            doubts.unplaced.len()
+        );
+    }
+    if let Some(shortfall) = shortfall {
+        bail!("the backup's index is damaged, and files seem to be missing: {shortfall}. {result}");
+    }
     Ok(result)
 }
 
 impl Run {
+    /// What the backup lacks, if no index says whether it ever had that. Otherwise it only warns.
+    async fn shortfall(&self, index: &mut Index, doubts: &Doubts) -> Result<Option<String>> {
+        let Self { node, store, .. } = self;
+        if doubts.is_rebuilt {
+            examine_unknown(node, store, index).await?;
+            for headers in index.section(Section::Headers).values_mut() {
+                headers.contents = Some(node.examiner.slots().capacity(headers.bytes));
+            }
+        }
+        let entries = index.files().map(|(_, name, file)| Entry {
+            name,
+            contents: file.contents.as_ref(),
+            is_whole: true,
+        });
+        let inventory = Inventory::of(entries, &BTreeMap::new());
+        let loss = node.loss_in(&inventory);
+        if doubts.is_rebuilt {
+            let loss = loss.or(inventory.header_beyond_tip().map(Loss::Block));
+            let flaw = inventory.flaw(None).map(|flaw| flaw.to_string());
+            return Ok(flaw.or(loss.map(|loss| loss.to_string())));
+        }
+        if let Some(loss) = loss {
+            note(format_args!(
+                "warning: the node that was backed up was not whole, so this one needs its peers: {loss}"
+            ));
+        }
+        Ok(None)
+    }
+
     /// Blocks that an earlier restore of this backup gave it do not count.
     fn has_other_blocks(&self, index: &Index) -> Result<bool> {
         let own = self.node.files.names_with_records()?;
@@ -269,8 +288,7 @@ impl Run {
             None => fetch(store, saved).await?,
         };
         let is_of_records = node.examiner.is_of_records(section, name);
-        // Otherwise the index has a checksum, and says whether the file was sound.
-        let (name, may_be_misnamed) = (name.to_owned(), saved.contents.is_none());
+        let name = name.to_owned();
         let check = node.check(move |examiner| {
             // A share never takes another file's name, and is of use even if some of its parts are lost.
             let is_usable_share = section == Section::Shares && bytes.iter().any(|&byte| byte != 0);
@@ -286,11 +304,7 @@ impl Run {
                 mended.ok_or(Outcome { is_whole, ..NEEDLESS })?
             };
             let gain = examiner.corrected(section, &name, gain);
-            let contents = examiner.examine(section, &name, &gain);
-            if may_be_misnamed && examiner.is_misnamed(section, &name, &gain, &contents) {
-                return Err(Outcome { is_whole: false, ..NEEDLESS });
-            }
-            Ok((contents, gain))
+            Ok((examiner.examine(section, &name, &gain), gain))
         });
         let (contents, gain) = match check.await? {
             Ok(found) => found,

@@ -131,14 +131,16 @@ pub(super) fn correct(segment: SegmentName, file: &[u8]) -> Option<Bytes> {
     Some([&header[..], body, &seal.unwrap_or_default()].concat().into())
 }
 
-/// Whether its edits give the file another number than its name does. Records are checked by the salt alone.
-pub(super) fn is_misnumbered(segment: SegmentName, body: &[u8]) -> bool {
-    let edits = record::scan(segment, body).filter(|found| found.kind == Kind::Edit as u8);
-    edits.filter_map(|found| decode::<Edit>(found.body).ok()).any(|edit| match edit.change {
+/// The first record's frame begins with the file's salt, and each edit has its number.
+pub(super) fn name_in(body: &[u8]) -> Option<SegmentName> {
+    let salt = u64::from_le_bytes(*body.first_chunk()?);
+    let records = record::scan(SegmentName { number: 0, salt }, body);
+    let edits = records.filter(|found| found.kind == Kind::Edit as u8);
+    edits.filter_map(|found| decode::<Edit>(found.body).ok()).find_map(|edit| match edit.change {
         Change::Stored { contents: own, .. } | Change::Committed { commit: own, .. } => {
-            own.segment != segment.number
+            Some(SegmentName { number: own.segment, salt })
         }
-        Change::Fingerprinted(_) => false,
+        Change::Fingerprinted(_) => None,
     })
 }
 

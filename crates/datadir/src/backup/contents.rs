@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use tollway_history::{ShareName, is_sound_share};
 use tollway_host::data_files::{self, body_of};
 use tollway_ledger::{GenesisKeys, Restore};
-use tollway_node::epochs::files::Name as EpochName;
 use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
 use tollway_store::{name::SegmentName, open::Label};
 
@@ -147,30 +146,6 @@ impl Examiner {
         contents.unwrap_or(Contents::Unsound)
     }
 
-    /// Whether a node could use the file, but not by this name, as when a bit of that has flipped.
-    pub fn is_misnamed(&self, section: Section, name: &str, file: &[u8], found: &Contents) -> bool {
-        let is_possible = |name: &str| match (section, hex::decode(name)) {
-            (Section::Shares, _) => true,
-            (Section::Epochs, Ok(bytes)) if hex::encode(&bytes) == name => match decode(&bytes) {
-                Ok(EpochName::Change(_)) => decode::<SignedChange>(body_of(file)).is_ok(),
-                Ok(EpochName::Boundary(_)) => decode::<Boundary>(body_of(file)).is_ok(),
-                Ok(EpochName::Handover(_)) => decode::<Finality>(body_of(file)).is_ok(),
-                Err(_) => false,
-            },
-            (_, bytes) => bytes.is_ok_and(|bytes| hex::encode(bytes) == name),
-        };
-        if *found != Contents::Unsound {
-            let is_misnumbered = |segment| blocks::is_misnumbered(segment, body_of(file));
-            return !is_possible(name) || self.segment(section, name).is_some_and(is_misnumbered);
-        }
-        let mut others = (0..8 * name.len()).filter_map(|bit| {
-            let mut other = name.as_bytes().to_vec();
-            other[bit / 8] ^= 1 << (bit % 8);
-            String::from_utf8(other).ok()
-        });
-        others.any(|it| is_possible(&it) && self.examine(section, &it, file) != Contents::Unsound)
-    }
-
     /// Whether it is a file of the block log, of which two copies can be [united](Self::unite).
     pub fn is_of_records(&self, section: Section, name: &str) -> bool {
         self.segment(section, name).is_some()
@@ -208,13 +183,7 @@ impl Examiner {
 
     /// Checks each chunk against the root in the manifest.
     fn snapshot(&self, name: &str, body: &[u8]) -> Option<Contents> {
-        let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
-        let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
-        let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
-        if Hash::of(&[manifest]) != hash {
-            return None;
-        }
-        let (Finality { header, .. }, ends): (Finality, Vec<u64>) = decode(manifest).ok()?;
+        let (Finality { header, .. }, ends) = snapshot_manifest(body)?;
         let state = header.carried.height;
         let restore =
             Restore::new(header.carried, self.spec.version_at(state), self.genesis_keys.clone());
@@ -225,7 +194,7 @@ impl Examiner {
             start = end as usize;
         }
         let is_whole = ends.len() == restore.chunks() as usize;
-        (is_whole && name == format!("{:016x}", state.0))
+        (is_whole && name == snapshot_name(state))
             .then(|| Contents::Snapshot { state, carrier: BlockId::of(&header) })
     }
 
@@ -239,6 +208,21 @@ impl Examiner {
                     .is_ok_and(|ended| it.verify(&self.spec, ended).is_ok())
             })
     }
+}
+
+/// The proof of a snapshot's state, and where each of its chunks ends.
+pub(super) fn snapshot_manifest(body: &[u8]) -> Option<(Finality, Vec<u64>)> {
+    let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
+    let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
+    let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
+    if Hash::of(&[manifest]) != hash {
+        return None;
+    }
+    decode(manifest).ok()
+}
+
+pub(super) fn snapshot_name(state: Height) -> String {
+    format!("{:016x}", state.0)
 }
 
 pub(super) fn readable_files(folder: &Path) -> Result<Vec<Bytes>> {

@@ -6,6 +6,7 @@
 mod blocks;
 mod contents;
 mod headers;
+mod identify;
 mod install;
 mod inventory;
 mod own_file;

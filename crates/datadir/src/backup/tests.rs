@@ -120,6 +120,18 @@ fn a_seats_other_share_follows_a_mended_one_to_the_next_generation() {
     }
 }
 
+#[test]
+fn a_share_is_known_by_its_bytes_even_if_a_row_is_damaged() {
+    let examiner = examiner();
+    let (stem, shares) = segment(&examiner.spec, 1);
+    for (mut share, number) in shares.into_iter().zip([2, 6]) {
+        share[0] ^= 1;
+        let name = format!("{stem}0.share-{number}");
+        assert_eq!(examiner.identify(&share), Some((Section::Shares, name)));
+        assert_eq!(examiner.identify(&share[1..]), None);
+    }
+}
+
 /// A file of the block log with three records of 20 bytes, and its name.
 fn log_file(spec: &ChainSpec, number: u32) -> (String, Vec<u8>) {
     let name = SegmentName { number, salt: 0x0123_4567_89ab_cdef };

@@ -31,11 +31,11 @@ use tollway_host::{
 };
 use tollway_protocol::{ChainSpec, Hash, Height};
 
-use self::{
-    catalogue::{Catalogue, Entry, Standing, before},
-    name::Kind,
+use self::catalogue::{Catalogue, Entry, Standing, before};
+pub use self::{
+    draft::Draft,
+    name::{Kind, Name},
 };
-pub use self::{draft::Draft, name::Name};
 use super::share_file::ShareFile;
 use crate::limits;
 

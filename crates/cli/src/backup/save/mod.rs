@@ -18,7 +18,8 @@ use self::copy::Copier;
 use super::{
     FILES_AT_ONCE, Node, Options,
     index::{Index, Saved},
-    parts::{Parts, Trust, fetch, fetch_epochs, place_shares},
+    parts::{Parts, Trust, examine_unknown, place_shares},
+    salvage,
     store::Store,
 };
 use crate::output::{note, progress};
@@ -62,7 +63,6 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     let _lock = store.lock()?;
     let trust = if no_read_back { Trust::ByLength } else { Trust::ReadBack };
     let mut run = Run::begin(node, store, trust).await?;
-    run.read_back().await?;
     let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
 
     let (mut flaw, mut loss, mut unread) = (None, None, Vec::new());
@@ -148,24 +148,25 @@ impl Run {
                 claim
             }
         };
-        let mut index = Index::parse(&stored_index, network)?;
-        if !index.is_verified() {
-            index.mend_hashes(&parts.listed);
-        }
-        if index.fails_checksum {
-            note("warning: the backup's index is damaged, so every file is checked again");
-            index.section(Section::Headers).retain(|name, _| name == HeaderFile::NAME);
-        }
+        let (index, doubts) = salvage::open(&node, &parts.store, &stored_index).await?;
+        // A new index would let those parts be deleted.
+        ensure!(
+            doubts.unplaced.is_empty() && !doubts.is_owner_unknown,
+            "the backup's index is too damaged to bring up to date, and the backup is left as it is. \
+             Keep it for `tollway restore`, and back up to a new place"
+        );
         ensure!(
             index.node == node.identity,
             "that is the backup of node {}: give each its own",
             index.node
         );
-        Ok(Self { node, parts, index, stored_index })
+        let mut run = Self { node, parts, index, stored_index };
+        run.read_back(doubts.unread).await?;
+        Ok(run)
     }
 
     /// Checks every part, and examines the files of which the index does not say what they hold.
-    async fn read_back(&mut self) -> Result<()> {
+    async fn read_back(&mut self, mut unread: Vec<(Section, String)>) -> Result<()> {
         let Self { node, parts, index, .. } = self;
         let all = BTreeSet::from_iter(index.files().flat_map(|(_, _, file)| file.each_part()));
         let bar = progress("checking", all.len() as u64);
@@ -174,20 +175,13 @@ impl Run {
         while checks.try_next().await?.is_some() {
             bar.inc(1);
         }
-        node.examiner.learn_epochs(&node.files, fetch_epochs(&parts.store, index).await?)?;
-        let is_unknown = |file: &Saved| file.contents.as_ref().is_none_or(Contents::is_outdated);
-        for (&section, files) in index.sections.iter_mut().filter(|it| *it.0 != Section::Headers) {
-            for (name, file) in files.iter_mut().filter(|(_, file)| is_unknown(file)) {
-                let fetched = fetch(&parts.store, file).await?;
-                if fetched.is_whole {
-                    file.contents = Some(node.examiner.examine(section, name, &fetched.bytes));
-                }
-                ensure!(
-                    fetched.is_whole || !parts.hold(file),
-                    "cannot read {}/{name} in the backup. Try again, with every part read back",
-                    section.name()
-                );
-            }
+        unread.extend(examine_unknown(node, &parts.store, index).await?);
+        for (section, name) in unread {
+            ensure!(
+                !index.file(section, &name).is_some_and(|file| parts.hold(file)),
+                "cannot read {}/{name} in the backup. Try again, with every part read back",
+                section.name()
+            );
         }
         Ok(())
     }

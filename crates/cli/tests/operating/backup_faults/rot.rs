@@ -146,7 +146,7 @@ async fn a_first_backup_fails_if_the_node_has_lost_a_change_that_its_blocks_reco
 }
 
 #[tokio::test]
-async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it() {
+async fn a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
     let index = past.root().join("saved").join(INDEX);
@@ -154,15 +154,16 @@ async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it(
     let name = past.files("data/blocks")[0].file_name().unwrap().to_str().unwrap().to_owned();
     let wrong = format!("{}{}", &name[..23], if name.ends_with('0') { 1 } else { 0 });
     let sound = fs::read_to_string(&index).unwrap();
-    for (text, error) in [
-        (sound.replace(&name, &format!("1{}", &name[1..])), "index is damaged"),
-        (sound.replace(&name, &wrong).replace("checksum", "none"), "damaged in the backup"),
-        (sound.replace(&name, &wrong), "damaged in the backup"),
+    let own = past.files("data/blocks");
+    for text in [
+        sound.replace(&name, &format!("1{}", &name[1..])),
+        sound.replace(&name, &wrong).replace("checksum", "none"),
+        sound.replace(&name, &wrong),
     ] {
         fs::write(&index, text).unwrap();
         past.lose(&["data"]);
-        fail(past.root(), &format!("restore saved {DIR}"), error);
-        assert!(!past.files("data/blocks").is_empty(), "the other files are restored");
+        restore(&past);
+        assert_eq!(past.files("data/blocks"), own);
     }
     past.return_to(1);
     back_up(&past);
