@@ -231,14 +231,14 @@ impl HeaderFile {
         Ok(block.is_in(&self.read(&self.slots.at(block.height))?))
     }
 
-    /// Whether it has a header at this height, which follows the one below.
-    pub fn links(&self, height: Height) -> Result<bool> {
+    /// Whether its headers at this height and the one below are of two chains.
+    pub fn breaks_at(&self, height: Height) -> Result<bool> {
         let bytes =
             self.read(&(self.slots.offset(height.minus(1).0)..self.slots.offset(height.next().0)))?;
         let (below, slot) = bytes.split_at(self.slots.bytes as usize);
         let Some((header, _)) = slot::decode(slot, height) else { return Ok(false) };
-        let is_parent = |parent: BlockId| parent.hash == header.parent;
-        Ok(height == Height(1) || block_in(below, height.minus(1)).is_some_and(is_parent))
+        let parent = block_in(below, height.minus(1)).filter(|_| height > Height(1));
+        Ok(parent.is_some_and(|parent| parent.hash != header.parent))
     }
 
     /// Whether these headers show that the contents are of another chain.

@@ -222,8 +222,9 @@ impl Inventory {
         release.expiry.map_or(Height(1), by_count)
     }
 
-    /// The block after its last, if it has that one's header. A node writes a block before its header.
+    /// The block after its last, if it has any later header. A node writes a block before its header. Of blocks
+    /// that are committed together, it writes only the last one's header at once.
     pub fn header_beyond_tip(&self) -> Option<Height> {
-        Some(self.tip().next()).filter(|next| self.headers.contains(&next.0))
+        Some(self.tip().next()).filter(|next| self.headers.overlaps(&(next.0..u64::MAX)))
     }
 }

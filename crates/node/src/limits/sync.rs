@@ -109,8 +109,5 @@ pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
 /// How often a vote journal that could not be read is tried again.
 pub const JOURNAL_REREAD_PAUSE: Duration = Duration::from_secs(1);
 
-/// The pause after a failure to write down the validators' answer for backups.
-pub const CUSTODY_RETRY: Duration = Duration::from_secs(60);
-
 /// What a peer is charged for having a page opened: more than the catalogues that it takes to read.
 pub const STORE_PAGE_COST_BYTES: usize = 2 << 20;

@@ -14,7 +14,7 @@ use tollway_host::{
 };
 use tollway_protocol::{Hash, Timestamp, encode};
 
-use crate::limits::{CUSTODY_RETRY, POLL_AGE_MAX};
+use crate::limits::POLL_AGE_MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Custody {
@@ -44,7 +44,7 @@ impl Custody {
         loop {
             let Err(error) = Self::write_each(&poll, &*disk).await;
             tracing::warn!(%error, "cannot write in data/{}, so backups keep all blocks", Self::PARTITION);
-            host.sleep(CUSTODY_RETRY).await;
+            host.sleep(POLL_AGE_MAX).await;
         }
     }
 

@@ -237,7 +237,8 @@ impl Run {
     fn loss_in(&self, inventory: &Inventory) -> Result<Option<Loss>> {
         let loss = self.node.loss_in(inventory);
         let (None, Some(next)) = (&loss, inventory.header_beyond_tip()) else { return Ok(loss) };
-        Ok(self.node.files.headers(&self.node.examiner)?.links(next)?.then_some(Loss::Block(next)))
+        let is_foreign = self.node.files.headers(&self.node.examiner)?.breaks_at(next)?;
+        Ok(if is_foreign { None } else { Some(Loss::Block(next)) })
     }
 
     fn forget_spent(&mut self, inventory: &Inventory) -> Result<()> {

@@ -122,6 +122,15 @@ async fn a_first_backup_fails_if_the_node_has_lost_its_oldest_or_its_newest_bloc
         fs::rename(&aside, file).unwrap();
         succeed(past.root(), &format!("backup saved-{place} {DIR}"));
     }
+
+    // Of blocks that were committed together, only the last is sure to have its header there.
+    let path = past.files("data/headers").remove(0);
+    let slot_bytes = encode(&past.network.folder().spec().unwrap().genesis_header()).len() + 32;
+    let mut headers = fs::read(&path).unwrap();
+    let last = headers.len() - slot_bytes;
+    headers[4096 + began.next().0 as usize * slot_bytes..last].fill(0);
+    fs::write(path, headers).and_then(|()| fs::remove_file(&files[files.len() - 1])).unwrap();
+    fail(past.root(), &format!("backup saved {DIR}"), "would need peers to restore");
 }
 
 #[tokio::test]
