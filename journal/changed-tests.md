@@ -559,7 +559,7 @@ The last changes were read by another model that wrote none of them, except the 
 | `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` | They left a stopped follower's backup | They stay while the validator is down, and leave once it answers | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
 | `a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_file` | A damaged second share was left out | It is restored, and any damaged one gets a mark | [That was the bug](bugs/bug-restore-drops-a-damaged-share.md) | Verdict: pending |
 | `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent`, `a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_it`, `a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left` | Needed no headers, and the first no answer | The same cases with those given, and six more | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
-| `headers_that_fill_several_parts_are_mended_across_the_parts_ends` | Made up headers from the file's end | Leaves 100 slots empty first | It failed once because the log was a commit ahead of that file, so its made-up header was rightly taken for another chain's | Verdict: pending |
+| `headers_that_fill_several_parts_are_mended_across_the_parts_ends` | Made up headers from the file's end | First runs the node until that file ends where the log does | It failed once because the log was a commit ahead of that file, so its made-up header was rightly taken for another chain's | Verdict: pending |
 | `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part` | Removed `tollway-backup-copy.json` | Removes `tollway-indexes` | A folder's copy is numbered | Verdict: pending |
 | `a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore`, now `a_name_that_has_rotted_in_an_index_without_a_checksum_loses_no_file` | `restore` had to fail and name the file | For the same flips, it must give back every file unchanged | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
 | `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |

@@ -401,16 +401,20 @@ async fn a_backup_waits_for_a_busy_server_and_needs_no_authorities_for_plain_htt
 #[tokio::test]
 async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
     const PART_BYTES: u64 = 16 << 20;
-    let past = Past::of(1, "forever").await;
+    let mut past = Past::of(1, "forever").await;
     let (path, spec) =
         (past.files("data/headers").remove(0), past.network.folder().spec().unwrap());
     let slot = |height| {
         let header = Header { height: Height(height), ..spec.genesis_header() };
         encode(&(&header, header.hash()))
     };
+    // A commit reaches the log first, and no header may be made up for a real block.
+    let last_slot = || (path.metadata().unwrap().len() - 4096) / slot(0).len() as u64 - 1;
+    while last_blocks::last_logged(past.root()) > last_slot() {
+        fs::remove_dir_all(past.root().join("logged")).unwrap();
+        past.go_on(|_| true).await;
+    }
     let mut sound = fs::read(&path).unwrap();
-    // A commit reaches the log first, so the next few heights may have real blocks.
-    sound.resize(sound.len() + 100 * slot(0).len(), 0);
     for parts in [1, 2] {
         while sound.len() as u64 <= parts * PART_BYTES + 9999 {
             sound.extend(slot(((sound.len() - 4096) / slot(0).len()) as u64));
