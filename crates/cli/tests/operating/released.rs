@@ -1,6 +1,8 @@
 //! What each release stored opens whole. `tests/released/write` made the archives that are named after
 //! one. The tests of the others say how they came about.
 
+mod with_shares;
+
 use std::{fs, path::Path, process::Command};
 
 use serde_json::Value;
@@ -194,58 +196,75 @@ fn migrate(root: &Path, node: usize) -> Value {
 }
 
 async fn opens_whole_and_goes_on(root: &Path, mut network: LocalNetwork) {
-    // Each node starts alone first, so that no peer can make up for what it fails to read.
-    let blocks = fs::read_to_string(root.join("export/blocks.csv")).unwrap();
-    let blocks: Vec<Vec<_>> = blocks.lines().skip(1).map(|row| row.split(',').collect()).collect();
-    assert!(!blocks.is_empty());
     for node in 0..=FOLLOWER {
-        network.start(node).unwrap();
-        for block in &blocks {
-            let height = Height(block[0].parse().unwrap());
-            let read = async || network.probe(node).block(height).await.ok();
-            let found = eventually("a node reads a block from its own disk", read).await;
-            assert_eq!(found.hash.to_string(), block[1], "node {node}, block {height}");
-        }
-        network.kill(node);
+        reads_every_block_alone(root, &mut network, node).await;
     }
 
     network.start_all().unwrap();
     network.wait_until_committing().await.unwrap();
     for node in 0..=FOLLOWER {
-        let probe = network.probe(node);
-        eventually("a node is ready", async || probe.get("/v1/ready").await.ok()).await;
-        succeed(root, &format!("export --node {} --out export-{node}", probe.api()));
-        let read = |folder: &str, file| fs::read_to_string(root.join(folder).join(file)).unwrap();
-        let now = format!("export-{node}");
-        assert_eq!(read(&now, "transfers.csv"), read("export", "transfers.csv"), "node {node}");
-        assert_eq!(read(&now, "balances.csv"), read("export", "balances.csv"), "node {node}");
-        assert!(read(&now, "blocks.csv").starts_with(&read("export", "blocks.csv")), "node {node}");
+        exports_as_it_did(root, &network, node).await;
     }
-
-    let then: Value =
-        serde_json::from_slice(&fs::read(root.join("statement.json")).unwrap()).unwrap();
-    let now = eventually("the statement reaches as far as it did", async || {
-        let page: Value = network.probe(FOLLOWER).json("/v1/accounts/2/statement").await.ok()?;
-        (page["last_height"].as_u64() >= then["last_height"].as_u64()).then_some(page)
-    })
-    .await;
-    assert_eq!(now["lines"], then["lines"]);
+    has_the_statement_that_it_had(root, &network, FOLLOWER).await;
 
     succeed(root, "verify --genesis network/genesis.json payment.json");
     succeed(root, "resolve --dir network payment.json");
     succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
 }
 
+/// No peer runs, so none can make up for what the node fails to read.
+async fn reads_every_block_alone(root: &Path, network: &mut LocalNetwork, node: usize) {
+    let blocks = fs::read_to_string(root.join("export/blocks.csv")).unwrap();
+    let blocks: Vec<Vec<_>> = blocks.lines().skip(1).map(|row| row.split(',').collect()).collect();
+    assert!(!blocks.is_empty());
+    network.start(node).unwrap();
+    for block in &blocks {
+        let height = Height(block[0].parse().unwrap());
+        let read = async || network.probe(node).block(height).await.ok();
+        let found = eventually("a node reads a block from its own disk", read).await;
+        assert_eq!(found.hash.to_string(), block[1], "node {node}, block {height}");
+    }
+    network.kill(node);
+}
+
+async fn exports_as_it_did(root: &Path, network: &LocalNetwork, node: usize) {
+    let probe = network.probe(node);
+    eventually("a node is ready", async || probe.get("/v1/ready").await.ok()).await;
+    succeed(root, &format!("export --node {} --out export-{node}", probe.api()));
+    let read = |folder: &str, file| fs::read_to_string(root.join(folder).join(file)).unwrap();
+    let now = format!("export-{node}");
+    assert_eq!(read(&now, "transfers.csv"), read("export", "transfers.csv"), "node {node}");
+    assert_eq!(read(&now, "balances.csv"), read("export", "balances.csv"), "node {node}");
+    assert!(read(&now, "blocks.csv").starts_with(&read("export", "blocks.csv")), "node {node}");
+}
+
+async fn has_the_statement_that_it_had(root: &Path, network: &LocalNetwork, node: usize) {
+    let then: Value =
+        serde_json::from_slice(&fs::read(root.join("statement.json")).unwrap()).unwrap();
+    let now = eventually("the statement reaches as far as it did", async || {
+        let page: Value = network.probe(node).json("/v1/accounts/2/statement").await.ok()?;
+        (page["last_height"].as_u64() >= then["last_height"].as_u64()).then_some(page)
+    })
+    .await;
+    assert_eq!(now["lines"], then["lines"]);
+}
+
 fn extract(root: &Path, name: &str) {
-    let archive = format!("{}/tests/released/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released");
+    let archives = ["gz", "xz"].map(|ending| folder.join(format!("{name}.tar.{ending}")));
+    let archive = archives.iter().find(|archive| archive.exists()).unwrap();
     let mut tar = Command::new("tar");
-    tar.args(["--extract", "--no-same-owner", "--file", &archive]).current_dir(root);
+    tar.args(["--extract", "--no-same-owner", "--file"]).arg(archive).current_dir(root);
     assert!(tar.status().unwrap().success());
 }
 
-/// The archived network, on the free ports of a new one that it replaces.
 fn unpack(root: &Path, release: &str) -> LocalNetwork {
-    let network = network(root, "--followers 1");
+    unpack_of(root, release, 1, &[])
+}
+
+/// The archived network, on the free ports of a new one that it replaces.
+fn unpack_of(root: &Path, release: &str, followers: u16, kept_ports: &[u16]) -> LocalNetwork {
+    let network = network(root, &format!("--followers {followers}"));
     fs::remove_dir_all(network.folder().path()).unwrap();
     extract(root, release);
     if root.join("net").exists() {
@@ -259,7 +278,8 @@ fn unpack(root: &Path, release: &str) -> LocalNetwork {
         (0..archived.nodes.len()).map(|node| network.folder().node_path(node).join("node.toml"));
     for file in configs.chain([network.folder().path().join("cluster.json")]) {
         let mut text = fs::read_to_string(&file).unwrap();
-        for offset in 0..2 * (VALIDATORS as u16 + 1) {
+        let offsets = 0..2 * (VALIDATORS as u16 + followers);
+        for offset in offsets.filter(|offset| !kept_ports.contains(&(archived_port + offset))) {
             let [old, new] =
                 [archived_port, first_port].map(|port| format!(":{}\"", port + offset));
             text = text.replace(&old, &new);

@@ -1,0 +1,172 @@
+//! The archive of 0.3.0: validators that keep only shares of their first blocks, a change of validators,
+//! backups, and payments that were saved or left unfinished. `tests/released/write` has each step.
+
+use std::{
+    collections::BTreeMap,
+    env,
+    ffi::OsString,
+    fs::{self, File},
+    path::Path,
+};
+
+use tempfile::{TempDir, tempdir};
+use tollway_rig::local::LocalNetwork;
+
+use super::{exports_as_it_did, has_the_statement_that_it_had, reads_every_block_alone, unpack_of};
+use crate::program::{BALANCE, REFUSED, eventually, exit_with, succeed};
+
+/// They have pruned their logs. Node 1 was the fourth, and is switched off.
+const FOUNDERS: [usize; 3] = [0, 2, 3];
+/// It took node 1's seat, and has every block from its time as a follower.
+const JOINER: usize = 4;
+const FOLLOWER: usize = 5;
+const NODES: [usize; 5] = [0, 2, 3, JOINER, FOLLOWER];
+
+/// The chain records where peers call the joiner, so that port cannot be moved.
+const JOINER_PORT: u16 = 1208;
+/// The change raised it from 1.
+const FEE: u64 = 2;
+
+#[tokio::test]
+async fn a_network_that_0_3_0_wrote_opens_whole_and_goes_on() {
+    Archive::unpack().opens_whole_and_goes_on().await;
+}
+
+#[tokio::test]
+async fn backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date() {
+    let mut archive = Archive::unpack();
+    let shares = NODES.map(|node| archive.shares(node));
+    for node in NODES {
+        let (network, arguments) =
+            (&archive.network, format!("backup-{node} --dir network/node-{node}"));
+        if node % 2 == 1 {
+            succeed(archive.root(), &format!("backup {arguments}"));
+        }
+        // The founders keep their votes, or the network would need its operators to choose a chain.
+        if FOUNDERS.contains(&node) {
+            for folder in ["blocks", "epochs", "headers", "snapshots", "../shares"] {
+                fs::remove_dir_all(network.data_path(node).join(folder)).unwrap();
+            }
+        } else {
+            network.erase(node).unwrap();
+        }
+        succeed(archive.root(), &format!("restore {arguments}"));
+    }
+    assert!(NODES.map(|node| archive.shares(node)) == shares);
+
+    archive.opens_whole_and_goes_on().await;
+    for node in NODES {
+        archive.network.kill(node);
+        succeed(archive.root(), &format!("backup backup-{node} --dir network/node-{node}"));
+    }
+}
+
+#[tokio::test]
+async fn each_payment_that_0_3_0_left_unfinished_is_paid_once() {
+    let mut archive = Archive::unpack();
+    archive.start(&NODES).await;
+    let (root, api) = (archive.root(), archive.network.probe(0).api());
+    let till = format!("--genesis till/genesis.json --key till/till.key --node {api}");
+
+    // These two runs were killed before they heard that they had paid.
+    let transfers = fs::read_to_string(root.join("export/transfers.csv")).unwrap();
+    let killed = [(3, BALANCE, 300, "--dir network"), (51, 1000, 400, &till)];
+    for (payer, had, amount, place) in killed {
+        let command = format!("pay --from {payer} --to 2 --amount {amount} {place}");
+        let paid = succeed(root, &command);
+        assert_eq!(paid["resumed"], true, "{paid}");
+        assert!(transfers.contains(&format!("{},{payer},2,", paid["id"].as_str().unwrap())));
+        archive.has_balance(payer, had - amount - FEE);
+
+        // Once it is finished, the same command is a new payment.
+        assert_ne!(succeed(root, &command)["id"], paid["id"]);
+        archive.has_balance(payer, had - 2 * (amount + FEE));
+    }
+
+    // This one reached no node, and has long expired.
+    succeed(root, "pay --dir network --from 5 --to 2 --amount 500");
+    archive.has_balance(5, BALANCE - 500 - FEE);
+}
+
+struct Archive {
+    network: LocalNetwork,
+    root: TempDir,
+    /// Only one test at a time can have the joiner's port. It is dropped last.
+    _lock: File,
+}
+
+impl Archive {
+    fn unpack() -> Self {
+        let lock =
+            File::create(env::temp_dir().join(format!("tollway-{JOINER_PORT}.lock"))).unwrap();
+        lock.lock().unwrap();
+        let root = tempdir().unwrap();
+        let network = unpack_of(root.path(), "0.3.0", 2, &[JOINER_PORT]);
+        Self { network, root, _lock: lock }
+    }
+
+    fn root(&self) -> &Path {
+        self.root.path()
+    }
+
+    async fn start(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.network.start(node).unwrap());
+        self.network.wait_until_committing().await.unwrap();
+        for &node in nodes {
+            let probe = self.network.probe(node);
+            eventually("a node is ready", async || probe.get("/v1/ready").await.ok()).await;
+        }
+    }
+
+    /// The name and the bytes of each of the node's shares.
+    fn shares(&self, node: usize) -> BTreeMap<OsString, Vec<u8>> {
+        let files = fs::read_dir(self.network.folder().node_path(node).join("shares"));
+        let files = files.into_iter().flatten().map(Result::unwrap);
+        let shares = files.filter(|file| file.file_name().to_string_lossy().contains(".share-"));
+        shares.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect()
+    }
+
+    fn has_balance(&self, account: u32, balance: u64) {
+        let shown = succeed(self.root(), &format!("balance {account} --dir network"));
+        assert_eq!(shown["balance"], balance.to_string(), "account {account}");
+    }
+
+    async fn opens_whole_and_goes_on(&mut self) {
+        let shares = NODES.map(|node| self.shares(node));
+        assert_eq!(shares.each_ref().map(BTreeMap::len), [2, 2, 2, 2, 0]);
+        for node in [JOINER, FOLLOWER] {
+            reads_every_block_alone(self.root.path(), &mut self.network, node).await;
+        }
+
+        // By themselves the founders have the first blocks only as shares.
+        self.start(&FOUNDERS).await;
+        for node in FOUNDERS {
+            let lowest = self.network.probe(node).count("tollway_history_lowest_block").await;
+            assert!(lowest.unwrap() > 1024, "node {node} has the first blocks in its log");
+            exports_as_it_did(self.root(), &self.network, node).await;
+        }
+        self.start(&[JOINER, FOLLOWER]).await;
+        for node in [JOINER, FOLLOWER] {
+            exports_as_it_did(self.root(), &self.network, node).await;
+        }
+        has_the_statement_that_it_had(self.root(), &self.network, FOLLOWER).await;
+        self.network.wait_for(JOINER, |status| status.voting).await.unwrap();
+
+        let root = self.root();
+        for file in ["payment.json", "payment-after-the-change.json", "opening.json"] {
+            succeed(root, &format!("verify --genesis network/genesis.json {file}"));
+            succeed(root, &format!("resolve --dir network {file}"));
+        }
+        succeed(root, "pay --dir network --batch orders.csv");
+        self.has_balance(6, BALANCE - 60 - 1);
+        let fare = "pay --dir network --from 50 --to 2 --amount 1 --key";
+        exit_with(root, &format!("{fare} lost.key"), REFUSED, "key");
+        succeed(root, &format!("{fare} rider.key"));
+        self.has_balance(50, 490 - 1 - FEE);
+
+        for (node, before) in NODES.into_iter().zip(shares) {
+            let now = self.shares(node);
+            assert!(before.iter().all(|(name, bytes)| now.get(name) == Some(bytes)), "node {node}");
+        }
+    }
+}
