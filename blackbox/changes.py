@@ -1,4 +1,4 @@
-"""Changes a network by docs/operate/changes.md, verifies epochs by docs/wire.md, and judges E1 to E5."""
+"""Changes a network as the manual says, verifies epochs by docs/wire.md, and judges E1 to E5."""
 
 import json
 import struct
