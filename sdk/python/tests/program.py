@@ -13,6 +13,9 @@ from typing import Any
 ROOT = Path(__file__).parents[3]
 PROGRAM = os.environ.get("TOLLWAY_PROGRAM", str(ROOT / "target/debug/tollway"))
 
+FIRST_GUARD, FIRST_PORT, SLOT_PORTS, SLOTS = 11_500, 12_000, 50, 400
+GUARDS: list[socket.socket] = []
+
 
 @contextmanager
 def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
@@ -28,10 +31,16 @@ def running_nodes(folder: Path, *options: str) -> Iterator[list[Any]]:
 
 
 def free_ports(count: int) -> int:
-    """The first of a run, above the ports of scripts/test-api and below the system's own."""
+    """The first of a run, which no other test takes until this process ends.
+
+    It claims a slot as `crates/rig/src/local/ports.rs` does, by listening on the slot's guard.
+    """
+    assert count <= SLOT_PORTS
     while True:
-        first = random.randrange(11_500, 32_000)
+        slot = random.randrange(SLOTS)
+        first = FIRST_PORT + slot * SLOT_PORTS
         try:
+            GUARDS.append(socket.create_server(("127.0.0.1", FIRST_GUARD + slot)))
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
         except OSError:

@@ -14,6 +14,7 @@ export const BALANCE = 1_000_000n;
 
 export const PROGRAM = process.env.TOLLWAY_PROGRAM ?? join(ROOT, "target/debug/tollway");
 const NODES = 4;
+const [FIRST_GUARD, FIRST_PORT, SLOT_PORTS, SLOTS] = [11_500, 12_000, 50, 400];
 
 /** A private network, which runs until the file's tests have ended. `page` may call it from a browser. */
 export async function devnet(
@@ -43,9 +44,14 @@ export async function devnet(
   return new Folder(dir[1]);
 }
 
+/** Claims a slot until this process ends, by listening on its guard, as `crates/rig/src/local/ports.rs` does. */
 export async function freePorts(count: number): Promise<number> {
-  const first = randomInt(11_500, 32_000);
+  const slot = randomInt(SLOTS);
+  const first = FIRST_PORT + slot * SLOT_PORTS;
   try {
+    const guard = createServer().listen(FIRST_GUARD + slot, "127.0.0.1");
+    await once(guard, "listening");
+    guard.unref();
     for (let port = first; port < first + count; port++) {
       const server = createServer().listen(port, "127.0.0.1");
       await once(server, "listening");
