@@ -109,6 +109,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [mended-tests-and-leads.md](mended-tests-and-leads.md) | Tests that hid bugs, and reviewers' leads |
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
+| [test-schedule.md](test-schedule.md) | Running the steps of `scripts/test` side by side, without crowding the timed tests |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
 | [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
 | [libraries.md](libraries.md) | Which hand-written parts a library replaced, and which it did worse |

@@ -563,3 +563,4 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part` | Removed `tollway-backup-copy.json` | Removes `tollway-indexes` | A folder's copy is numbered | Verdict: pending |
 | `a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore`, now `a_name_that_has_rotted_in_an_index_without_a_checksum_loses_no_file` | `restore` had to fail and name the file | For the same flips, it must give back every file unchanged | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
 | `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
+| Reservations in `.config/nextest.toml` | `operating`, `recovery`, `refusal` and most of `load` reserved 4 cores, `lies` 6, and `simulation` 12 | 2, 3 for the tests of `lies` with four validators outside `joint` and `slow_peers`, and 6. Simulations run at idle priority beside the real networks, and Python's files on four workers | [Cores were reserved and idle](test-schedule.md). No test is changed, and each has less of the machine | Verdict: pending |
