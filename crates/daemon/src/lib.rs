@@ -12,6 +12,7 @@ mod log_queue;
 mod logs;
 mod metrics;
 mod monitoring;
+mod own_folders;
 mod peer_list;
 pub mod progress;
 mod refusals;
@@ -53,7 +54,10 @@ use tollway_node::{Node, SavedEpochs, Setup, reclocked::Reclocked};
 use tollway_p2p::Link;
 use tollway_protocol::{Height, ValidatorSecret};
 
-use self::reloads::{Load, Reloads};
+use self::{
+    own_folders::OwnFolders,
+    reloads::{Load, Reloads},
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -116,7 +120,7 @@ fn run_until_stopped(
     add_saved_epochs(&dir.join(&config.network).join(EPOCHS_FILE), &checkpoint)?;
     reloads.start()?;
     let data = dir.join("data");
-    let _lock = os::lock_folder(&data)?;
+    let lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
     backup::NodeFiles::of(dir)
@@ -127,10 +131,11 @@ fn run_until_stopped(
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
     progress.ensure_in_reach()?;
     last_vote.set(progress.last_vote());
+    let folders = OwnFolders::new(&data, &lock, &progress)?;
     if setup.spec.epoch_at(Height::GENESIS).index_of(&identity).is_some() {
-        setup.shares = Some(share_folder::open(dir)?);
+        setup.shares = Some(share_folder::open(dir, folders.shares.clone())?);
     } else {
-        setup.shares = Some(share_folder::open_when_needed(dir));
+        setup.shares = Some(share_folder::open_when_needed(dir, folders.shares.clone()));
     }
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
@@ -151,7 +156,7 @@ fn run_until_stopped(
         http::Resources { open_files: os::open_files_max(), memory_bytes: os::memory_bytes_max() };
     let result = runtime::Runner::new(runtime).start(async |context| {
         let (wall, start) = (SystemTime::now(), Instant::now());
-        let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
+        let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(folders.data.clone());
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.data_folder().set(Some(data.clone()));
@@ -159,6 +164,9 @@ fn run_until_stopped(
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
+            if setup.spec.newest_epoch().index_of(&identity).is_some() {
+                progress.ensure_writable()?;
+            }
             let last_addresses = last_addresses::LastAddresses::keep_in(&data, &host);
             let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers, last_addresses)?);
             let refusals = refusals::Refusals::default();
@@ -170,6 +178,7 @@ fn run_until_stopped(
             host.spawn("progress", progress.clone().keep(node.clone(), last_vote.clone()));
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
+            folders.watch(&node)?;
             let voter = node.clone();
             host.spawn("lost_votes", async move {
                 voter.seat.until(|seat| seat.validator.is_some()).await;
@@ -203,6 +212,7 @@ fn run_until_stopped(
         };
         let mut serve = std::pin::pin!(serve);
         let result = tokio::select! {
+            reason = folders.data.failure() => Err(anyhow!(reason)),
             reason = host.failure() => Err(anyhow!(reason)),
             result = &mut serve => result,
             () = signals.received() => Ok(()),

@@ -2,7 +2,7 @@
 //!
 //! A vote is noted only once it has been sent, and it is sent only once the journal has it on disk. So
 //! after a crash or a power cut the note may be behind the journal, and is never ahead of it. No vote
-//! waits for the note, unless its volume hangs.
+//! waits for the note, unless its volume hangs. A validator that cannot write there stops.
 
 use std::{
     fs::{self, File},
@@ -10,17 +10,18 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::Context;
+use rustix::fs::{Access, access};
 use tokio::task::spawn_blocking;
 use tollway_core::{
     sync::{BLANK_TERMS, Kind, Signed},
     term::TermLength,
     voter::DISK_WAIT_MAX,
 };
-use tollway_host::{Watch, durable};
+use tollway_host::{Watch, durable, in_place::Place, watched_folder::WatchedFolder};
 use tollway_node::Node;
 use tollway_protocol::{ChainSpec, Hash, PublicKey};
 
@@ -37,13 +38,21 @@ pub struct Progress {
     path: PathBuf,
     /// What the file is known to say.
     noted: Watch<Option<Signed>>,
+    pub(super) folder: WatchedFolder,
+    was_writable: Arc<OnceLock<()>>,
 }
 
 impl Progress {
     /// Of the node whose folder is `dir`.
     pub fn of(dir: &Path, spec: &ChainSpec, identity: PublicKey) -> Self {
         let [network, key] = [spec.id().0, identity.0].map(|bytes| hex::encode(&bytes[..8]));
-        Self { path: dir.join(FOLDER).join(format!("{network}-{key}")), noted: Watch::default() }
+        let (noted, folder, was_writable) = Default::default();
+        Self {
+            path: dir.join(FOLDER).join(format!("{network}-{key}")),
+            noted,
+            folder,
+            was_writable,
+        }
     }
 
     pub fn path(&self) -> &Path {
@@ -59,6 +68,42 @@ impl Progress {
             folder.display()
         );
         Ok(())
+    }
+
+    /// Without the note a validator would not notice an old copy of `data`, so it asks this before it votes.
+    /// Once it has succeeded, it does not look again.
+    pub(super) fn ensure_writable(&self) -> anyhow::Result<()> {
+        if self.was_writable.get().is_some() {
+            return Ok(());
+        }
+        let folder = durable::folder_of(&self.path);
+        let prepare = || {
+            self.prepare_folder()?;
+            let is_sound = self.noted.get().is_some();
+            if is_sound && access(&self.path, Access::WRITE_OK).is_ok() {
+                return Ok(());
+            }
+            io::Result::Ok(access(folder, Access::WRITE_OK)?)
+        };
+        match prepare() {
+            // Only a node that starts can prune.
+            Err(error) if error.kind() == ErrorKind::StorageFull => {}
+            prepared => prepared.with_context(|| {
+                format!(
+                    "a validator notes its votes in {}, and this one cannot write there. Make that a \
+                     folder that it may write, or a link to one outside `data`. Under systemd, add it to \
+                     ReadWritePaths",
+                    folder.display()
+                )
+            })?,
+        }
+        self.was_writable.get_or_init(|| ());
+        Ok(())
+    }
+
+    fn prepare_folder(&self) -> io::Result<()> {
+        let folder = durable::folder_of(&self.path);
+        fs::create_dir_all(folder).and_then(|()| self.folder.watch(folder))
     }
 
     /// A file that is damaged or unreadable says nothing. Stopping for it would make one bad sector
@@ -87,7 +132,7 @@ impl Progress {
         None
     }
 
-    /// Notes each new value of `last_vote`. Only a folder that the node may not write is done without.
+    /// Notes each new value of `last_vote`, and stops the node if it cannot.
     pub(super) async fn keep(self, node: Node, last_vote: Watch<Option<Signed>>) {
         let kept = async {
             last_vote.until(|&vote| self.unnoted(vote).is_some()).await;
@@ -98,17 +143,8 @@ impl Progress {
             let writing = self.write(&node, &file, &last_vote, &is_dirty);
             tokio::try_join!(writing, self.sync(&node, &file, &is_dirty))
         };
-        let Err(error) = kept.await else { return };
-        let file = self.path.display();
-        if is_forbidden(&error) {
-            tracing::warn!(
-                %file,
-                %error,
-                "cannot note this validator's votes, so it will not notice an old copy of `data`: \
-                 make `progress` in its folder writable, or a link to a folder that is"
-            );
-        } else {
-            node.host.fail(format_args!("could not write {file}: {error}"));
+        if let Err(error) = kept.await {
+            node.host.fail(format_args!("could not write {}: {error}", self.path.display()));
         }
     }
 
@@ -122,7 +158,8 @@ impl Progress {
             self.names().iter().try_for_each(|name| durable::sync_name(name))
         };
         match note() {
-            Err(error) if is_forbidden(&error) => Ok(()),
+            // A validator that has left need not be able to write there any more.
+            Err(error) if is_forbidden(&error) && self.unnoted(last_vote).is_none() => Ok(()),
             noted => noted.with_context(|| format!("could not write {}", self.path.display())),
         }
     }
@@ -139,10 +176,10 @@ impl Progress {
         {
             return Ok(file);
         }
-        fs::create_dir_all(durable::folder_of(&self.path))?;
-        match fs::remove_file(&self.path) {
+        self.prepare_folder()?;
+        match self.folder.remove(&self.path) {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => File::create_new(&self.path),
+            _ => self.folder.create(&self.path),
         }
     }
 
@@ -158,9 +195,15 @@ impl Progress {
         last_vote: &Watch<Option<Signed>>,
         is_dirty: &Watch<bool>,
     ) -> io::Result<()> {
+        let place = Place::of(&self.path, file)?;
         loop {
-            let (vote, file) = (last_vote.find(|&vote| self.unnoted(vote)).await, file.clone());
-            on_disk(node, move || file.write_all_at(text(vote).as_bytes(), 0)).await?;
+            let vote = last_vote.find(|&vote| self.unnoted(vote)).await;
+            let (file, place) = (file.clone(), place.clone());
+            let write = move || {
+                file.write_all_at(text(vote).as_bytes(), 0)?;
+                place.check().map_err(io::Error::other)
+            };
+            on_disk(node, write).await?;
             self.noted.set(Some(vote));
             is_dirty.set(true);
         }

@@ -18,6 +18,7 @@ use tollway_host::{
     data_files,
     disk::{self, Cache, Disk, DiskError, Io},
     durable,
+    watched_folder::WatchedFolder,
 };
 
 use super::backup::{NodeFiles, Section};
@@ -25,7 +26,7 @@ use super::backup::{NodeFiles, Section};
 pub const FOLDER: &str = "shares";
 
 /// Of the node in `dir`. If that is read-only, the shares go in `data`.
-pub fn open(dir: &Path) -> Result<Box<dyn Disk>> {
+pub fn open(dir: &Path, watched: WatchedFolder) -> Result<Box<dyn Disk>> {
     let (mut path, inside) = (dir.join(FOLDER), dir.join("data").join(FOLDER));
     let is_refused = |error: io::Error| {
         matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
@@ -40,8 +41,10 @@ pub fn open(dir: &Path) -> Result<Box<dyn Disk>> {
         path = inside;
     }
     // A link that leads nowhere fails here. Its volume may only be late, and a rebuild is dear.
-    durable::create_folder(&path).with_context(|| format!("cannot use {}", path.display()))?;
-    Ok(Box::new(Folder(path)))
+    durable::create_folder(&path)
+        .and_then(|()| watched.watch(&path))
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(Box::new(Folder(path, watched)))
 }
 
 /// For a command that only looks, and opens only the files that it has listed.
@@ -50,21 +53,26 @@ pub(super) fn open_to_read(dir: &Path) -> Box<dyn Disk> {
     if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         return data_files::read_only(path);
     }
-    Box::new(Folder(path))
+    Box::new(Folder(path, WatchedFolder::default()))
 }
 
 /// For a node that gets the folder only if it becomes a validator.
-pub fn open_when_needed(dir: &Path) -> Box<dyn Disk> {
-    Box::new(Unopened(dir.to_owned(), OnceCell::new()))
+pub fn open_when_needed(dir: &Path, watched: WatchedFolder) -> Box<dyn Disk> {
+    Box::new(Unopened { dir: dir.to_owned(), watched, opened: OnceCell::new() })
 }
 
-struct Unopened(PathBuf, OnceCell<Box<dyn Disk>>);
+struct Unopened {
+    dir: PathBuf,
+    watched: WatchedFolder,
+    opened: OnceCell<Box<dyn Disk>>,
+}
 
 impl Unopened {
     async fn folder(&self) -> Result<&dyn Disk, DiskError> {
-        let dir = self.0.clone();
-        let open = move || open(&dir).map_err(|error| io::Error::other(format!("{error:#}")));
-        Ok(&**self.1.get_or_try_init(|| blocking(open)).await?)
+        let (dir, watched) = (self.dir.clone(), self.watched.clone());
+        let open =
+            move || open(&dir, watched).map_err(|error| io::Error::other(format!("{error:#}")));
+        Ok(&**self.opened.get_or_try_init(|| blocking(open)).await?)
     }
 }
 
@@ -86,7 +94,7 @@ impl Disk for Unopened {
     }
 }
 
-struct Folder(PathBuf);
+struct Folder(PathBuf, WatchedFolder);
 
 struct OpenFile(Arc<File>);
 
@@ -104,11 +112,12 @@ impl Folder {
 
 impl Disk for Folder {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn disk::File>, u64)> {
-        let path = self.path(name);
+        let (path, watched) = (self.path(name), self.1.clone());
         blocking(move || {
             // A share never changes, so one that is restored need not be writable.
             let file = match File::open(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => File::create_new(&path)
+                Err(error) if error.kind() == ErrorKind::NotFound => watched
+                    .create(&path)
                     .and_then(|file| durable::sync_name(&path).map(|()| file))?,
                 opened => opened?,
             };
@@ -118,8 +127,8 @@ impl Disk for Folder {
     }
 
     fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
-        let path = self.path(name);
-        blocking(move || match fs::remove_file(&path) {
+        let (path, watched) = (self.path(name), self.1.clone());
+        blocking(move || match watched.remove(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             removed => removed.and_then(|()| durable::sync_name(&path)),
         })

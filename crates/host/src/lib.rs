@@ -5,6 +5,7 @@ pub mod disk;
 pub mod disk_waits;
 pub mod durable;
 mod host;
+pub mod in_place;
 pub mod limits;
 pub mod os;
 pub mod pools;
@@ -12,6 +13,7 @@ pub mod pools;
 pub mod testing;
 pub mod turns;
 pub mod watch;
+pub mod watched_folder;
 
 pub use disk::{Disk, partition};
 pub use host::{Host, Priority, Runtime, Workers};

@@ -5,13 +5,12 @@
 //! a clock that nobody can set. The alarm is how the engine is made to end a term, and a slowed clock is
 //! how its fixed timeouts are made longer.
 //!
-//! A process also tells it where its data folder is, so that it can do what [`data_files`] does.
+//! A process also tells it where its data folder is, so that it can do what [`data_files`] and [`InPlace`] do.
 
 use std::{
     fmt::Display,
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
-    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -25,7 +24,10 @@ use commonware_runtime::{
 };
 use futures::{FutureExt, future::BoxFuture};
 use rand::{TryCryptoRng, TryRng};
-use tollway_host::{Host, Watch, data_files};
+use tollway_host::{
+    Host, Watch, data_files,
+    in_place::{DataFolder, InPlace},
+};
 
 use crate::vote_store::{ViewFile, VoteStore};
 
@@ -35,7 +37,7 @@ pub struct Reclocked<R, F = ()> {
     stand_in: F,
     clock: Option<Arc<dyn Fn() -> SystemTime + Send + Sync>>,
     alarm: Option<Alarm>,
-    folder: Option<Arc<Path>>,
+    folder: Option<Arc<DataFolder>>,
     label: &'static str,
     /// In the contexts that the alarm slows, and below them.
     pace: Option<Watch<Pace>>,
@@ -109,8 +111,8 @@ impl<R> Reclocked<R> {
     }
 
     /// `folder` is where the runtime keeps its files.
-    pub fn in_folder(self, folder: &Path) -> Self {
-        Self { folder: Some(folder.into()), ..self }
+    pub fn in_folder(self, folder: Arc<DataFolder>) -> Self {
+        Self { folder: Some(folder), ..self }
     }
 
     /// For the transport, which then listens, dials and looks up names through `sockets`.
@@ -280,7 +282,7 @@ impl<R: Send + Sync + 'static, S: Resolver> Resolver for Reclocked<R, S> {
 }
 
 impl<R: Storage> Storage for Reclocked<R> {
-    type Blob = R::Blob;
+    type Blob = InPlace<R::Blob>;
 
     async fn open_versioned(
         &self,
@@ -288,19 +290,23 @@ impl<R: Storage> Storage for Reclocked<R> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        let opened = self.runtime.open_versioned(partition, name, versions.clone()).await;
-        if let (Err(Error::BlobCorrupt(..)), Some(folder)) = (&opened, &self.folder)
-            && data_files::mend_header(folder, partition, name).await
-        {
-            return self.runtime.open_versioned(partition, name, versions).await;
+        if let Some(folder) = &self.folder {
+            folder.ensure_in_place().await;
         }
-        opened
+        let mut opened = self.runtime.open_versioned(partition, name, versions.clone()).await;
+        if let (Err(Error::BlobCorrupt(..)), Some(folder)) = (&opened, &self.folder)
+            && data_files::mend_header(folder.path(), partition, name).await
+        {
+            opened = self.runtime.open_versioned(partition, name, versions).await;
+        }
+        let (blob, length, version) = opened?;
+        Ok((InPlace::new(blob, length, self.folder.as_ref(), (partition, name))?, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         match (&self.folder, name) {
             (Some(folder), Some(name)) => {
-                data_files::remove(&self.runtime, folder, partition, name).await
+                data_files::remove(&self.runtime, folder.path(), partition, name).await
             }
             _ => self.runtime.remove(partition, name).await,
         }
@@ -309,7 +315,7 @@ impl<R: Storage> Storage for Reclocked<R> {
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         match (self.runtime.scan(partition).await, &self.folder) {
             (Err(Error::PartitionCorrupt(_)), Some(folder)) => {
-                data_files::names(folder.join(partition)).await
+                data_files::names(folder.path().join(partition)).await
             }
             (scanned, _) => scanned,
         }

@@ -12,7 +12,9 @@ use tollway_rig::{
     probe::Probe,
 };
 
-use crate::program::{WRONG_COMMAND, eventually, exit_with, fail, network, succeed, tollway};
+use crate::program::{
+    WRONG_COMMAND, eventually, exit_with, fail, network, shell, succeed, tollway,
+};
 
 const GENESIS: &str = "genesis --dir public --name trial --accounts accounts.csv --burn-us 0 \
     --block-interval-ms 100 0/card.json 1/card.json 2/card.json 3/card.json";
@@ -28,12 +30,6 @@ fn prepare(root: &Path, first_port: usize, holder: &SecretKey) {
     let (collector, holder) = (SecretKey::generate().public(), holder.public());
     fs::write(root.join("accounts.csv"), format!("key,balance\n{collector},0\n{holder},500\n"))
         .unwrap();
-}
-
-fn shell(folder: &Path, script: &str) {
-    assert!(
-        Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap().success()
-    );
 }
 
 /// A real network's four validators, always started with the same command.

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use tempfile::tempdir;
+use tollway_daemon::progress;
+use tollway_datadir::share_folder;
 
 use crate::{program::running_network, traffic};
 
@@ -52,5 +54,15 @@ fn every_alert_is_explained() {
     assert!(!alerts.is_empty());
     for alert in alerts {
         assert!(GUIDE.contains(&format!("`{alert}`")), "{alert} is not in docs/operate/");
+    }
+}
+
+#[test]
+fn the_unit_awaits_and_may_write_each_folder_that_a_node_writes() {
+    let unit = include_str!("../../../../deploy/systemd/tollway.service");
+    for setting in ["RequiresMountsFor=", "ReadWritePaths="] {
+        let paths = unit.lines().find_map(|line| line.strip_prefix(setting)).expect(setting);
+        let names = Vec::from_iter(paths.split(' ').filter_map(|path| path.rsplit('/').next()));
+        assert_eq!(names, ["data", share_folder::FOLDER, progress::FOLDER], "{setting}");
     }
 }

@@ -52,6 +52,12 @@ pub fn exit_with(folder: &Path, arguments: &str, code: i32, expected: &str) {
     assert!(said.contains(expected), "{arguments} should say {expected:?}, and says: {said}");
 }
 
+#[track_caller]
+pub fn shell(folder: &Path, script: &str) {
+    let status = Command::new("sh").current_dir(folder).args(["-ec", script]).status().unwrap();
+    assert!(status.success(), "{script}");
+}
+
 /// Four validators with quick blocks in `root/network`, not yet started.
 pub fn network(root: &Path, init_arguments: &str) -> LocalNetwork {
     let init_arguments = init_arguments.split_whitespace().map(String::from).collect();

@@ -1,0 +1,114 @@
+//! Notices that a folder has been emptied, replaced or unmounted, even if the node writes nothing there.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+
+use super::in_place::{Displaced, Place, is_absence};
+
+/// It watches nothing until [`Self::watch`], since some folders are made only when they are needed.
+#[derive(Clone, Default)]
+pub struct WatchedFolder(Arc<Mutex<Option<Watched>>>);
+
+struct Watched {
+    place: Place,
+    _open: File,
+    /// Any file that the folder was last seen to have. While that is there, no listing is needed.
+    sample: Option<PathBuf>,
+}
+
+impl WatchedFolder {
+    /// Only the first call that succeeds has any effect.
+    pub fn watch(&self, path: &Path) -> io::Result<()> {
+        let mut watched = self.0.lock();
+        if watched.is_none() {
+            let open = File::open(path)?;
+            let sample = any_file(path).unwrap_or_default();
+            *watched = Some(Watched { place: Place::of(path, &open)?, _open: open, sample });
+        }
+        Ok(())
+    }
+
+    pub fn check(&self) -> Result<(), Displaced> {
+        self.0.lock().as_mut().map_or(Ok(()), Watched::check)
+    }
+
+    /// The node's own removals go through here, since they may leave the folder empty.
+    pub fn remove(&self, file: &Path) -> io::Result<()> {
+        let mut watched = self.0.lock();
+        let Some(watched) = &mut *watched else { return fs::remove_file(file) };
+        watched.check().map_err(io::Error::other)?;
+        fs::remove_file(file)?;
+        watched.sample.take_if(|sample| sample == file);
+        watched.check().map_err(io::Error::other)
+    }
+
+    /// So do its new files, since one of those would hide that the others have gone.
+    pub fn create(&self, file: &Path) -> io::Result<File> {
+        let mut watched = self.0.lock();
+        let Some(watched) = &mut *watched else { return File::create_new(file) };
+        watched.check().map_err(io::Error::other)?;
+        let created = File::create_new(file)?;
+        watched.sample.get_or_insert_with(|| file.into());
+        Ok(created)
+    }
+}
+
+impl Watched {
+    fn check(&mut self) -> Result<(), Displaced> {
+        self.place.check()?;
+        let is_gone =
+            |file: &PathBuf| file.symlink_metadata().is_err_and(|error| is_absence(&error));
+        if self.sample.as_ref().is_none_or(is_gone) {
+            match any_file(self.place.path()) {
+                Ok(None) if self.sample.is_some() => {
+                    return Err(Displaced(self.place.path().into()));
+                }
+                Ok(found) => self.sample = found,
+                // A listing that fails shows nothing.
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Folders and hidden files do not count, since `rm *` leaves them.
+fn any_file(folder: &Path) -> io::Result<Option<PathBuf>> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if !entry.file_type()?.is_dir() && !entry.file_name().as_encoded_bytes().starts_with(b".") {
+            return Ok(Some(entry.path()));
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_emptied_only_once_someone_else_has_removed_its_last_file() {
+        let (root, folder) = (tempfile::tempdir().unwrap(), WatchedFolder::default());
+        let [first, second, hidden] = ["1", "2", ".3"].map(|name| root.path().join(name));
+        fs::create_dir(root.path().join("lost+found"))
+            .and_then(|()| fs::write(hidden, ""))
+            .unwrap();
+        folder.watch(root.path()).unwrap();
+        folder.create(&first).and_then(|_| folder.remove(&first)).unwrap();
+        folder.check().expect("the node itself has emptied it");
+
+        folder.create(&first).and_then(|_| folder.create(&second)).unwrap();
+        fs::remove_file(&first).unwrap();
+        folder.check().expect("one is left");
+        fs::remove_file(&second).unwrap();
+        assert!(folder.create(&first).is_err());
+        assert!(folder.check().is_err());
+    }
+}
