@@ -9,6 +9,7 @@
 //! A test network needs no consent. On either kind, a validator that may have lost its votes does not begin
 //! while a listed peer refuses its handshake, since that peer may have the chain. One whose `data` looks unused may be
 //! on an old copy, so its operator is told of such a peer, and decides. Otherwise one liar could stop a launch.
+//! Neither begins until every listed peer has connected, refused, or been found out of reach.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -36,6 +37,11 @@ const BEGUN_NOTICE: &str = "chain-has-begun";
 const OBJECTION_NOTICE: &str = "will-not-begin";
 /// It holds a reason that the operator may overrule.
 const DOUBT_NOTICE: &str = "doubts-beginning";
+/// Its text changes every second, which tells the command to go on waiting.
+const DIALING_NOTICE: &str = "dialing-peers";
+
+/// Those that end once a block is known.
+const WAITING_FILES: [&str; 5] = [QUESTION, ANSWER, OBJECTION_NOTICE, DOUBT_NOTICE, DIALING_NOTICE];
 
 /// In each of these the operator has nothing more to do.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -57,7 +63,7 @@ pub(super) struct Beginning {
 impl Beginning {
     /// Removes what an earlier process, or a copy of its folder, has left. Call it with `data` locked.
     pub fn prepare(data: &Path, config: &Config) -> Result<Self> {
-        for name in [QUESTION, ANSWER, TOLD_NOTICE, BEGUN_NOTICE, OBJECTION_NOTICE, DOUBT_NOTICE] {
+        for name in WAITING_FILES.into_iter().chain([TOLD_NOTICE, BEGUN_NOTICE]) {
             remove(&data.join(name))?;
         }
         let (is_test_network, has_journal) = (config.test_network, has_journal(data));
@@ -85,13 +91,19 @@ impl Beginning {
     async fn wait_for_a_block(&self, node: &Node, refusals: &Refusals) -> Result<Vec<File>> {
         let path = |name| self.data.join(name);
         let (started, mut notices) = (Instant::now(), Vec::new());
-        let (mut objecting, mut doubting, mut has_asked) = (None, None, false);
+        let (mut objecting, mut doubting, mut dialing, mut has_asked) = (None, None, None, false);
         while !node.knows_a_block() || node.lost_view().is_some() {
+            refusals.dials.try_all(node.waits_to_begin());
+            // Read before the refusals, so that the last dial's is among them.
+            let (uptime, untried) = (started.elapsed(), refusals.dials.untried(started.elapsed()));
             let objection = self.objection(node, refusals);
             node.objection_to_begin.replace(objection.clone());
             revise(&mut objecting, &path(OBJECTION_NOTICE), objection.clone())?;
             revise(&mut doubting, &path(DOUBT_NOTICE), self.doubt(refusals))?;
-            let has_listened = started.elapsed() >= limits::REFUSALS_AWAITED;
+            let is_dialing = node.waits_to_begin() && untried > 0;
+            let progress = is_dialing.then(|| format!("for {} s", uptime.as_secs()));
+            revise(&mut dialing, &path(DIALING_NOTICE), progress)?;
+            let has_listened = untried == 0 && uptime >= limits::REFUSALS_AWAITED;
             if node.waits_to_begin() && objection.is_none() && has_listened {
                 if self.is_test_network {
                     node.consent_to_begin();
@@ -106,10 +118,10 @@ impl Beginning {
             }
             node.host.sleep(limits::BEGIN_POLL).await;
         }
-        remove(&path(QUESTION))?;
-        remove(&path(ANSWER))?;
-        remove(&path(OBJECTION_NOTICE))?;
-        remove(&path(DOUBT_NOTICE))?;
+        refusals.dials.try_all(false);
+        for name in WAITING_FILES {
+            remove(&path(name))?;
+        }
         notices.push(post(&path(BEGUN_NOTICE), "")?);
         Ok(notices)
     }
@@ -163,9 +175,13 @@ pub enum KeyHistory {
 pub fn consent_to_begin(dir: &Path, key: KeyHistory) -> Result<BeginOutcome> {
     ensure_real_validator(dir)?;
     let data = dir.join("data");
-    let deadline = Instant::now() + limits::BEGIN_TIMEOUT;
-    let (mut has_answered, mut objection) = (false, None);
+    let mut deadline = Instant::now() + limits::BEGIN_TIMEOUT;
+    let (mut has_answered, mut objection, mut last_progress) = (false, None, None);
     while Instant::now() < deadline {
+        let progress = fs::read(data.join(DIALING_NOTICE)).ok();
+        if progress != last_progress {
+            (deadline, last_progress) = (Instant::now() + limits::BEGIN_TIMEOUT, progress);
+        }
         let is_told = is_locked(&data.join(TOLD_NOTICE))?;
         if is_told && has_answered {
             return Ok(BeginOutcome::Told);

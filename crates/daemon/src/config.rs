@@ -135,7 +135,7 @@ pub struct Peer {
 #[serde(deny_unknown_fields)]
 pub struct Follower {
     pub identity: PublicKey,
-    /// Where other followers call it, to fetch history. Validators call no follower.
+    /// Where other followers call it, to fetch history. A validator calls it only before it begins a chain.
     pub address: Option<Address>,
 }
 

@@ -4,6 +4,7 @@ mod access;
 mod address;
 mod begin;
 mod config;
+mod dials;
 mod handshakes;
 mod introductions;
 mod last_addresses;
@@ -168,8 +169,9 @@ fn run_until_stopped(
                 progress.ensure_writable()?;
             }
             let last_addresses = last_addresses::LastAddresses::keep_in(&data, &host);
-            let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers, last_addresses)?);
             let refusals = refusals::Refusals::default();
+            let sockets = sockets::Sockets::new(peers, last_addresses, refusals.dials.clone())?;
+            let transport = context.child("transport").with_sockets(sockets);
             let link = transport::connect(transport, &host, latest_config, &setup, refusals.clone())?;
             let link = wrap_link(link, &host, &mut setup);
             Retention::log(setup.retention);

@@ -64,8 +64,8 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection is dead once no byte has arrived for this long, or a write has made no progress.
 pub const CONNECTION_SILENCE: Duration = Duration::from_secs(4);
 
-/// A validator that has waited so long for another's call dials it instead, for [`DIAL_BACK_FOR`] in every
-/// [`DIAL_BACK_EVERY`]. It pauses since a node turns away a peer that it is dialing, however long that hangs.
+/// A validator that has waited so long for another's call dials it instead, for at least [`DIAL_BACK_FOR`] in
+/// every [`DIAL_BACK_EVERY`]. It pauses since a node turns away a peer that it is dialing, however long that hangs.
 pub const DIAL_BACK_AFTER: Duration = Duration::from_secs(5);
 pub const DIAL_BACK_FOR: Duration = Duration::from_secs(3);
 pub const DIAL_BACK_EVERY: Duration = Duration::from_secs(15);
@@ -75,7 +75,8 @@ pub const ADDRESS_TURN: Duration = Duration::from_secs(10);
 
 // Starting and stopping
 
-/// How often a node and `tollway begin` look for each other's file, and how long the command waits.
+/// How often a node and `tollway begin` look for each other's file, and how long the command waits for a
+/// node that shows no progress.
 pub const BEGIN_POLL: Duration = Duration::from_millis(50);
 pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(REFUSALS_AWAITED);
 
@@ -121,8 +122,8 @@ pub const REFUSED_HANDSHAKES: u32 = 4;
 /// For so long after its last failed handshake, a peer counts in the metric of those that refuse.
 pub const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(30);
 
-/// A validator gives peers this long to refuse it before it may begin a chain, unless it is a test network's
-/// and has its journal.
+/// A validator gives peers at least this long to show it a block before it may begin a chain, unless it is a
+/// test network's and has its journal.
 pub const REFUSALS_AWAITED: Duration = Duration::from_secs(3);
 
 /// Where a private node serves its metrics unless `metrics` is set, and the files allowed for that.

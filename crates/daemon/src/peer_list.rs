@@ -34,7 +34,7 @@ struct Inputs {
     sitting: u64,
     /// The members of earlier committees are no longer peers.
     first_kept: u64,
-    /// Validators whose call is overdue.
+    /// Peers whose call is overdue.
     dialed_back: Vec<PublicKey>,
     fallbacks: BTreeMap<PublicKey, Fallback>,
     /// The validators of a later epoch than this node knows. They may call, as followers do.
@@ -80,11 +80,15 @@ impl PeerList {
         };
         let callers =
             sitting.validators().iter().map(|it| it.identity).filter(|it| dials(it, &self.me));
+        let config = self.config.get();
+        let callers = callers.filter(|&caller| self.silences.is_time_to_dial(caller));
+        let followers = config.followers.iter().map(|follower| follower.identity);
+        let followers = followers.filter(|&it| self.silences.is_time_to_dial_follower(it));
         let inputs = Inputs {
             introduced: later.iter().flat_map(|it| it.validators()).map(|it| it.identity).collect(),
-            dialed_back: callers.filter(|&caller| self.silences.is_time_to_dial(caller)).collect(),
+            dialed_back: callers.chain(followers).collect(),
             fallbacks: self.fallbacks(),
-            config: self.config.get(),
+            config,
             newest_epoch,
             sitting: sitting.committee(),
             first_kept,
@@ -122,7 +126,7 @@ impl PeerList {
         tried.into_iter().filter_map(fallback).collect()
     }
 
-    /// Validators dial only validators. A follower dials every node whose address it has, since it cannot
+    /// Validators dial only validators, once a chain has begun. A follower dials every node whose address it has, since it cannot
     /// know whether another follower has its own. A validator goes on dialing those that sat before it joined:
     /// one that missed the handover takes it for a follower, and would never call.
     fn list(
@@ -155,10 +159,9 @@ impl PeerList {
                     });
                 let is_due = match sitting.index_of(me) {
                     Some(_) => {
-                        validators.contains(&identity)
-                            && (dials(me, &identity)
-                                || sat_without_me(&identity)
-                                || dialed_back.contains(&identity))
+                        dialed_back.contains(&identity)
+                            || validators.contains(&identity)
+                                && (dials(me, &identity) || sat_without_me(&identity))
                     }
                     None => identity != *me,
                 };

@@ -12,19 +12,29 @@ use commonware_stream::{
     sake::{self, Sake},
 };
 use rand::CryptoRng;
+use scopeguard::ScopeGuard;
 use tollway_host::Watch;
+use tollway_protocol::PublicKey;
 
-use super::introductions::Introductions;
+use super::{dials::Dials, introductions::Introductions};
 use crate::limits;
 
-/// For each listed peer whose latest handshake failed: how many have in a row, and when the last did.
 #[derive(Clone, Default)]
-pub struct Refusals(Watch<BTreeMap<ed25519::PublicKey, (u32, Instant)>>);
+pub struct Refusals {
+    /// For each listed peer whose latest handshake failed: how many have in a row, and when the last did.
+    failures: Watch<BTreeMap<ed25519::PublicKey, (u32, Instant)>>,
+    /// It hears of a refusal after `failures` does, so a peer that counts as tried for it is reported.
+    pub dials: Dials,
+}
+
+fn identity(peer: &ed25519::PublicKey) -> PublicKey {
+    PublicKey(peer.as_ref().try_into().expect("it has 32 bytes"))
+}
 
 impl Refusals {
     /// A peer that has refused, and has not connected since. It counts even after it has stopped.
     pub fn unresolved(&self) -> Option<ed25519::PublicKey> {
-        self.0.read(|peers| {
+        self.failures.read(|peers| {
             let mut peers = peers.iter();
             Some(
                 peers.find(|(_, (failures, _))| *failures >= limits::REFUSED_HANDSHAKES)?.0.clone(),
@@ -37,22 +47,25 @@ impl Refusals {
         let is_refusing = |(failures, last): &&(u32, Instant)| {
             *failures >= limits::REFUSED_HANDSHAKES && last.elapsed() < limits::REFUSAL_SHOWN_FOR
         };
-        self.0.read(|peers| peers.values().filter(is_refusing).count())
+        self.failures.read(|peers| peers.values().filter(is_refusing).count())
     }
 
     fn note_success(&self, peer: &ed25519::PublicKey) {
-        let failures = self.0.update(|peers| peers.remove(peer)).map(|(failures, _)| failures);
+        let failures =
+            self.failures.update(|peers| peers.remove(peer)).map(|(failures, _)| failures);
+        self.dials.note_connected(identity(peer));
         if failures >= Some(limits::REFUSED_HANDSHAKES) {
             tracing::info!(%peer, "a peer that refused the handshake has connected");
         }
     }
 
     fn note_failure(&self, peer: &ed25519::PublicKey) {
-        let failures = self.0.update(|peers| {
+        let failures = self.failures.update(|peers| {
             let failures = peers.get(peer).map_or(0, |(failures, _)| *failures).saturating_add(1);
             peers.insert(peer.clone(), (failures, Instant::now()));
             failures
         });
+        self.dials.note_refusal(identity(peer));
         if failures == limits::REFUSED_HANDSHAKES {
             tracing::warn!(
                 %peer,
@@ -88,11 +101,16 @@ impl Handshake for Watched {
         stream: &mut I,
         sink: &mut O,
     ) -> Result<Transcript, Self::Error> {
+        // The transport drops a handshake that takes too long.
+        let timed_out =
+            scopeguard::guard((), |()| self.refusals.dials.note_timeout(identity(&peer)));
         let outcome = self.handshake.dial(context, namespace, peer.clone(), stream, sink).await;
+        ScopeGuard::into_inner(timed_out);
         match outcome {
             Ok(_) => self.refusals.note_success(&peer),
             Err(_) => self.refusals.note_failure(&peer),
         }
+        self.refusals.dials.note_dial_ended(identity(&peer));
         if let Err(sake::Error::UnableToDecode(_)) = outcome {
             self.introductions.tell(stream, sink).await;
         }

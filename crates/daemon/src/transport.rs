@@ -58,7 +58,8 @@ pub fn connect(
     refusals: Refusals,
 ) -> Result<Link> {
     let (spec, identity) = (setup.spec.clone(), &setup.secret.identity);
-    let silences = Silences::new(host.clone());
+    let silences = Silences::new(host.clone(), refusals.dials.clone());
+    let (dials, me) = (refusals.dials.clone(), identity.public());
     let introductions = Introductions::new(host.clone(), setup);
     let mut list = PeerList::new(config.clone(), setup, silences.clone(), introductions.clone());
     let first = list.if_changed(host.now()).expect("nothing has been listed before");
@@ -72,6 +73,8 @@ pub fn connect(
     let (mut tracker, listed, mut sets) = (oracle.clone(), directory.clone(), 0..);
     let mut track = move |peers: Vec<Listed>| {
         listed.keep_only(&Vec::from_iter(peers.iter().map(|peer| peer.identity)));
+        let others = peers.iter().filter(|peer| peer.identity != me);
+        dials.list(others.map(|peer| (peer.identity, peer.address.clone())));
         let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
         for Listed { identity, address, is_dialed } in peers {
             let peer = listed.add(&identity)?;

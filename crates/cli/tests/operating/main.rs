@@ -5,6 +5,7 @@ mod backup;
 mod backup_faults;
 mod bad_sectors;
 mod balancers;
+mod beginning;
 mod broken_links;
 mod bulk;
 mod ceremony;

@@ -25,7 +25,7 @@ use tokio::{
 };
 use tollway_names::{LookupError, Names};
 
-use super::{handshakes::Handshakes, last_addresses::LastAddresses};
+use super::{dials::Dials, handshakes::Handshakes, last_addresses::LastAddresses};
 use crate::limits;
 
 #[derive(Clone)]
@@ -35,13 +35,18 @@ pub struct Sockets {
     silence_max: Duration,
     names: Names,
     last_addresses: LastAddresses,
+    dials: Dials,
     /// Those that the log has reported.
     slow_names: Arc<Mutex<HashSet<String>>>,
 }
 
 impl Sockets {
     /// `listener` is where peers connect.
-    pub fn new(listener: std::net::TcpListener, last_addresses: LastAddresses) -> io::Result<Self> {
+    pub fn new(
+        listener: std::net::TcpListener,
+        last_addresses: LastAddresses,
+        dials: Dials,
+    ) -> io::Result<Self> {
         SockRef::from(&listener).listen(limits::ACCEPT_BACKLOG)?;
         listener.set_nonblocking(true)?;
         let files = super::os::open_files_max() / limits::HANDSHAKE_FILES_ONE_IN;
@@ -51,6 +56,7 @@ impl Sockets {
             silence_max: limits::CONNECTION_SILENCE,
             names: Names::default(),
             last_addresses,
+            dials,
             slow_names: Arc::default(),
         })
     }
@@ -80,22 +86,30 @@ impl commonware_runtime::Network for Sockets {
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
         let socket = timeout(limits::CONNECT_TIMEOUT, TcpStream::connect(address)).await;
-        let socket = socket.map_err(|_| Error::Timeout)?;
-        socket.and_then(|socket| self.split(socket)).map_err(|_| Error::ConnectionFailed)
+        let halves = socket.map_err(|_| Error::Timeout).and_then(|socket| {
+            socket.and_then(|socket| self.split(socket)).map_err(|_| Error::ConnectionFailed)
+        });
+        halves.inspect_err(|_| self.dials.note_unreachable(address))
     }
 }
 
 impl commonware_runtime::Resolver for Sockets {
     async fn resolve(&self, name: &str) -> Result<Vec<IpAddr>, Error> {
         let found = self.names.resolve(name, limits::LOOKUP_WAIT).await;
-        found.inspect(|addresses| self.last_addresses.note(name, addresses)).or_else(|error| {
-            if let LookupError::Slow { name } = &error
-                && self.slow_names.lock().insert(name.clone())
-            {
-                tracing::warn!(name, "a peer's name is slow to look up. Is a name server down?");
-            }
-            self.last_addresses.of(name).ok_or_else(|| Error::ResolveFailed(error.to_string()))
-        })
+        let found =
+            found.inspect(|addresses| self.last_addresses.note(name, addresses)).or_else(|error| {
+                if let LookupError::Slow { name } = &error
+                    && self.slow_names.lock().insert(name.clone())
+                {
+                    tracing::warn!(
+                        name,
+                        "a peer's name is slow to look up. Is a name server down?"
+                    );
+                }
+                self.last_addresses.of(name).ok_or_else(|| Error::ResolveFailed(error.to_string()))
+            });
+        self.dials.note_lookup(name, found.as_deref().unwrap_or_default());
+        found
     }
 }
 

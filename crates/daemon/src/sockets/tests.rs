@@ -12,7 +12,7 @@ const STEPS: usize = 30;
 
 async fn listen(handshakes_max: usize) -> Listener {
     let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-    let sockets = Sockets::new(listener, LastAddresses::default());
+    let sockets = Sockets::new(listener, LastAddresses::default(), Dials::default());
     let sockets = Sockets { silence_max: SILENCE, handshakes_max, ..sockets.unwrap() };
     sockets.bind(sockets.listener.local_addr().unwrap()).await.unwrap()
 }
