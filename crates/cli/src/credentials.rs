@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use tollway_client::{Error, Node, Signer};
-use tollway_daemon::{Access, Config};
+use tollway_daemon::{Access, Config, revoked};
 use tollway_datadir::{Folder, credential_file, read_json, secret_file};
 use tollway_protocol::{
     ChainSpec, Code, Hash, PublicKey, SecretKey, Timestamp, ValidatorSecret,
@@ -39,7 +39,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         genesis: Option<PathBuf>,
     },
-    /// Have one node refuse a credential. A running node does so within a few seconds.
+    /// Have one node refuse a credential. If the node is running, this ends once it does.
     Revoke {
         /// The node's folder.
         #[arg(long)]
@@ -146,6 +146,8 @@ struct Revoked {
     id: Hash,
     /// False if the node's list had it already.
     added: bool,
+    /// If not, the node refuses the credential from its next start.
+    running: bool,
 }
 
 pub fn run(command: Command, output: Output) -> Result<()> {
@@ -222,7 +224,8 @@ fn revoke(dir: PathBuf, credential: &str) -> Result<Revoked> {
             (credential.id(), credential.grant.name)
         }
     };
-    Ok(Revoked { added: tollway_daemon::revoke(&dir, id, &note)?, dir, id })
+    let added = revoked::revoke(&dir, id, &note)?;
+    Ok(Revoked { added, running: revoked::until_refused(&dir, id)?, dir, id })
 }
 
 /// The network's id is the node's word. With a false one the token would serve nowhere else, since it
@@ -275,9 +278,10 @@ impl fmt::Display for Revoked {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (id, dir) = (self.id, self.dir.display());
         let was = if self.added { "is now" } else { "was already" };
+        let stopped = if self.running { "" } else { ", which is not running" };
         write!(
             formatter,
-            "{id} {was} revoked at the node in {dir}.\n\
+            "{id} {was} revoked at the node in {dir}{stopped}.\n\
              Revoke it at every other node that trusts its issuer too."
         )
     }

@@ -321,7 +321,7 @@ pub struct Table {
 impl Table {
     pub fn create(folder: &Path, name: &str, header: &str) -> Result<Self> {
         let path = folder.join(name);
-        let rows = NewFile::begin(&path, Readers::Anyone);
+        let rows = NewFile::begin(&path, Readers::Owner);
         let mut rows = rows.with_context(|| format!("cannot write {}", path.display()))?;
         writeln!(rows, "{header}")?;
         Ok(Self { path, rows })

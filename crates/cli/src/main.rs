@@ -99,6 +99,10 @@ enum Command {
 
 impl Command {
     fn run(self, output: Output) -> anyhow::Result<()> {
+        // All that these write tells of the ledger.
+        if let Self::Export(_) | Self::ExportState(_) | Self::Backup(_) | Self::Restore(_) = self {
+            tollway_host::closed::close_new_files();
+        }
         match self {
             Self::Devnet(options) => devnet::run(options, output),
             Self::Payments(command) => payments::run(command, output),

@@ -14,7 +14,7 @@ use clap::Args;
 use serde::Serialize;
 use tollway_daemon::Config;
 use tollway_datadir::{
-    Folder, data_folder,
+    Folder, OLD_DATA, OLD_NETWORK, data_folder,
     migrate::{
         format_1::{OldBlock, OldChain},
         format_3, format_of, lock_folder,
@@ -33,9 +33,6 @@ use crate::{
     state_proof::ACCOUNTS_FILE,
 };
 
-/// In the network's folder: the old genesis, and the history.
-const OLD_NETWORK: &str = "format-1";
-const OLD_DATA: &str = "data-format-1";
 /// Where new files are made, before they take the old ones' places.
 const DRAFTS: &str = "migrating";
 
@@ -115,7 +112,8 @@ fn renew_network(folder: &Folder, is_old: bool, options: &Options) -> Result<Cha
     let chain = read_chain(folder, options)?;
     remove_drafts(&drafts)?;
     let Genesis { name, rules, validators, .. } = chain.genesis.clone();
-    let spec = found(&Folder::new(&drafts), &name, rules, validators, accounts(&chain)?)?;
+    let spec =
+        found(&Folder::new(&drafts), &name, rules, validators, accounts(&chain)?, Readers::Anyone)?;
     if is_old {
         write_history(&chain, &drafts)?;
         for name in ["blocks.csv", "transfers.csv", "balances.csv"] {

@@ -1,30 +1,24 @@
-//! `[access]` in `node.toml`, and the list of revoked credentials beside it.
+//! `[access]` in `node.toml`, and the policy that a node makes of it.
 
 use std::{
-    collections::BTreeSet,
     fmt,
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use tollway_core::access::{Policy, Privacy};
-use tollway_host::{
-    Watch,
-    durable::{NewFile, Readers},
-};
-use tollway_protocol::{Hash, PublicKey};
+use tollway_host::Watch;
+use tollway_protocol::PublicKey;
 use url::Url;
 
-use super::{Address, Config, reloads::Reloads};
-
-/// It is not in `data`, so that an empty or old copy of that takes no revocation back.
-const REVOKED_FILE: &str = "revoked.txt";
+use super::{
+    Address, Config,
+    reloads::Reloads,
+    revoked::{self, REVOKED_FILE},
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -120,74 +114,13 @@ pub(super) fn load_policy(
         }));
         Ok(())
     })?;
-    let (latest, list) = (policy.clone(), dir.join(REVOKED_FILE));
-    reloads.apply(REVOKED_FILE, list.clone(), move || {
-        let (_, revoked) = read_revoked(&list)?;
-        latest.set(Arc::new(Policy { revoked, ..Policy::clone(&latest.get()) }));
-        Ok(())
+    let (latest, folder) = (policy.clone(), dir.to_owned());
+    reloads.apply(REVOKED_FILE, dir.join(REVOKED_FILE), move || {
+        revoked::take_up(&folder, |revoked| {
+            latest.set(Arc::new(Policy { revoked, ..Policy::clone(&latest.get()) }));
+        })
     })?;
     Ok(policy)
-}
-
-/// Adds a credential's id or a holder's key to the list of the node in `dir`. Returns whether it is new.
-pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
-    let config = Config::path(dir);
-    fs::metadata(&config).with_context(|| {
-        format!("--dir must be a node's folder: cannot read {}", config.display())
-    })?;
-    let path = dir.join(REVOKED_FILE);
-    let (path, _lock) =
-        lock_list(&path).with_context(|| format!("cannot open {}", path.display()))?;
-    let (text, revoked) = read_revoked(&path)?;
-    if revoked.contains(&id.0) {
-        return Ok(false);
-    }
-    let write = || {
-        let mut file = NewFile::begin(&path, Readers::Anyone)?;
-        text.lines().try_for_each(|line| writeln!(file, "{line}"))?;
-        writeln!(file, "{id} # {}", note.escape_debug())?;
-        file.replace()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(true)
-}
-
-/// Returns where the list really is: `path` may be a link to one that several nodes share, and must stay
-/// that. Without the lock, two commands at once would each write the list without the other's line.
-fn lock_list(path: &Path) -> io::Result<(PathBuf, File)> {
-    loop {
-        match File::create_new(path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
-        let list = fs::canonicalize(path)?;
-        let file = File::open(&list)?;
-        file.lock()?;
-        // Whoever had the lock may have replaced the file.
-        if file.metadata()?.ino() == fs::metadata(&list)?.ino() {
-            return Ok((list, file));
-        }
-    }
-}
-
-/// The file's text, and what it lists: one entry to a line, and comments after `#`.
-fn read_revoked(path: &Path) -> Result<(String, BTreeSet<[u8; 32]>)> {
-    let text = match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
-            String::new()
-        }
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let mut revoked = BTreeSet::new();
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let entry = line.split_once('#').map_or(line, |(entry, _)| entry).trim();
-        if !entry.is_empty() {
-            let mistake = |_| anyhow!("line {number} of {} is no id or key", path.display());
-            revoked.insert(entry.parse::<Hash>().map_err(mistake)?.0);
-        }
-    }
-    Ok((text, revoked))
 }
 
 /// The table in `node.toml`, with a comment on every setting.

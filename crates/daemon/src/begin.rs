@@ -116,7 +116,7 @@ impl Beginning {
                     notices.push(post(&path(TOLD_NOTICE), "")?);
                 }
             }
-            node.host.sleep(limits::BEGIN_POLL).await;
+            node.host.sleep(limits::COMMAND_POLL).await;
         }
         refusals.dials.try_all(false);
         for name in WAITING_FILES {
@@ -175,12 +175,12 @@ pub enum KeyHistory {
 pub fn consent_to_begin(dir: &Path, key: KeyHistory) -> Result<BeginOutcome> {
     ensure_real_validator(dir)?;
     let data = dir.join("data");
-    let mut deadline = Instant::now() + limits::BEGIN_TIMEOUT;
+    let mut deadline = Instant::now() + limits::COMMAND_TIMEOUT;
     let (mut has_answered, mut objection, mut last_progress) = (false, None, None);
     while Instant::now() < deadline {
         let progress = fs::read(data.join(DIALING_NOTICE)).ok();
         if progress != last_progress {
-            (deadline, last_progress) = (Instant::now() + limits::BEGIN_TIMEOUT, progress);
+            (deadline, last_progress) = (Instant::now() + limits::COMMAND_TIMEOUT, progress);
         }
         let is_told = is_locked(&data.join(TOLD_NOTICE))?;
         if is_told && has_answered {
@@ -209,7 +209,7 @@ pub fn consent_to_begin(dir: &Path, key: KeyHistory) -> Result<BeginOutcome> {
                 Err(error) => bail!("cannot write in {}: {error}", data.display()),
             }
         }
-        sleep(limits::BEGIN_POLL);
+        sleep(limits::COMMAND_POLL);
     }
     // Put the question back, so that a command which failed has no effect later.
     if has_answered {
@@ -252,7 +252,7 @@ fn revise(posted: &mut Option<(String, File)>, path: &Path, reason: Option<Strin
 }
 
 /// Whether a living process holds the file or folder.
-fn is_locked(path: &Path) -> Result<bool> {
+pub(super) fn is_locked(path: &Path) -> Result<bool> {
     match File::open(path).map_err(TryLockError::Error).and_then(|file| file.try_lock_shared()) {
         Ok(()) => Ok(false),
         Err(TryLockError::WouldBlock) => Ok(true),

@@ -19,6 +19,8 @@ pub mod progress;
 mod refusals;
 mod reloads;
 mod retention;
+pub mod revoked;
+mod service_user;
 mod silences;
 mod sockets;
 mod transport;
@@ -30,7 +32,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-pub use access::{Access, Origin, revoke};
+pub use access::{Access, Origin};
 pub use address::{Address, listen_address};
 use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
@@ -42,13 +44,13 @@ use progress::Progress;
 use prometheus_client::metrics::counter::Counter;
 pub use retention::Retention;
 use tokio::task::JoinSet;
-use tollway_core::history::SEGMENT_HEIGHTS;
+use tollway_core::{access::Privacy, history::SEGMENT_HEIGHTS};
 use tollway_datadir::{
     EPOCHS_FILE, Folder, add_saved_epochs, backup, data_folder, secret_file, share_folder,
 };
 use tollway_gateway::{Gateway, http, statements::Statements};
 use tollway_host::{
-    Host, Pools, Watch, Workers,
+    Host, Pools, Watch, Workers, closed,
     os::{self, StopSignals},
 };
 use tollway_node::{Node, SavedEpochs, Setup, reclocked::Reclocked};
@@ -109,21 +111,27 @@ fn run_until_stopped(
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
     os::allow_open_files();
+    closed::close_new_files();
+    service_user::become_owner_of(&options.dir)?;
     let mut reloads = Reloads::new()?;
     let dir = &options.dir;
     let config = Config::read(dir)?;
     let mut setup = load(dir, &config)?;
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
-    let policy = access::load_policy(dir, &config, setup.secret.identity.public(), &mut reloads)?;
     let latest_config = load_peers(dir, &config, &setup, &mut reloads)?;
     let checkpoint = setup.spec.at_genesis();
     add_saved_epochs(&dir.join(&config.network).join(EPOCHS_FILE), &checkpoint)?;
-    reloads.start()?;
     let data = dir.join("data");
     let lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
+    // Under the lock, which is how `credential revoke` knows whether to wait for this node.
+    let policy = access::load_policy(dir, &config, identity, &mut reloads)?;
+    reloads.start()?;
+    if config.privacy() == Privacy::Private {
+        own_folders::close(dir, &config);
+    }
     backup::NodeFiles::of(dir)
         .install(&config.network, |volume| os::room_wanted_bytes(volume) > 0)?;
     let beginning = begin::Beginning::prepare(&data, &config)?;

@@ -75,10 +75,10 @@ pub const ADDRESS_TURN: Duration = Duration::from_secs(10);
 
 // Starting and stopping
 
-/// How often a node and `tollway begin` look for each other's file, and how long the command waits for a
-/// node that shows no progress.
-pub const BEGIN_POLL: Duration = Duration::from_millis(50);
-pub const BEGIN_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(REFUSALS_AWAITED);
+/// How often a node and a command look for each other's file, and how long the command waits for a node
+/// that shows no progress. That is several times [`RELOAD_POLL`].
+pub const COMMAND_POLL: Duration = Duration::from_millis(50);
+pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(5).saturating_add(REFUSALS_AWAITED);
 
 /// How long tasks have to wind down once the node is told to stop.
 pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);

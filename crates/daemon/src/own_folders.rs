@@ -4,19 +4,30 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use tokio::task::spawn_blocking;
-use tollway_datadir::backup::Section;
+use tollway_datadir::{Folder, OLD_DATA, backup::Section, share_folder};
 use tollway_host::{
+    closed,
     in_place::{DataFolder, Place},
     watched_folder::WatchedFolder,
 };
 use tollway_node::Node;
 
-use super::progress::Progress;
+use super::{Config, progress::Progress};
 
 pub struct OwnFolders {
     pub data: Arc<DataFolder>,
     pub shares: WatchedFolder,
     progress: WatchedFolder,
+}
+
+/// For a private node, whose folders may be from a release that left them open, or from a copy.
+pub fn close(dir: &Path, config: &Config) {
+    let own = ["data", share_folder::FOLDER, OLD_DATA].map(|name| dir.join(name));
+    for path in own.into_iter().chain(Folder::new(dir.join(&config.network)).ledger_files()) {
+        if let Err(error) = closed::close(&path) {
+            tracing::warn!(path = %path.display(), %error, "other users can read this: chmod go= it");
+        }
+    }
 }
 
 impl OwnFolders {

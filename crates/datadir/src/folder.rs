@@ -30,6 +30,9 @@ use super::{credential_file, secret_file};
 
 const GENESIS: &str = "genesis.json";
 pub const EPOCHS_FILE: &str = "epochs.json";
+/// The genesis and the history from before a migration from format 1, and beside a node's `data` its files.
+pub const OLD_NETWORK: &str = "format-1";
+pub const OLD_DATA: &str = "data-format-1";
 const KEYS: &str = "accounts.keys";
 const BALANCES: &str = "accounts.balances";
 const CLUSTER: &str = "cluster.json";
@@ -106,9 +109,21 @@ impl Folder {
         Ok(bytes)
     }
 
-    pub fn write_genesis(&self, genesis: &Genesis, keys: &[u8], balances: &[Amount]) -> Result<()> {
-        self.write(KEYS, |file| file.write_all(keys))?;
-        self.write(BALANCES, |file| {
+    /// The files that tell of accounts. One is what a migration has kept of an earlier chain.
+    pub fn ledger_files(&self) -> [PathBuf; 3] {
+        [KEYS, BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
+    }
+
+    /// `readers` are those of the keys and the balances.
+    pub fn write_genesis(
+        &self,
+        genesis: &Genesis,
+        keys: &[u8],
+        balances: &[Amount],
+        readers: Readers,
+    ) -> Result<()> {
+        self.write(KEYS, readers, |file| file.write_all(keys))?;
+        self.write(BALANCES, readers, |file| {
             balances.iter().try_for_each(|balance| file.write_all(&balance.0.to_le_bytes()))
         })?;
         self.write_json(GENESIS, genesis)
@@ -141,17 +156,18 @@ impl Folder {
 
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let text = serde_json::to_string_pretty(value)?;
-        self.write(name, |file| writeln!(file, "{text}"))
+        self.write(name, Readers::Anyone, |file| writeln!(file, "{text}"))
     }
 
     fn write(
         &self,
         name: &str,
+        readers: Readers,
         contents: impl FnOnce(&mut NewFile) -> std::io::Result<()>,
     ) -> Result<()> {
         let path = self.0.join(name);
         let write = || {
-            let mut file = NewFile::begin(&path, Readers::Anyone)?;
+            let mut file = NewFile::begin(&path, readers)?;
             contents(&mut file)?;
             file.finish()
         };

@@ -10,4 +10,6 @@ pub mod secret_file;
 pub mod share_folder;
 mod stopped_journal;
 
-pub use folder::{Cluster, ClusterNode, EPOCHS_FILE, Folder, add_saved_epochs, read_json};
+pub use folder::{
+    Cluster, ClusterNode, EPOCHS_FILE, Folder, OLD_DATA, OLD_NETWORK, add_saved_epochs, read_json,
+};

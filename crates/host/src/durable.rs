@@ -10,6 +10,8 @@ use std::{
 use tempfile::NamedTempFile;
 use tollway_protocol::Hash;
 
+use super::owner;
+
 const BUFFER_BYTES: usize = 1 << 20;
 const DRAFT_SUFFIX: &str = ".partial";
 
@@ -17,13 +19,14 @@ const DRAFT_SUFFIX: &str = ".partial";
 #[derive(Clone, Copy)]
 pub enum Readers {
     Owner,
-    /// Whoever the process's umask allows.
+    /// Whoever could read the file that it replaces, or else whoever the process's umask allows.
     Anyone,
 }
 
 /// A file that gets its name only once it is whole and on disk. Dropped before that, it is removed.
 pub struct NewFile {
     path: PathBuf,
+    readers: Readers,
     contents: BufWriter<NamedTempFile>,
 }
 
@@ -38,7 +41,14 @@ impl NewFile {
             .suffix(DRAFT_SUFFIX)
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(folder_of(path))?;
-        Ok(Self { path: path.into(), contents: BufWriter::with_capacity(BUFFER_BYTES, file) })
+        owner::hand_over(file.as_file(), path)?;
+        let contents = BufWriter::with_capacity(BUFFER_BYTES, file);
+        Ok(Self { path: path.into(), readers, contents })
+    }
+
+    /// Gives it the owner and the mode of `model`, if that exists.
+    pub fn share_as(&self, model: &Path) -> io::Result<()> {
+        owner::copy_access(model, self.contents.get_ref().as_file())
     }
 
     /// Fails with [`ErrorKind::AlreadyExists`] if the name is taken.
@@ -51,6 +61,9 @@ impl NewFile {
 
     /// Takes the place of whatever has the name. A crash leaves that or this.
     pub fn replace(self) -> io::Result<()> {
+        if let Readers::Anyone = self.readers {
+            self.share_as(&self.path)?;
+        }
         let file = self.contents.into_inner()?;
         file.as_file().sync_all()?;
         file.persist(&self.path)?;
@@ -97,6 +110,15 @@ pub fn create(path: &Path, readers: Readers, contents: impl AsRef<[u8]>) -> io::
     file.finish()
 }
 
+/// Opens a file to read and write it in place, and makes it if need be.
+pub fn open_or_create(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    match options.read(true).write(true).clone().create_new(true).open(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => options.open(path),
+        created => created.and_then(|file| owner::hand_over(&file, path).map(|()| file)),
+    }
+}
+
 /// Makes the folder and any that are missing above it.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     if path.is_dir() {
@@ -105,7 +127,8 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
     create_folder(folder_of(path))?;
     match fs::create_dir(path) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists || !path.is_dir() => Err(error),
-        _ => sync_name(path),
+        Err(_) => sync_name(path),
+        Ok(()) => owner::hand_over_folder(path).and_then(|()| sync_name(path)),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The machine that a node runs on, real or simulated: its clock, tasks, cores and disks.
 
+pub mod closed;
 pub mod data_files;
 pub mod disk;
 pub mod disk_waits;
@@ -8,6 +9,7 @@ mod host;
 pub mod in_place;
 pub mod limits;
 pub mod os;
+pub mod owner;
 pub mod pools;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;

@@ -19,11 +19,12 @@ use tokio::{
     sync::oneshot,
 };
 
+use super::durable;
 use crate::limits;
 
 /// Locks the folder until the file is dropped or the process ends, however it ends.
 pub fn lock_folder(data: &Path) -> Result<File> {
-    let folder = fs::create_dir_all(data).and_then(|()| File::open(data));
+    let folder = durable::create_folder(data).and_then(|()| File::open(data));
     let folder = folder.with_context(|| format!("cannot open {}", data.display()))?;
     match retry_while_busy(|| folder.try_lock(), |error| matches!(error, TryLockError::WouldBlock))
     {

@@ -184,14 +184,16 @@ fn approve(file: &Path, id: Hash, key_file: &Path, trust: &Trust) -> Result<Desc
         key_file.display()
     );
     signed.add(approvals);
-    replace_json(file, &draft::File::new(&spec, signed.clone()))?;
+    replace_json(file, file, &draft::File::new(&spec, signed.clone()))?;
     Described::new(&spec, &signed)
 }
 
-fn replace_json(path: &Path, value: &impl Serialize) -> Result<()> {
+/// If there is no such file yet, it gets the owner and the mode of `model`.
+fn replace_json(path: &Path, model: &Path, value: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(value)?;
     let write = || {
         let mut file = NewFile::begin(path, Readers::Anyone)?;
+        file.share_as(model)?;
         writeln!(file, "{text}")?;
         file.replace()
     };

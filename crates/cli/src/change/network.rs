@@ -144,7 +144,11 @@ async fn until_in_force(client: &Client, connection: &Connection) -> Result<()> 
 }
 
 pub fn save_epochs(spec: &ChainSpec, connection: &Connection) {
-    let save = || replace_json(&connection.trust.epochs_file()?, &api::Epochs::known_to(spec));
+    let save = || {
+        // A node that cannot read this file does not start.
+        let file = connection.trust.epochs_file()?;
+        replace_json(&file, &file.with_file_name("genesis.json"), &api::Epochs::known_to(spec))
+    };
     if let Err(error) = save() {
         note(format_args!("warning: the epochs are not saved: {error:#}"));
     }

@@ -13,6 +13,7 @@ use tollway_daemon::{
     Address, BeginOutcome, Config, KeyHistory, Peer, consent_to_begin, progress::Progress,
 };
 use tollway_datadir::{Folder, data_folder, read_json, secret_file};
+use tollway_host::durable::Readers;
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
@@ -170,7 +171,14 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     };
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
-    let spec = found(&Folder::new(&options.dir), &options.name, rules, validators, accounts)?;
+    let spec = found(
+        &Folder::new(&options.dir),
+        &options.name,
+        rules,
+        validators,
+        accounts,
+        Readers::Owner,
+    )?;
     write_json(&options.dir.join(ADDRESSES_FILE), &addresses)?;
     Ok(Agreement::of(&spec))
 }

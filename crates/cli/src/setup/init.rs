@@ -15,6 +15,7 @@ use tollway_daemon::{
     Access, Address, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
 };
 use tollway_datadir::{Cluster, ClusterNode, Folder, data_folder};
+use tollway_host::durable::Readers;
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
@@ -108,7 +109,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let folder = Folder::new(dir);
     let accounts =
         Accounts { keys: account_keys(&seed, balances.len()), balances, is_export: false };
-    let spec = found(&folder, "test", rules, publics, accounts)?;
+    let readers = if options.private { Readers::Owner } else { Readers::Anyone };
+    let spec = found(&folder, "test", rules, publics, accounts, readers)?;
     folder.write_test_seed(&seed)?;
     let access = if options.private { issue_for_test(&folder, &spec)? } else { Access::default() };
 

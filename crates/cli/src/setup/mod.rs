@@ -18,13 +18,14 @@ use tollway_protocol::{Amount, ChainSpec, Genesis, Rules, Validator, limits::PRO
 
 use self::accounts::Accounts;
 
-/// Checks a genesis, and writes it and its accounts into `folder`.
+/// Checks a genesis, and writes it and its accounts into `folder`. `readers` are those of the accounts.
 pub fn found(
     folder: &Folder,
     name: &str,
     rules: Rules,
     validators: Vec<Validator>,
     accounts: Accounts,
+    readers: Readers,
 ) -> Result<ChainSpec> {
     let supply = supply(&accounts.balances)?;
     let (account_keys, state) = accounts.as_genesis();
@@ -32,7 +33,7 @@ pub fn found(
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
     let spec = ChainSpec::new(genesis)?;
     create_folder(folder.path())?;
-    folder.write_genesis(spec.genesis(), &accounts.keys, &accounts.balances)?;
+    folder.write_genesis(spec.genesis(), &accounts.keys, &accounts.balances, readers)?;
     Ok(spec)
 }
 

@@ -29,7 +29,8 @@ pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
 pub fn note_new_key(folder: &Path, identity: PublicKey) -> Result<()> {
     let path = folder.join(NEW_KEY_FILE);
     let write = || {
-        let mut file = File::create(&path)?;
+        let mut file = durable::open_or_create(&path)?;
+        file.set_len(0)?;
         file.write_all(new_key_note(folder, identity)?.as_bytes())?;
         file.sync_all()?;
         durable::sync_name(&path)

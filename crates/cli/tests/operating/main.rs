@@ -40,6 +40,7 @@ mod node;
 mod not_ready;
 mod orders;
 mod own_folders;
+mod owners;
 mod paying_twice;
 mod payments;
 mod privacy;

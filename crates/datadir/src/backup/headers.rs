@@ -152,8 +152,7 @@ impl HeaderFile {
     pub(super) fn open_to_fill(folder: &Path, slots: Slots) -> io::Result<Self> {
         durable::create_folder(folder)?;
         let path = folder.join(Self::NAME);
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let file = durable::open_or_create(&path)?;
         durable::sync_name(&path)?;
         Self::with(file, slots)
     }

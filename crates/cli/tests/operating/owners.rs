@@ -1,0 +1,220 @@
+//! Who owns, and who can read, what the commands and a node write.
+
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::{Command, Output},
+};
+
+use tempfile::tempdir;
+use tollway_protocol::Height;
+use tollway_rig::{
+    funding::Funding,
+    local::{self, LocalNetwork, Setup},
+};
+
+use crate::{
+    program::{ACCOUNTS, BALANCE, fail, shell, succeed},
+    users::{SERVICE, as_service, give_to_service, is_root},
+};
+
+const NODE: &str = "network/node-0";
+
+fn private_validator(root: &Path) -> LocalNetwork {
+    let init_arguments = ["--private", "--snapshot-interval", "100ms"].map(String::from).into();
+    let setup = Setup { validators: 1, block_interval_ms: 100, init_arguments, ..Setup::default() };
+    LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap()
+}
+
+fn with_umask(root: &Path, umask: &str, arguments: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.current_dir(root).args(["-c", &format!("umask {umask}; exec \"$0\" {arguments}")]);
+    command.arg(local::tollway().unwrap()).env("XDG_STATE_HOME", root.join("state"));
+    command
+}
+
+#[track_caller]
+fn succeed_with_umask(root: &Path, umask: &str, arguments: &str) {
+    let Output { status, stderr, .. } = with_umask(root, umask, arguments).output().unwrap();
+    assert!(status.success(), "{arguments}: {}", String::from_utf8_lossy(&stderr));
+}
+
+async fn until_ready(network: &LocalNetwork) {
+    let is_ready = async || network.probe(0).get("/v1/ready").await.is_ok();
+    network.until("it is ready", is_ready).await.unwrap();
+}
+
+/// `path` and all below it that `is_wanted`, going into no folder that is not.
+fn walk(path: &Path, is_wanted: &impl Fn(&fs::Metadata) -> bool) -> Vec<PathBuf> {
+    if !fs::metadata(path).is_ok_and(|found| is_wanted(&found)) {
+        return Vec::new();
+    }
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.flat_map(|entry| walk(&entry.path(), is_wanted)).chain([path.into()]).collect()
+}
+
+#[track_caller]
+fn assert_closed(root: &Path, paths: &[&str]) {
+    for path in paths.iter().map(|path| root.join(path)) {
+        assert!(path.exists(), "{path:?}");
+        let open = walk(&path, &|found| found.mode() & 0o077 != 0);
+        assert_eq!(Vec::from_iter(open.iter().filter(|it| it.is_file())), [] as [&PathBuf; 0]);
+    }
+}
+
+#[track_caller]
+fn assert_the_services(folder: &Path) {
+    let mut others = walk(folder, &|_| true);
+    others.retain(|path| {
+        fs::metadata(path).is_ok_and(|it| (it.uid(), it.gid()) != (SERVICE, SERVICE))
+    });
+    assert_eq!(others, [] as [PathBuf; 0]);
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_what_is_written_of_a_private_ledger_whatever_the_umask() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    let run = |arguments: &str| succeed_with_umask(root, "000", arguments);
+    network.start_as(0, with_umask(root, "000", &format!("node --dir {NODE}"))).unwrap();
+    until_ready(&network).await;
+    run("pay --dir network --from 1 --to 2 --amount 5 --save paid.json");
+    network.wait_for(0, |status| status.executed_height > Height(10)).await.unwrap();
+    shell(root, "mkdir -m 777 export backup");
+    let node = network.folder().api(0);
+    run(&format!("export --node {node} --credential network/credential.json --out export"));
+    network.terminate(0).await.unwrap();
+    run(&format!("backup backup --dir {NODE}"));
+    run(&format!("export-state --dir {NODE} --out last"));
+    let ledger = ["network/node-0/data", "network/node-0/shares", "network/accounts.balances"];
+    assert_closed(root, &ledger);
+    assert_closed(root, &["paid.json", "export", "backup", "last"]);
+
+    network.erase(0).unwrap();
+    run(&format!("restore backup --dir {NODE}"));
+    assert_closed(root, &ledger[..1]);
+
+    run("keygen --dir real --address 127.0.0.1:1");
+    run("genesis --dir new --name new --accounts last/accounts.csv real/card.json");
+    run("init --dir test --private --accounts 2");
+    assert_closed(root, &["new/accounts.balances", "new/accounts.keys", "test/accounts.balances"]);
+    for public in ["new/genesis.json", "real/card.json"] {
+        assert_eq!(root.join(public).metadata().unwrap().mode() & 0o777, 0o666, "{public}");
+    }
+}
+
+#[tokio::test]
+async fn a_private_node_closes_the_folders_that_it_finds_open_and_leaves_a_shared_one_shared() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    network.kill(0);
+    let link = "rmdir network/node-0/shares; ln -s ../../volume network/node-0/shares";
+    shell(
+        root,
+        &format!("mkdir -m 1777 volume; touch volume/share; {link}; chmod -R go+rX network volume"),
+    );
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    assert_closed(root, &["network/node-0/data", "volume", "network/accounts.balances"]);
+    assert_eq!(root.join("volume").metadata().unwrap().mode() & 0o7777, 0o1777);
+}
+
+/// Any other user's commands write as that user, and there is nothing to hand over.
+#[tokio::test]
+async fn what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_elsewhere_is_not() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    shell(root, "mkdir theirs real");
+    give_to_service(root, "network theirs real");
+    let sudo = |arguments: &str| succeed_with_umask(root, "077", arguments);
+    let start = async |network: &mut LocalNetwork| {
+        network.start_as(0, as_service(root, &format!("node --dir {NODE}"))).unwrap();
+        until_ready(network).await;
+    };
+    start(&mut network).await;
+    sudo(&format!(
+        "credential issue --dir {NODE} --name left --scope ledger --out {NODE}/left.json"
+    ));
+    sudo(&format!("credential revoke --dir {NODE} {NODE}/left.json"));
+    sudo("change --dir network --fee 2");
+    network.terminate(0).await.unwrap();
+    sudo(&format!("backup theirs/backup --dir {NODE}"));
+    sudo(&format!("export-state --dir {NODE} --out last"));
+    assert_eq!(root.join("theirs/backup").metadata().unwrap().uid(), 0);
+
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    network.terminate(0).await.unwrap();
+    assert_the_services(&root.join("network"));
+    network.erase(0).unwrap();
+    network.start(0).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    network.kill(0);
+    assert_the_services(&root.join("network"));
+
+    network.erase(0).unwrap();
+    sudo(&format!("restore theirs/backup --dir {NODE}"));
+    sudo(&format!("migrate --dir {NODE}"));
+    assert_the_services(&root.join("network"));
+    network.start_as(0, as_service(root, &format!("node --dir {NODE}"))).unwrap();
+    network.wait_for(0, |status| status.ordered_height > Height(1)).await.unwrap();
+
+    sudo("keygen --dir real --address 127.0.0.1:1");
+    assert_the_services(&root.join("real"));
+    sudo("genesis --dir new --name new --accounts last/accounts.csv real/card.json");
+    sudo("join --dir real --network new --accounts last/accounts.csv real/card.json");
+    assert_the_services(&root.join("real"));
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_keeps_its_readers_and_new_epochs_get_those_of_genesis() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    shell(
+        root,
+        "touch list; chmod 664 list network/genesis.json; ln -s ../../list network/node-0/revoked.txt",
+    );
+    succeed_with_umask(root, "077", &format!("credential revoke --dir {NODE} {:064}", 1));
+    succeed_with_umask(root, "077", "change list --dir network");
+    for file in ["list", "network/epochs.json"] {
+        assert_eq!(root.join(file).metadata().unwrap().mode() & 0o777, 0o664, "{file}");
+    }
+}
+
+#[tokio::test]
+async fn revoke_succeeds_only_once_a_running_node_refuses_the_credential() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    let revoke = |name| format!("credential revoke --dir {NODE} {name}.json");
+    for name in ["early", "first", "second", "unheard"] {
+        succeed(
+            root,
+            &format!(
+                "credential issue --dir network --name {name} --scope ledger --out {name}.json"
+            ),
+        );
+    }
+    assert_eq!(succeed(root, &revoke("early"))["running"], false);
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    let read = |name| format!("balance --dir network 1 --credential {name}.json");
+    fail(root, &read("early"), "revoked");
+    for name in ["first", "second"] {
+        succeed(root, &read(name));
+        assert_eq!(succeed(root, &revoke(name))["running"], true);
+        fail(root, &read(name), "revoked");
+    }
+    network.pause(0).unwrap();
+    fail(root, &revoke("unheard"), "has not said that it refuses it");
+    network.resume(0).unwrap();
+    assert_eq!(succeed(root, &revoke("unheard"))["added"], false);
+    fail(root, &read("unheard"), "revoked");
+}
