@@ -48,7 +48,7 @@ pub enum Denial {
     NotHolder,
     #[error("the token is for an origin that this node's `access.origins` does not list")]
     Origin,
-    #[error("the token has expired by this node's clock")]
+    #[error("the token has expired by this node's clock, or by its last block")]
     Expired,
     #[error("the token lasts over an hour by this node's clock")]
     TooLong,
@@ -94,6 +94,16 @@ impl Bearer {
         self.claim.credential.as_ref().is_some_and(|credential| credential.covers(account))
     }
 
+    pub fn ensure_unexpired(&self, now: Timestamp) -> Result<(), Denial> {
+        if self.claim.expires_at < now {
+            return Err(Denial::Expired);
+        }
+        match &self.claim.credential {
+            Some(credential) if credential.grant.expires_at < now => Err(Denial::CredentialExpired),
+            _ => Ok(()),
+        }
+    }
+
     /// It owns every account that has this key.
     pub fn key(&self) -> PublicKey {
         self.claim.key
@@ -115,9 +125,7 @@ impl Policy {
         if !self.origins.contains(origin) {
             return Err(Denial::Origin);
         }
-        if *expires_at < now {
-            return Err(Denial::Expired);
-        }
+        bearer.ensure_unexpired(now)?;
         if expires_at.since(now) > TOKEN_LIFETIME_MAX + TOKEN_CLOCK_TOLERANCE {
             return Err(Denial::TooLong);
         }
@@ -126,9 +134,6 @@ impl Policy {
         };
         if !self.issuers.contains(&credential.issuer) {
             return Err(Denial::Issuer);
-        }
-        if credential.grant.expires_at < now {
-            return Err(Denial::CredentialExpired);
         }
         if [id.0, key.0, credential.issuer.0].iter().any(|named| self.revoked.contains(named)) {
             return Err(Denial::Revoked);

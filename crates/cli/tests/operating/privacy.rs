@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use tempfile::tempdir;
 use tollway_daemon::Config;
 use tollway_datadir::secret_file;
-use tollway_protocol::AccountId;
+use tollway_protocol::{AccountId, Height};
 use tollway_rig::{
     load::{self, Options},
     local::LocalNetwork,
@@ -13,7 +13,9 @@ use tollway_rig::{
     trace::Trace,
 };
 
-use crate::program::{BALANCE, eventually, fail, running_network, succeed, tollway};
+use crate::program::{
+    BALANCE, eventually, fail, network, preload, running_network, succeed, tollway,
+};
 
 /// The options of someone who has genesis and the nodes' addresses, and not the network's folder.
 fn from_outside(network: &LocalNetwork) -> String {
@@ -141,4 +143,45 @@ async fn a_running_node_takes_up_a_new_issuer_and_a_revocation_which_outlasts_it
     network.kill(0);
     fs::write(folder.join("revoked.txt"), "# a list\n\nnot an id\n").unwrap();
     fail(root, "node --dir network/node-0", "line 3 of network/node-0/revoked.txt");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_set_back_revives_no_credential_and_no_token_even_after_a_restart() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), network(root.path(), "--private"));
+    let (is_wrong, library) = (root.join("wrong"), preload(root, "wrong_clock"));
+    let start = |network: &mut LocalNetwork| {
+        let mut command = network.command(0);
+        command.env("LD_PRELOAD", &library).env("WRONG_CLOCK", &is_wrong);
+        command.env("WRONG_CLOCK_SECONDS", "-600");
+        network.start_as(0, command).unwrap();
+    };
+    start(&mut network);
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
+    let node = network.folder().api(0).to_owned();
+    succeed(
+        root,
+        "credential issue --dir network --name brief --scope ledger --for 1ms --out brief.json",
+    );
+    let [lasting, brief, of_brief] =
+        ["--for 30min", "--for 1ms", "--credential brief.json --for 30min"]
+            .map(|terms| succeed(root, &format!("token --dir network --node {node} {terms}")));
+    let paid = succeed(root, "pay --dir network --from 1 --to 2 --amount 1");
+    let paid = Height(paid["position"]["height"].as_u64().unwrap());
+    network.wait_for(0, |status| status.executed_height > paid.plus(5)).await.unwrap();
+
+    fs::write(&is_wrong, "").unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status_for = async |token: &serde_json::Value| {
+        let request = http.get(format!("{node}/v1/accounts/2"));
+        request.bearer_auth(token["token"].as_str().unwrap()).send().await.unwrap().status()
+    };
+    for _ in ["running", "restarted alone"] {
+        assert_eq!([status_for(&brief).await, status_for(&of_brief).await], [401, 401]);
+        assert_ne!(status_for(&lasting).await, 401);
+        (0..4).for_each(|node| network.kill(node));
+        start(&mut network);
+        network.wait_for(0, |_| true).await.unwrap();
+    }
 }

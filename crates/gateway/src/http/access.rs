@@ -14,7 +14,7 @@ use tollway_core::{
 use tollway_host::Watch;
 use tollway_node::Node;
 use tollway_protocol::{
-    AccountId, Code, Hash, SignedTransfer,
+    AccountId, Code, Hash, SignedTransfer, Timestamp,
     access::{SHOWN_TRANSFER_HEADER, Scope, Token},
     decode,
 };
@@ -61,9 +61,16 @@ impl Tokens {
                 bearer
             }
         };
-        self.policy.get().admit(&bearer, node.host.now()).map_err(unauthorized)?;
+        self.policy.get().admit(&bearer, latest_time(node)).map_err(unauthorized)?;
         Ok(bearer)
     }
+}
+
+/// The later of the clock and the chain, so that a clock which is set back revives nothing.
+fn latest_time(node: &Node) -> Timestamp {
+    let ordered = node.tip.read(|tip| tip.as_ref().map(|tip| tip.ordered.time));
+    // After a start the log is ahead of the tip.
+    ordered.max(node.store.history_reach()).unwrap_or_default().max(node.host.now())
 }
 
 fn bearer_text(headers: &HeaderMap) -> Option<&[u8]> {
@@ -108,7 +115,8 @@ impl Reader {
 
     /// Gives the result of `read`, even a refusal, only to someone who may know of all these accounts.
     ///
-    /// A node may catch up while it reads, past a block that replaced the key. So the key is judged afterwards too.
+    /// A node may catch up while it reads, past a block that replaced the key or is later than the token's
+    /// expiry. So both are judged afterwards too.
     pub async fn read_accounts<T>(
         &self,
         gateway: &Gateway,
@@ -123,6 +131,9 @@ impl Reader {
         };
         require_all().await?;
         let answer = read.await;
+        if let Self::Bearer(bearer) = self {
+            bearer.ensure_unexpired(latest_time(&gateway.node)).map_err(unauthorized)?;
+        }
         require_all().await?;
         answer
     }
