@@ -66,6 +66,29 @@ impl Config {
         }
     }
 
+    /// Whether `api.listen` would let a private ledger cross a network in the clear.
+    pub fn would_serve_in_the_clear(&self) -> bool {
+        let is_secured = self.api.tls.is_some()
+            || self.api.proxies.as_ref().is_some_and(|it| !it.addresses.is_empty());
+        let is_local = self.api.listen.ip().to_canonical().is_loopback();
+        self.privacy() == Privacy::Private && !is_secured && !is_local
+    }
+
+    /// These settings, with the address that the API really listens on.
+    pub(super) fn with_safe_api(mut self) -> Self {
+        if self.would_serve_in_the_clear() && self.api.plain_http {
+            tracing::warn!(
+                "the API serves a private ledger in the clear: set `api.tls`, unless something else encrypts it"
+            );
+        } else if self.would_serve_in_the_clear() {
+            tracing::warn!(
+                "the API listens only on 127.0.0.1 until `api.tls` or `api.proxies` is set"
+            );
+            self.api.listen.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        self
+    }
+
     fn origins(&self, me: PublicKey) -> Result<Vec<Origin>> {
         if !self.access.origins.is_empty() {
             return Ok(self.access.origins.clone());

@@ -72,6 +72,16 @@ pub struct Api {
     /// whoever is listed can claim any address. Turn it on if clients come through an HTTP proxy that
     /// you run. See `journal/bugs/bug-shared-connection.md`.
     pub proxies: Option<Proxies>,
+    /// Off in what `join` writes. With it, a private node that has neither `tls` nor `proxies` listens beyond
+    /// loopback. It is off because tokens and transfers then cross in the clear. Turn it on inside a VPN, or behind
+    /// a TCP proxy that does the TLS. There is no gain to measure. See `journal/bugs/bug-plain-http-by-default.md`.
+    #[serde(default = "as_before_the_setting")]
+    pub plain_http: bool,
+}
+
+/// A file of 0.3.0 lacks the setting, and its node's clients must not lose it in an upgrade.
+fn as_before_the_setting() -> bool {
+    true
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -319,6 +329,7 @@ impl fmt::Display for Config {
             api = self.api.listen,
             tls = tls,
             proxies = proxies,
+            plain_http = self.api.plain_http,
             access = self.access,
             retention = self.history.retention,
             first_height = self.history.first_height,

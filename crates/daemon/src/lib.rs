@@ -48,6 +48,7 @@ use tollway_core::{access::Privacy, history::SEGMENT_HEIGHTS};
 use tollway_datadir::{
     EPOCHS_FILE, Folder, add_saved_epochs, backup, data_folder, secret_file, share_folder,
 };
+pub use tollway_gateway::http::{ForwardingHeader, Proxies};
 use tollway_gateway::{Gateway, http, statements::Statements};
 use tollway_host::{
     Host, Pools, Watch, Workers, closed,
@@ -117,6 +118,7 @@ fn run_until_stopped(
     let dir = &options.dir;
     let config = Config::read(dir)?;
     let mut setup = load(dir, &config)?;
+    let config = config.with_safe_api();
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
     let latest_config = load_peers(dir, &config, &setup, &mut reloads)?;

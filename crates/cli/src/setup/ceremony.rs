@@ -22,6 +22,7 @@ use tollway_protocol::{
 use super::{
     Accounts,
     agreed_rules::{self, Role},
+    api::{self, ApiOptions},
     found, is_vacant, node_folder,
     rules::RuleOptions,
     write_json,
@@ -109,9 +110,8 @@ pub struct JoinOptions {
     /// Where the other nodes reach this one [default: as on its card, or in the network's folder]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<Address>,
-    /// Where to listen for clients.
-    #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_daemon::listen_address)]
-    api: SocketAddr,
+    #[command(flatten)]
+    api: ApiOptions,
     #[command(flatten)]
     rules: RuleOptions,
 }
@@ -214,8 +214,12 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let validators = spec.epoch_at(Height::GENESIS).validators().iter().zip(addresses);
     let validators = validators.map(|(keys, address)| Peer { identity: keys.identity, address });
     let listen = SocketAddr::new(node_folder::every_interface(&address), address.port());
-    let mut config =
-        node_folder::config(folder.path().into(), listen, options.api, validators.collect());
+    let mut config = node_folder::config(
+        folder.path().into(),
+        listen,
+        options.api.settings()?,
+        validators.collect(),
+    );
     if listed.is_none() {
         config.history = config.history.for_follower();
         eprintln!(
@@ -250,6 +254,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
         None => {}
     }
     config.write(&options.dir)?;
+    api::note_if_local(&config);
     Ok(Agreement::of(&spec))
 }
 

@@ -12,7 +12,7 @@ use clap::{Args, value_parser};
 use rayon::prelude::*;
 use serde::Serialize;
 use tollway_daemon::{
-    Access, Address, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
+    Access, Address, Api, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
 };
 use tollway_datadir::{Cluster, ClusterNode, Folder, data_folder};
 use tollway_host::durable::Readers;
@@ -131,12 +131,14 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         let name = PathBuf::from(format!("node-{node}"));
         let listen = SocketAddr::new(interface(address, is_local), address.port());
         let api = SocketAddr::new(listen.ip(), address.port() + 1);
+        // Its money is not real, and its load comes from other machines.
+        let plain = Api { listen: api, tls: None, proxies: None, plain_http: true };
         let config = Config {
             test_network: true,
             access: access.clone(),
             history: options.history(node),
             followers: followers.clone(),
-            ..node_folder::config("..".into(), listen, api, validators.clone())
+            ..node_folder::config("..".into(), listen, plain, validators.clone())
         };
         node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
         let identity = ValidatorSecret::from_seed(seed.node_seed(node)).identity.public();

@@ -2,6 +2,7 @@
 
 pub mod accounts;
 mod agreed_rules;
+mod api;
 pub mod ceremony;
 mod funding;
 pub mod init;

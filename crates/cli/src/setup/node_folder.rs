@@ -72,12 +72,7 @@ fn new_key_note(folder: &Path, identity: PublicKey) -> io::Result<String> {
 }
 
 /// A configuration with everything else at its default.
-pub fn config(
-    network: PathBuf,
-    listen: SocketAddr,
-    api: SocketAddr,
-    validators: Vec<Peer>,
-) -> Config {
+pub fn config(network: PathBuf, listen: SocketAddr, api: Api, validators: Vec<Peer>) -> Config {
     let history = History { retention: Retention::among(validators.len()), ..History::default() };
     Config {
         network,
@@ -86,7 +81,7 @@ pub fn config(
         metrics: None,
         threads: None,
         test_network: false,
-        api: Api { listen: api, tls: None, proxies: None },
+        api,
         access: Access::default(),
         history,
         choice: None,

@@ -43,6 +43,7 @@ mod own_folders;
 mod owners;
 mod paying_twice;
 mod payments;
+mod plain_http;
 mod privacy;
 mod program;
 mod proxies;

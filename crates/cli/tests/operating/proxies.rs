@@ -27,15 +27,23 @@ impl Proxy {
     async fn nginx(root: &Path, node: &str, flags: &str) -> Self {
         let ports = Ports::claim(1).unwrap();
         let port = ports.first();
-        let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
-            .map(|kind| format!("{kind}_temp_path {kind};"))
-            .concat();
         let is_secure = flags.contains("ssl");
         let tls =
             if is_secure { "ssl_certificate cert.pem; ssl_certificate_key key.pem;" } else { "" };
+        let server = format!(
+            "server {{ listen 127.0.0.1:{port} {flags}; {tls} location / {{ proxy_pass {node}; }} }}"
+        );
+        Self::nginx_with(root, ports, &server).await
+    }
+
+    async fn nginx_with(root: &Path, ports: Ports, server: &str) -> Self {
+        let (port, is_secure) = (ports.first(), server.contains("ssl"));
+        let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+            .map(|kind| format!("{kind}_temp_path {kind};"))
+            .concat();
         let config = format!(
             "daemon off; master_process off; pid {port}.pid; events {{}} http {{ access_log off; {folders}
-             server {{ listen 127.0.0.1:{port} {flags}; {tls} location / {{ proxy_pass {node}; }} }} }}"
+             {server} }}"
         );
         fs::write(root.join(format!("{port}.conf")), config).unwrap();
         let mut nginx = program("nginx");
@@ -48,17 +56,46 @@ impl Proxy {
         let ports = Ports::claim(1).unwrap();
         let port = ports.first();
         let mut config = format!(
-            "global\nmaxconn 400\nnbthread 1\nlisten api\nmode http\nbalance roundrobin\n\
+            "listen api\nmode http\nbalance roundrobin\n\
              timeout connect 1m\ntimeout client 5m\ntimeout server 5m\nbind 127.0.0.1:{port}\n"
         );
         for (number, node) in nodes.iter().enumerate() {
             config += &format!("server n{number} {} {flags}\n", node.trim_start_matches("http://"));
         }
-        let file = root.join(format!("{port}.cfg"));
-        fs::write(&file, config).unwrap();
+        Self::haproxy_with(root, ports, &config).await
+    }
+
+    async fn haproxy_with(root: &Path, ports: Ports, config: &str) -> Self {
+        let file = root.join(format!("{}.cfg", ports.first()));
+        fs::write(&file, format!("global\nmaxconn 400\nnbthread 1\n{config}")).unwrap();
         let mut haproxy = program("haproxy");
         haproxy.args(["-db", "-f"]).arg(file);
-        Self::start(root, haproxy, ports, "http").await
+        Self::start(root, haproxy, ports, if config.contains("ssl") { "https" } else { "http" })
+            .await
+    }
+
+    /// Both as `deploy/` has them, but for their addresses and their certificate, which is `root/api-chain.pem`.
+    async fn as_deployed(root: &Path, node: &str) -> [Self; 2] {
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let (chain, key) = (made.cert.pem(), made.signing_key.serialize_pem());
+        for (name, text) in
+            [("api.pem", format!("{chain}{key}")), ("api-chain.pem", chain), ("api-key.pem", key)]
+        {
+            fs::write(root.join(name), text).unwrap();
+        }
+        let adapt = |text: &str| {
+            let ports = Ports::claim(1).unwrap();
+            let own = format!(" 127.0.0.1:{} ", ports.first());
+            let text = text.replace(" :443 ", &own).replace(" 443 ", &own);
+            let text = text.replace("127.0.0.1:9001", node.trim_start_matches("http://"));
+            (ports, text.replace("/etc/tollway", root.to_str().unwrap()))
+        };
+        let nginx = adapt(include_str!("../../../../deploy/nginx/tollway.conf"));
+        let haproxy = adapt(include_str!("../../../../deploy/haproxy/tollway.cfg"));
+        [
+            Self::nginx_with(root, nginx.0, &nginx.1).await,
+            Self::haproxy_with(root, haproxy.0, &haproxy.1).await,
+        ]
     }
 
     async fn start(root: &Path, command: Command, ports: Ports, scheme: &str) -> Self {
@@ -195,5 +232,53 @@ async fn more_requests_than_haproxy_takes_on_a_connection_are_open_at_once() {
         for attempt in &mut attempts {
             assert_eq!(next_certified(attempt).await, [0]);
         }
+    }
+}
+
+#[tokio::test]
+async fn the_proxies_in_deploy_name_each_client_by_its_own_address_whatever_it_claims() {
+    let root = tempdir().unwrap();
+    let named = async |headers: axum::http::HeaderMap| {
+        format!("{:?}", Vec::from_iter(headers.get_all("x-forwarded-for")))
+    };
+    let echo = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = echo.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(echo, axum::Router::new().fallback(named)).into_future());
+    let proxies = Proxy::as_deployed(root.path(), &address).await;
+
+    let chain = fs::read(root.path().join("api-chain.pem")).unwrap();
+    let https = reqwest::Client::builder().no_proxy().local_address("127.0.0.5".parse().ok());
+    let https =
+        https.tls_certs_only([reqwest::Certificate::from_pem(&chain).unwrap()]).build().unwrap();
+    for Proxy { url, .. } in &proxies {
+        let request = https.get(url).header("x-forwarded-for", "127.0.0.6");
+        let answer =
+            request.header("x-forwarded-for", "127.0.0.7, 127.0.0.8").send().await.unwrap();
+        assert_eq!(answer.text().await.unwrap(), r#"["127.0.0.5"]"#, "{url}");
+    }
+}
+
+#[tokio::test]
+async fn a_private_node_with_the_settings_in_deploy_is_paid_through_each_proxy_there() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "--private").await);
+    let dir = network.folder().node_path(0);
+    let proxies = Proxy::as_deployed(root, network.folder().api(0)).await;
+    let mut config = Config::read(&dir).unwrap();
+    config.access.origins = proxies.iter().map(|it| it.url.clone().try_into().unwrap()).collect();
+    let lines = include_str!("../../../../deploy/nginx/tollway.conf").lines();
+    let listed = lines.filter_map(|line| line.strip_prefix("#   ")).nth(1).unwrap();
+    fs::write(Config::path(&dir), config.to_string().replace("[api]", &format!("[api]\n{listed}")))
+        .unwrap();
+    assert!(Config::read(&dir).unwrap().api.proxies.is_some());
+    network.kill(0);
+    network.start(0).unwrap();
+
+    for Proxy { url, .. } in &proxies {
+        let mut pay =
+            tollway(root, &format!("pay --dir network --from 1 --to 2 --amount 1 --node {url}"));
+        let paid =
+            pay.env("SSL_CERT_FILE", "api-chain.pem").env_remove("SSL_CERT_DIR").output().unwrap();
+        assert!(paid.status.success(), "{url}: {paid:?}");
     }
 }
