@@ -358,3 +358,72 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: ticket }
             exp_annotations: { summary: "The node is too slow to execute every block, and takes others' results." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_abandoned_chain_proofs_total{instance="well"}', values: 1+0x5 }
+      - { series: 'tollway_abandoned_chain_proofs_total{instance="ill"}', values: 1+0x5 }
+      - { series: 'tollway_shares_damaged_total{instance="well"}', values: 1+0x5 }
+      - { series: 'tollway_shares_damaged_total{instance="ill"}', values: 1+0x5 }
+      - { series: 'tollway_uptime_seconds{instance="well"}', values: 9000+60x5 }
+      - { series: 'tollway_uptime_seconds{instance="ill"}', values: 10+60x5 }
+    alert_rule_test:
+      - alertname: AbandonedChain
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A peer shows blocks of a chain that the operators gave up, or that retired keys signed." }
+      - alertname: SharesDamaged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A share of the history was found damaged." }
+
+  - interval: 5m
+    input_series:
+      - { series: 'tollway_disk_free_inodes{instance="well"}', values: 900000+0x320 }
+      - { series: 'tollway_disk_free_inodes{instance="unlimited"}', values: NaN NaN NaN NaN NaN }
+      - { series: 'tollway_disk_free_inodes{instance="data"}', values: 500+0x320 }
+      - { series: 'tollway_shares_free_inodes{instance="shares"}', values: 500+0x320 }
+      - { series: 'tollway_shares_free_inodes{instance="well"}', values: 900000-17x320 }
+      - { series: 'tollway_shares_free_inodes{instance="ill"}', values: 100000-17x320 }
+    alert_rule_test:
+      - alertname: InodesRunningOut
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: data, severity: page }
+            exp_annotations: { summary: "A disk can hold few more files." }
+          - exp_labels: { instance: shares, severity: page }
+            exp_annotations: { summary: "A disk can hold few more files." }
+      - alertname: InodesRunOutThisMonth
+        eval_time: 25h
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: ticket }
+            exp_annotations: { summary: "A disk will hold no more files within 30 days." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_tls_expiry_timestamp_seconds{instance="well"}', values: 2000000+0x5 }
+      - { series: 'tollway_tls_expiry_timestamp_seconds{instance="plain"}', values: NaN NaN NaN NaN NaN NaN }
+      - { series: 'tollway_tls_expiry_timestamp_seconds{instance="soon"}', values: 1000000+0x5 }
+      - { series: 'tollway_tls_expiry_timestamp_seconds{instance="today"}', values: 80000+0x5 }
+      - { series: 'tollway_reloads_failing{instance="well"}', values: 0 0 0 0 1 1 }
+      - { series: 'tollway_reloads_failing{instance="ill"}', values: 0 1+0x4 }
+    alert_rule_test:
+      - alertname: CertificateExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: soon, severity: ticket }
+            exp_annotations: { summary: "The API's certificate expires within two weeks." }
+          - exp_labels: { instance: today, severity: ticket }
+            exp_annotations: { summary: "The API's certificate expires within two weeks." }
+      - alertname: CertificateExpiresToday
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: today, severity: page }
+            exp_annotations: { summary: "The API's certificate expires within a day, or has expired." }
+      - alertname: ReloadFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: ill, severity: page }
+            exp_annotations: { summary: "The node cannot use a file that has changed, and goes by the old one." }

@@ -70,7 +70,9 @@ groups:
         annotations: { summary: "The node has met a chain that conflicts with its own, and has halted." }
 
       - alert: AbandonedChain
-        expr: increase(tollway_abandoned_chain_proofs_total[10m]) > 0
+        expr: >-
+          increase(tollway_abandoned_chain_proofs_total[10m]) > 0
+          or (tollway_abandoned_chain_proofs_total > 0 and tollway_uptime_seconds < 600)
         labels: { severity: ticket }
         annotations: { summary: "A peer shows blocks of a chain that the operators gave up, or that retired keys signed." }
 
@@ -90,6 +92,36 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A disk will be full within 30 days." }
 
+      - alert: InodesRunningOut
+        expr: tollway_disk_free_inodes < 10000 or tollway_shares_free_inodes < 10000
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "A disk can hold few more files." }
+
+      - alert: InodesRunOutThisMonth
+        expr: >-
+          predict_linear(tollway_shares_free_inodes[1d], 30 * 86400) < 0
+          or predict_linear(tollway_disk_free_inodes[1d], 30 * 86400) < 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations: { summary: "A disk will hold no more files within 30 days." }
+
+      - alert: CertificateExpiring
+        expr: tollway_tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The API's certificate expires within two weeks." }
+
+      - alert: CertificateExpiresToday
+        expr: tollway_tls_expiry_timestamp_seconds - time() < 86400
+        labels: { severity: page }
+        annotations: { summary: "The API's certificate expires within a day, or has expired." }
+
+      - alert: ReloadFailing
+        expr: tollway_reloads_failing > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "The node cannot use a file that has changed, and goes by the old one." }
+
       - alert: HistoryAtRisk
         expr: tollway_history_spare < tollway_history_spare_wanted
         for: 10m
@@ -97,7 +129,9 @@ groups:
         annotations: { summary: "History can survive fewer lost disks than it should." }
 
       - alert: SharesDamaged
-        expr: increase(tollway_shares_damaged_total[10m]) > 0
+        expr: >-
+          increase(tollway_shares_damaged_total[10m]) > 0
+          or (tollway_shares_damaged_total > 0 and tollway_uptime_seconds < 600)
         labels: { severity: ticket }
         annotations: { summary: "A share of the history was found damaged." }
 

@@ -130,7 +130,7 @@ fn run_until_stopped(
     data_folder::ensure_not_anothers(&data, identity)?;
     // Under the lock, which is how `credential revoke` knows whether to wait for this node.
     let policy = access::load_policy(dir, &config, identity, &mut reloads)?;
-    reloads.start()?;
+    let failing_reloads = reloads.start()?;
     if config.privacy() == Privacy::Private {
         own_folders::close(dir, &config);
     }
@@ -172,6 +172,8 @@ fn run_until_stopped(
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.data_folder().set(Some(data.clone()));
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
+        host.metric("reloads_failing", "Settings whose changed files cannot be used", failing_reloads);
+        host.collect(metrics::TlsMetrics(tls.clone()));
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;

@@ -18,6 +18,7 @@ use tollway_datadir::{
     backup::{NodeFiles, Section},
     share_folder,
 };
+use tollway_gateway::http::Tls;
 use tollway_host::{Watch, os};
 use tollway_node::Node;
 use tollway_protocol::Height;
@@ -45,7 +46,14 @@ impl Collector for ProcessMetrics {
             Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
         };
         let free = os::free_bytes(&self.data);
-        let shares_free = os::free_bytes(&self.data.with_file_name(share_folder::FOLDER));
+        let shares = self.data.with_file_name(share_folder::FOLDER);
+        let shares_free = os::free_bytes(&shares);
+        for (name, folder) in
+            [("tollway_disk_free_inodes", &self.data), ("tollway_shares_free_inodes", &shares)]
+        {
+            let inodes = os::free_inodes(folder).map(|inodes| inodes as f64);
+            encode_or_nan(&mut encoder, name, "More files that fit, if there is a limit", inodes)?;
+        }
         let uptime = self.started.elapsed().as_secs();
         let gauges = [
             ("process_resident_memory_bytes", "Memory in use", memory("VmRSS:")),
@@ -55,6 +63,28 @@ impl Collector for ProcessMetrics {
             ("tollway_uptime_seconds", "Time since the node started", Some(uptime)),
         ];
         encode_gauges(&mut encoder, gauges)
+    }
+}
+
+/// Of the certificate that the API shows now, if it has one.
+pub struct TlsMetrics(pub Option<Watch<Tls>>);
+
+impl Collector for TlsMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let expiry_s = self.0.as_ref().and_then(|tls| tls.read(|tls| tls.expiry_s));
+        let help = "When the API's certificate expires, if it has one";
+        encode_or_nan(
+            &mut encoder,
+            "tollway_tls_expiry_timestamp_seconds",
+            help,
+            expiry_s.map(|it| it as f64),
+        )
+    }
+}
+
+impl fmt::Debug for TlsMetrics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("TlsMetrics")
     }
 }
 
@@ -126,8 +156,7 @@ impl Collector for NetworkMetrics {
                 days.map(f64::from),
             ),
         ] {
-            let gauge = ConstGauge::new(value.unwrap_or(f64::NAN));
-            gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
+            encode_or_nan(&mut encoder, name, help, value)?;
         }
         encode_gauges(&mut encoder, gauges)
     }
@@ -137,6 +166,16 @@ impl fmt::Debug for NetworkMetrics {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("NetworkMetrics")
     }
+}
+
+fn encode_or_nan(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    value: Option<f64>,
+) -> fmt::Result {
+    let gauge = ConstGauge::new(value.unwrap_or(f64::NAN));
+    gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)
 }
 
 /// A figure that could not be read is left out.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{Signal, SignalKind, signal},
@@ -86,7 +87,11 @@ impl Reloads {
     }
 
     /// It runs on a thread of its own, since the files may be on a disk that hangs.
-    pub fn start(self) -> io::Result<()> {
+    ///
+    /// Returns the number of settings whose files cannot be used at present.
+    pub fn start(self) -> io::Result<Gauge> {
+        let failing = Gauge::default();
+        let count = failing.clone();
         let Self { mut hangups, runtime, mut settings } = self;
         let run = async move {
             loop {
@@ -99,9 +104,11 @@ impl Reloads {
                     settings.iter_mut().for_each(|setting| setting.versions.clear());
                 }
                 settings.iter_mut().for_each(Setting::reload_if_due);
+                count.set(settings.iter().filter(|it| it.failure.is_some()).count() as i64);
             }
         };
-        thread::Builder::new().name("reloads".into()).spawn(move || runtime.block_on(run)).map(drop)
+        thread::Builder::new().name("reloads".into()).spawn(move || runtime.block_on(run))?;
+        Ok(failing)
     }
 }
 

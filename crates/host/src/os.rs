@@ -39,6 +39,11 @@ pub fn free_bytes(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
 }
 
+/// How many more files the folder's disk can hold. `None` too if its file system has no such limit.
+pub fn free_inodes(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_files > 0).map(|disk| disk.f_favail)
+}
+
 /// How much less room the folder's disk has than a node should start with.
 pub fn room_wanted_bytes(folder: &Path) -> u64 {
     let Ok(disk) = rustix::fs::statvfs(folder) else { return 0 };

@@ -99,6 +99,8 @@ async fn until_logged(network: &LocalNetwork, words: &str) {
     network.until(words, async || network.log(0).contains(words)).await.unwrap();
 }
 
+const EXPIRY: &str = "tollway_tls_expiry_timestamp_seconds";
+
 struct Issued {
     certificate: rcgen::Certificate,
     key: KeyPair,
@@ -118,9 +120,18 @@ impl Issued {
     }
 
     async fn is_shown(&self, config: &Config) -> bool {
+        self.get(config, "/v1/status").await.is_ok()
+    }
+
+    async fn metric(&self, config: &Config, name: &str) -> f64 {
+        let text = self.get(config, "/metrics").await.unwrap().text().await.unwrap();
+        text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).expect(name)
+    }
+
+    async fn get(&self, config: &Config, path: &str) -> reqwest::Result<reqwest::Response> {
         let root = reqwest::Certificate::from_der(self.certificate.der()).unwrap();
         let https = reqwest::Client::builder().no_proxy().tls_certs_only([root]).build().unwrap();
-        https.get(format!("https://{}/v1/status", config.api.listen)).send().await.is_ok()
+        https.get(format!("https://{}{path}", config.api.listen)).send().await
     }
 }
 
@@ -132,10 +143,15 @@ async fn a_renewed_certificate_is_picked_up_and_a_bad_one_leaves_the_old_in_use(
     let mut config = Config::read(&dir).unwrap();
     config.api.tls = Some(TlsFiles { certificate: "chain.pem".into(), key: "key.pem".into() });
     config.write(&dir).unwrap();
-    let [old, new, expired] = [4000, 4000, 2000].map(Issued::valid_until);
+    let [old, new, expired] = [3000, 4000, 2000].map(Issued::valid_until);
     old.install(&dir);
     network.start(0).unwrap();
     network.until("the old one is shown", async || old.is_shown(&config).await).await.unwrap();
+
+    assert_eq!(
+        old.metric(&config, EXPIRY).await,
+        date_time_ymd(3000, 1, 1).unix_timestamp() as f64
+    );
 
     let write = |name, text: String| fs::write(dir.join(name), text).unwrap();
     let mistakes: [(&dyn Fn(), _); 4] = [
@@ -150,6 +166,13 @@ async fn a_renewed_certificate_is_picked_up_and_a_bad_one_leaves_the_old_in_use(
         until_logged(&network, reason).await;
         assert!(old.is_shown(&config).await, "{reason}");
     }
+    let failing = async |shown: &Issued| shown.metric(&config, "tollway_reloads_failing").await;
+    network.until("the failure is counted", async || failing(&old).await == 1.0).await.unwrap();
     new.install(&dir);
     network.until("the new one is shown", async || new.is_shown(&config).await).await.unwrap();
+    assert_eq!(
+        new.metric(&config, EXPIRY).await,
+        date_time_ymd(4000, 1, 1).unix_timestamp() as f64
+    );
+    network.until("no failure is counted", async || failing(&new).await == 0.0).await.unwrap();
 }

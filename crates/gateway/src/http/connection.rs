@@ -91,7 +91,7 @@ impl Connection {
         let socket = Socket::new(socket, allowance.clone(), throttle.clone());
         let work = async {
             match tls {
-                Some(Tls(acceptor)) => {
+                Some(Tls { acceptor, .. }) => {
                     let socket = timeout(RECEIVE_TIMEOUT, acceptor.accept(socket)).await??;
                     self.serve_requests(socket, &allowance, &throttle).await;
                 }

@@ -1,6 +1,6 @@
 //! The API's certificate and key.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use tokio_rustls::{
@@ -18,7 +18,11 @@ use tokio_rustls::{
 
 /// A certificate chain and its key.
 #[derive(Clone)]
-pub struct Tls(pub(super) TlsAcceptor);
+pub struct Tls {
+    pub(super) acceptor: TlsAcceptor,
+    /// That of the node's own certificate, in seconds since 1970. `None` if it cannot be read.
+    pub expiry_s: Option<u64>,
+}
 
 impl Tls {
     /// Both files are PEM. A chain that is out of date or damaged is used all the same, since the
@@ -39,6 +43,7 @@ impl Tls {
     }
 
     fn new(chain: Vec<CertificateDer<'static>>, key: &Path) -> Result<Self> {
+        let expiry_s = expiry_s(&chain);
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
@@ -46,7 +51,7 @@ impl Tls {
             .with_single_cert(chain, read_pem(key, PrivateKeyDer::from_pem_slice)?)
             .with_context(|| format!("{} does not go with the certificate", key.display()))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self { acceptor: Arc::new(config).into(), expiry_s })
     }
 }
 
@@ -78,12 +83,24 @@ fn ensure_usable(path: &Path, chain: &[CertificateDer]) -> Result<()> {
 
 /// The verifier checks the dates first. With no roots it then fails for the issuer, which is for clients
 /// to judge.
+fn verify_at(time: UnixTime, chain: &[CertificateDer]) -> Result<(), rustls::Error> {
+    let own = ParsedCertificate::try_from(&chain[0])?;
+    verify_server_cert_signed_by_trust_anchor(&own, &RootCertStore::empty(), &[], time, &[])
+}
+
+/// The verifier names the expiry of a certificate that is past it, as every one is at the end of time.
+fn expiry_s(chain: &[CertificateDer]) -> Option<u64> {
+    match verify_at(UnixTime::since_unix_epoch(Duration::MAX), chain) {
+        Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+            not_after,
+            ..
+        })) => Some(not_after.as_secs()),
+        _ => None,
+    }
+}
+
 fn ensure_in_date(path: &Path, chain: &[CertificateDer]) -> Result<()> {
-    let verdict = ParsedCertificate::try_from(&chain[0]).and_then(|own| {
-        let roots = RootCertStore::empty();
-        verify_server_cert_signed_by_trust_anchor(&own, &roots, &[], UnixTime::now(), &[])
-    });
-    match verdict {
+    match verify_at(UnixTime::now(), chain) {
         Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. })) => {
             bail!("{} has expired", path.display())
         }
