@@ -75,6 +75,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-batch-guesses-at-ids.md](bug-batch-guesses-at-ids.md) | A batch paid a rewritten id again, and `fares.py` charged a rider's subtotal |
 | [bug-batch-id-loses-its-zeros.md](bug-batch-id-loses-its-zeros.md) | An order was paid again once its id had lost its zeros |
 | [bug-batch-with-many-payers.md](bug-batch-with-many-payers.md) | `pay --batch --key` hung on 200,000 payers |
+| [bug-begin-before-the-dials.md](bug-begin-before-the-dials.md) | Among 300 validators, `begin` was taken before a refusing peer had been dialed |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
 | [bug-broken-link-goes-unseen.md](bug-broken-link-goes-unseen.md) | With one link down, a rolling restart or a change stopped the chain |
 | [bug-browser-follows-no-change.md](bug-browser-follows-no-change.md) | The browser entry followed no change of fees or validators |
@@ -91,6 +92,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-client-makes-up-declines.md](bug-client-makes-up-declines.md) | The client made up declines, and cancelled funded orders |
 | [bug-client-reorders-taps.md](bug-client-reorders-taps.md) | The client reordered one card's taps until some could never be collected |
 | [bug-client-tied-to-its-first-runtime.md](bug-client-tied-to-its-first-runtime.md) | The Rust client worked only in its first runtime |
+| [bug-clock-revives-a-credential.md](bug-clock-revives-a-credential.md) | A clock that was set back revived expired credentials |
 | [bug-commands-give-up-on-not-ready.md](bug-commands-give-up-on-not-ready.md) | Commands gave up on a node that was not ready yet |
 | [bug-copied-shares-delete-a-sound-one.md](bug-copied-shares-delete-a-sound-one.md) | Copying shares in, or mounting them late, deleted a sound share |
 | [bug-cut-node-behind-a-tcp-balancer.md](bug-cut-node-behind-a-tcp-balancer.md) | Behind a TCP balancer, a client kept to a validator that was cut off |
@@ -107,6 +109,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-devnet-waits-for-a-leaver.md](bug-devnet-waits-for-a-leaver.md) | `devnet` waited for a validator that had left |
 | [bug-dripping-gateway.md](bug-dripping-gateway.md) | In a full network, one certificate a block let a liar keep a client's other transfers |
 | [bug-edited-address-refuses-tokens.md](bug-edited-address-refuses-tokens.md) | Editing `api.tls` or `api.listen` made a running node refuse every token |
+| [bug-emptied-folder-goes-unnoticed.md](bug-emptied-folder-goes-unnoticed.md) | A validator whose `data/` was emptied went on certifying |
 | [bug-empty-card-holds-up-collector.md](bug-empty-card-holds-up-collector.md) | One empty card's tap held up its collector's other transfers |
 | [bug-empty-disks-sign-an-old-choice.md](bug-empty-disks-sign-an-old-choice.md) | Empty disks signed an old choice, and certified a second spend |
 | [bug-empty-home-pays-twice.md](bug-empty-home-pays-twice.md) | An interrupted `pay` paid twice from a new, empty home folder |
@@ -199,6 +202,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-late-write-empties-backup.md](bug-late-write-empties-backup.md) | On a server that ignores conditions, a late write emptied a backup |
 | [bug-later-use-of-an-id-as-holder.md](bug-later-use-of-an-id-as-holder.md) | A liar could call a paid transfer a duplicate of a later one |
 | [bug-latest-expiries-paid.md](bug-latest-expiries-paid.md) | A sender that was left short had its latest expiries paid |
+| [bug-ledger-open-to-other-users.md](bug-ledger-open-to-other-users.md) | Any user of the machine could read a private ledger |
 | [bug-liar-delays-proofs-of-freshness.md](bug-liar-delays-proofs-of-freshness.md) | A liar that signed the next height delayed every proof of freshness by a block |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
 | [bug-liar-holds-the-feed.md](bug-liar-holds-the-feed.md) | A gateway that gave short pages kept a reader of the feed |
@@ -220,6 +224,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-migrate-drops-the-last-block.md](bug-migrate-drops-the-last-block.md) | `migrate` from format 1 dropped the last certified block |
 | [bug-never-in-time-to-vote.md](bug-never-in-time-to-vote.md) | With blocks of 50 ms and a liar, one validator may vote for no block, and says `voting` |
 | [bug-new-peers-stop-the-node.md](bug-new-peers-stop-the-node.md) | Every node exited at its 129th new peer |
+| [bug-no-alert-for-inodes-or-certificates.md](bug-no-alert-for-inodes-or-certificates.md) | Nothing warned of a certificate's expiry or of the last inodes |
 | [bug-no-alert-for-shares.md](bug-no-alert-for-shares.md) | `DiskFilling` ignored the volume of `shares/` |
 | [bug-no-join-after-format-1.md](bug-no-join-after-format-1.md) | After `migrate` from format 1, `join` accepted no list of accounts |
 | [bug-no-return-at-a-handover.md](bug-no-return-at-a-handover.md) | A validator that was long away could not return to a chain that waited at a handover |
@@ -254,6 +259,8 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-pay-with-a-slow-clock.md](bug-pay-with-a-slow-clock.md) | With a slow clock `pay` never paid, and did not say why |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |
 | [bug-pipeline-gives-up-unsent.md](bug-pipeline-gives-up-unsent.md) | A long flow in one `Intake::send` was given up unsent, after one timeout |
+| [bug-plain-http-by-default.md](bug-plain-http-by-default.md) | The recipe for a real network served plain HTTP on every interface |
+| [bug-progress-is-read-only.md](bug-progress-is-read-only.md) | Under the systemd unit, a validator ran without its note of the last vote |
 | [bug-proofs-need-epochs.md](bug-proofs-need-epochs.md) | After a handover, true proofs were called false with genesis alone |
 | [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
 | [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
@@ -298,6 +305,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-revocation-is-not-taken.md](bug-revocation-is-not-taken.md) | A revoked credential went on reading |
 | [bug-rolling-restart-shuts-every-lane.md](bug-rolling-restart-shuts-every-lane.md) | A rolling restart by the guide shut every lane at once |
 | [bug-rolling-wipe.md](bug-rolling-wipe.md) | Wiping validators one at a time lost certified transfers on every node |
+| [bug-root-breaks-the-nodes-folder.md](bug-root-breaks-the-nodes-folder.md) | `credential revoke` as root revoked nothing, and broke the next start |
 | [bug-rust-client-copies-slow-reads.md](bug-rust-client-copies-slow-reads.md) | The Rust client copied a slow read until none finished |
 | [bug-rust-client-fast-clock.md](bug-rust-client-fast-clock.md) | With a fast clock, the Rust client stopped offering a live transfer |
 | [bug-rust-client-jams-after-an-outage.md](bug-rust-client-jams-after-an-outage.md) | After an outage of more than a fare's life, the Rust client jams its own slow link |
