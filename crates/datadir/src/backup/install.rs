@@ -319,7 +319,7 @@ impl ShareListing {
         if !is_sound {
             // Or the node would claim the share until its scrub came to it.
             let mark = ShareName { generation, ..share }.damage_mark();
-            File::create(self.folder.join(mark.to_string()))?;
+            durable::open_or_create(&self.folder.join(mark.to_string()))?;
         }
         let mut moves = Vec::from_iter(best.into_iter().map(|name| (&*self.folder, name)));
         if !has_it {
