@@ -113,6 +113,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
 | [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
 | [libraries.md](libraries.md) | Which hand-written parts a library replaced, and which it did worse |
+| [manual.md](manual.md) | Halving the manual by topics, true verdicts on the promises, and running its commands |
 | [read-path.md](read-path.md) | Reads as plain functions of a tip, and a name for each limit |
 
 | Speed | |
