@@ -13,6 +13,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
 | [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
+| [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
 | [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
 | [fares.md](fares.md) | Splits, holds, lost cards, cancels and offline taps: their encoding, their state, and what they cost |
@@ -60,6 +61,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [validators-keep-history.md](validators-keep-history.md) | Why history rests on no follower |
 | [coded-history.md](coded-history.md) | Keeping old blocks as shares, and voting before they are back |
 | [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
+| [deleting.md](deleting.md) | What lets a node or a backup delete a block or a share |
 | [backups.md](backups.md) | What a backup holds, and how a running node is restored |
 | [bug-lone-validator-lacks-old-blocks.md](bugs/bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
 | [seats.md](seats.md) | Keeping shares while the validators change |
@@ -108,9 +110,11 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [mended-tests-and-leads.md](mended-tests-and-leads.md) | Tests that hid bugs, and reviewers' leads |
 | [liars.md](liars.md) | Lying validators, and fuzzing |
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
+| [test-schedule.md](test-schedule.md) | Running the steps of `scripts/test` side by side, without crowding the timed tests |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
 | [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
 | [libraries.md](libraries.md) | Which hand-written parts a library replaced, and which it did worse |
+| [manual.md](manual.md) | Halving the manual by topics, true verdicts on the promises, and running its commands |
 | [read-path.md](read-path.md) | Reads as plain functions of a tip, and a name for each limit |
 
 | Speed | |

@@ -542,3 +542,27 @@ The last changes were read by another model that wrote none of them, except the 
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |
 | `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | Verdict: pending |
 | `no_flipped_bit_loses_a_vote_unnoticed` | The journal ended with a *notarize* in the view after its own *finalize* | It also has a *nullify* in that view, which the peers show. The same bits are flipped | That *notarize* is [no longer synced](following.md#the-first-votes-sync), so its loss alone is no sign of damage | Verdict: pending |
+| `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`, `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`, `a_whole_long_id_does_not_excuse_a_cut_one_beside_it`, `known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere` | Paid numeric ids, and demanded that their other spellings be refused | `an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_finished_in_brackets`: on a private network, every such id is refused | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches`, now without `known_bug_` | Expected to fail | Must pass, with its ids in brackets | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `an_id_is_taken_as_written_or_refused` | Took `007`, `a b`, `1.5`, `4E-12` and `café` | The tests of `crates/csv/src/id` refuse those, and all that it refused. `an_id_names_the_order_that_it_names_elsewhere_in_whichever_form` compares the orders | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `mistakes_are_named`, of a batch | An empty id and a row of totals failed with other words | Both name `order`, and two more totals are refused. It moved to `batch_file`, and the reader's tests to `crates/csv`, with their cases unchanged | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `a_batch_pays_each_row_once_however_often_it_is_run`, `a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number`, the batch of `learning/errands.rs`, `test_a_charge_is_found_in_its_accounts_history_and_by_its_order` | Ids such as `new`, `card` and `first` | Ids with a digit. The dashboard's id with markup is paid by `--order`. The assertions are the same | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_no_subtotal_is_a_fare`, `test_nor_is_the_subtotal_of_one_fare`, `test_the_subtotal_of_one_fare_is_known_in_any_language`, `test_a_total_is_known_though_it_counts_a_row_that_is_not_charged`, `test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat`, `test_a_row_of_totals_is_not_a_fare` | Totals were guessed and left out, and the fares stored | The last alone: a file with any such row stores nothing, whatever its numbers | `fares.py` guesses nothing | Verdict: pending |
+| `test_a_tap_that_a_sheet_changed_is_not_another`, `test_nor_is_one_with_an_unseen_character`, `test_a_file_that_has_both_spellings_has_two_fares` | The first spelling was stored, and the second refused unless both were present | The first test has the second's cases. A numeric tap is stored only in brackets, and its other spelling is always refused. The third is deleted | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare`, `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`, `test_nor_is_one_whose_field_opens_in_an_odd_place`, `test_a_file_without_fares_is_refused_with_its_cause`, `test_the_rest_of_an_amount_is_not_taken_for_another_column`, `test_a_faulty_line_is_charged_only_once_it_is_mended` | The faulty lines were left out, and the others stored | The whole file is refused. The first four are cases of `test_a_faulty_file_is_refused_with_its_cause` | `fares.py` has the commands' reader | Verdict: pending |
+| `test_taps_that_are_saved_another_way_are_the_same_taps`, `test_a_rider_may_pay_the_same_fare_again` | A space before a tap was trimmed, and taps such as `gate 1` were taken | Taps like `gate-7/1`, with no space | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
+| `test_each_fare_is_charged_once_across_crashes`, and the other tests that run `fares.py` | A stale transfer was put in the last fare, which was not yet placed. A header alone finished open fares | It is put in one more fare, since all are now placed at once. They leave out `--taps` for that, and declare their ids | The example is shorter | Verdict: pending |
+| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough` | Below protocol version 4, nodes that gave no proof of their epochs had to be believed | At every version they must not be. An honest node beside a broken one, or beside such a liar, must be | Only nodes of 0.2.0 gave none, and a rolling upgrade starts from 0.3.0 | Verdict: pending |
+| `known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4` | Expected to fail | Deleted. Its case is `bare_liar` in the test above, at versions 3 and 4 | The bug is fixed | Verdict: pending |
+| `nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers`, now `nodes_whose_disks_are_all_full_prune_as_they_start_together` | Three nodes each pruned alone | All five start at once on full disks, and prune as far | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date`, now `a_node_on_a_full_disk_prunes_only_while_a_quorum_says_that_it_keeps_the_blocks` | A follower pruned with no note or an old one | It and a validator prune as far beside a quorum, and nothing without one | The notes are gone | Verdict: pending |
+| `a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares` | Its peers were stopped | Two run. The bounds are the same | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `restored_blocks_end_the_notes_by_which_a_follower_would_prune_them_unasked` | `restore` removed the notes | Deleted | The notes are gone. The second row here covers the loss | Verdict: pending |
+| `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` | They left a stopped follower's backup | They stay while the validator is down, and leave once it answers | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_file` | A damaged second share was left out | It is restored, and any damaged one gets a mark | [That was the bug](bugs/bug-restore-drops-a-damaged-share.md) | Verdict: pending |
+| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent`, `a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_it`, `a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left` | Needed no headers, and the first no answer | The same cases with those given, and six more | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
+| `headers_that_fill_several_parts_are_mended_across_the_parts_ends` | Made up headers from the file's end | First runs the node until that file ends where the log does | It failed once because the log was a commit ahead of that file, so its made-up header was rightly taken for another chain's | Verdict: pending |
+| `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part` | Removed `tollway-backup-copy.json` | Removes `tollway-indexes` | A folder's copy is numbered | Verdict: pending |
+| `a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore`, now `a_name_that_has_rotted_in_an_index_without_a_checksum_loses_no_file` | `restore` had to fail and name the file | For the same flips, it must give back every file unchanged | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
+| `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
+| Reservations in `.config/nextest.toml` | `operating`, `recovery`, `refusal` and most of `load` reserved 4 cores, `lies` 6, and `simulation` 12 | 2, 3 for the tests of `lies` with four validators outside `joint` and `slow_peers`, and 6. Simulations run at idle priority beside the real networks, and Python's files on four workers | [Cores were reserved and idle](test-schedule.md). No test is changed, and each has less of the machine | Verdict: pending |

@@ -14,6 +14,7 @@ use tollway_protocol::{
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
+    declines::SignedBy,
     feed::PageSize,
     learning::NamedKeys,
     order::Absences,
@@ -70,7 +71,8 @@ impl Client {
         self.with_nodes(vec![node.clone()])
     }
 
-    /// A client for transfers whose ids nobody else signs, such as random ones that were not shared. It hears
+    /// A client for transfers whose ids nobody else signs, such as random ones that were not shared, or for the
+    /// attempts of orders that another program has listed. It hears
     /// [`Outcome::Expired`] at the expiry, and not one longest lifetime later, when no other signer can be paid.
     pub fn as_sole_signer(&self) -> Self {
         Self { question: Question::Absence, ..self.clone() }
@@ -105,6 +107,9 @@ impl Client {
 
     /// A transfer ready to sign, with a random id and the least fee limit. It lives for half the
     /// longest lifetime, which leaves the other half for clocks to differ by.
+    ///
+    /// It asks no node, so call [`Self::learn_epochs`] first. A transfer that has missed a rise is declined as
+    /// [`Code::FeeRaised`]. Sign its id and expiry again with the new [`ChainSpec::fee_limit`]: only one is paid.
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
         let rules = self.spec.newest_epoch().rules();
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
@@ -175,7 +180,7 @@ impl Client {
         let found = if self.may_see_proofs() {
             let query = api::AccountQuery { min_height: Some(min_height), proof: true };
             let read = |node: Node| async move { node.account(account, query).await };
-            self.reader.any(left(), None, read).await
+            self.ask_any(left(), read).await
         } else {
             self.attested_balance(account, min_height, left()).await
         };
@@ -210,7 +215,7 @@ impl Client {
         min_height: Height,
         timeout: Duration,
     ) -> Result<api::Account, Error> {
-        attested::balance(&self.spec, &self.nodes, account, min_height, timeout).await
+        attested::balance(self, account, min_height, timeout).await
     }
 
     /// The account after the latest executed block, with its key and its profile, on one node's word.
@@ -262,7 +267,7 @@ impl Client {
             let proved = report.receipt.zip(report.receipt_proof.map(|proof| proof.0));
             proved.filter(|_| is_settled).ok_or(Error::TimedOut)
         };
-        self.reader.any(timeout, None, read).await
+        self.ask_any(timeout, read).await
     }
 
     /// A committed block that is no lower than any certificate that existed when the call began, on
@@ -276,7 +281,7 @@ impl Client {
         }
         let read = |node: Node| async move { node.latest_block().await };
         let (asked_at, left) = (Instant::now(), timeout.saturating_sub(began_at.elapsed()));
-        let header = self.reader.any(left, None, read).await?;
+        let header = self.ask_any(left, read).await?;
         *latest = Some(Latest { asked_at, header: header.clone() });
         Ok(header)
     }
@@ -298,9 +303,10 @@ impl Client {
         timeout: Duration,
     ) -> Updates<Outcome> {
         let (intake, mut outcomes) = self.open(kind, timeout);
+        let intake = intake.with_declines(self, SignedBy::Caller);
         let (sender, updates) = Updates::channel(transfers.len());
         tokio::spawn(async move {
-            let send = async move { intake.with_declines().send((0..).zip(transfers)).await };
+            let send = async move { intake.send((0..).zip(transfers)).await };
             let receive = async {
                 while let Some(report) = outcomes.next_report().await {
                     let tell = |tag: Tag, update| _ = sender.send((tag as usize, update));

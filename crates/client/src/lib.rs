@@ -34,13 +34,16 @@
 //! ```
 //!
 //! If someone else signs, save the signed bytes before you deliver them. The same bytes are ordered at
-//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
+//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`]. For an order,
+//! have each of its [attempts](tollway_protocol::Order::attempts) signed and delivered in turn, until one does not expire.
 
+mod asking;
 mod attempt;
 mod attested;
 mod bulk;
 mod client;
 mod connections;
+mod declines;
 mod error;
 mod fares;
 mod feed;
@@ -53,6 +56,7 @@ mod per_runtime;
 mod pipeline;
 mod reader;
 mod resolver;
+mod search;
 mod signer;
 pub mod submitter;
 mod threads;
@@ -60,7 +64,7 @@ mod timing;
 mod updates;
 
 pub use attempt::{Answer, AnswerChecker, Attempt};
-pub use bulk::Opening;
+pub use bulk::{NewAccount, Opening};
 pub use client::Client;
 pub use error::Error;
 pub use limits::SLACK_INTERVALS;
@@ -68,6 +72,7 @@ pub use node::Node;
 pub use order::{Canceller, OrderOutcome, Payment};
 pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
+pub use search::{Included, Sought, Unpaid};
 pub use signer::Signer;
 #[doc(hidden)]
 pub use threads::off_thread;

@@ -88,10 +88,10 @@ pub const BULK_READS_MAX: usize = 16;
 /// The payers of one call whose keys are asked about at once. They share a fresh block.
 pub const KEY_INQUIRIES_MAX: usize = 64;
 
-/// How long after one node's unproved word on the epochs or on a key the client waits for that of f + 1.
+/// How long the client waits for the word of f + 1 nodes on a key.
 pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The same where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.
+/// The same after the first answer, where it lists fewer than 2f + 1 nodes. With f down, every call would wait this out.
 pub const WITNESS_PATIENCE_AMONG_FEW: Duration = Duration::from_millis(500);
 
 /// However slow the link, a page of the feed may have so many entries.
@@ -143,8 +143,7 @@ pub const REVISIT_ONE_IN: u32 = 3;
 /// one, or a liar that kept them waiting could use up the client's sockets.
 pub const SINGLE_USE_CONNECTIONS_MAX: usize = 4;
 
-/// A sender that has lately handed over this many transfers is hot, if it has at least one in so many of all.
-pub const HOT_TRANSFERS_MIN: u32 = 8;
+/// A sender is found to be hot only if it has at least one in this many of all transfers.
 pub const HOT_COUNTERS: usize = 4096;
 
 /// Transfers resent to find out whether a network that certifies nothing has room again.

@@ -10,11 +10,11 @@ use std::{sync::Arc, time::Duration};
 use quick_cache::sync::Cache;
 use tollway_protocol::{
     AccountId, Certificate, ChainSpec, Code, Order, PerProcess, Position, SecretKey,
-    SignedTransfer, Timestamp, TransferId,
+    SignedTransfer, Timestamp, TransferId, limits::ORDERS_REMEMBERED,
 };
 
 use self::payer::Goal;
-use crate::{Client, Policy, Updates};
+use crate::{Client, Updates};
 
 /// What became of an order, claiming no more than is known.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +103,8 @@ impl Client {
 
     /// As [`Self::pay_each`], but it cancels each order that is declined, for a final no within two blocks.
     ///
-    /// One node's word is then enough to have a funded order cancelled. The payment may still come first.
+    /// It first waits for any certified top-up, or other grant, that does not count yet. One node's word is
+    /// then enough to have a funded order cancelled. The payment may still come first.
     pub fn pay_each_or_cancel(
         &self,
         orders: Vec<(Order, Arc<SecretKey>)>,
@@ -146,7 +147,7 @@ pub(crate) struct Absences(PerProcess<Cache<(AccountId, TransferId, Timestamp), 
 
 impl Absences {
     pub fn new() -> Self {
-        Self(PerProcess::new(|| Cache::new(Policy::default().capacity)))
+        Self(PerProcess::new(|| Cache::new(ORDERS_REMEMBERED)))
     }
 
     fn get(&self, spec: &ChainSpec, order: &Order) -> u32 {

@@ -17,7 +17,8 @@ pub enum Outcome {
     /// transfer with its id that expires within one longest lifetime of it. Signing the payment again is safe.
     ///
     /// That is known one longest lifetime after its expiry. A [sole signer](crate::Client::as_sole_signer)
-    /// need not wait for it.
+    /// need not wait for it. Nor does one of an order's [attempts](tollway_protocol::Order::attempts), of
+    /// which it says only that the next may be signed.
     Expired {
         /// Why a node last turned it away before it expired.
         last_refusal: Option<Code>,
@@ -27,7 +28,8 @@ pub enum Outcome {
     /// Bytes that the nodes refuse as [`Code::BadSignature`] end so too, at once if all of them do.
     /// Nobody signs that refusal, and the bytes may be a payment that another network has made, or a
     /// damaged copy of one that this network has. So do expired bytes whose sender is an
-    /// [`Code::UnknownAccount`], since nothing can check which network they were signed for.
+    /// [`Code::UnknownAccount`], since nothing can check which network they were signed for. Given the key
+    /// that signed them, [`prove_unpaid`](crate::Client::prove_unpaid) settles both.
     Unknown {
         /// Why a node last turned it away.
         last_refusal: Option<Code>,

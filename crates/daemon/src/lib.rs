@@ -4,6 +4,7 @@ mod access;
 mod address;
 mod begin;
 mod config;
+mod dials;
 mod handshakes;
 mod introductions;
 mod last_addresses;
@@ -12,11 +13,14 @@ mod log_queue;
 mod logs;
 mod metrics;
 mod monitoring;
+mod own_folders;
 mod peer_list;
 pub mod progress;
 mod refusals;
 mod reloads;
 mod retention;
+pub mod revoked;
+mod service_user;
 mod silences;
 mod sockets;
 mod transport;
@@ -28,7 +32,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-pub use access::{Access, Origin, revoke};
+pub use access::{Access, Origin};
 pub use address::{Address, listen_address};
 use anyhow::{Context, Result, anyhow};
 use axum::{Extension, Router};
@@ -40,20 +44,24 @@ use progress::Progress;
 use prometheus_client::metrics::counter::Counter;
 pub use retention::Retention;
 use tokio::task::JoinSet;
-use tollway_core::history::SEGMENT_HEIGHTS;
+use tollway_core::{access::Privacy, history::SEGMENT_HEIGHTS};
 use tollway_datadir::{
     EPOCHS_FILE, Folder, add_saved_epochs, backup, data_folder, secret_file, share_folder,
 };
+pub use tollway_gateway::http::{ForwardingHeader, Proxies};
 use tollway_gateway::{Gateway, http, statements::Statements};
 use tollway_host::{
-    Host, Pools, Watch, Workers,
+    Host, Pools, Watch, Workers, closed,
     os::{self, StopSignals},
 };
 use tollway_node::{Node, SavedEpochs, Setup, reclocked::Reclocked};
 use tollway_p2p::Link;
 use tollway_protocol::{Height, ValidatorSecret};
 
-use self::reloads::{Load, Reloads};
+use self::{
+    own_folders::OwnFolders,
+    reloads::{Load, Reloads},
+};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -104,21 +112,28 @@ fn run_until_stopped(
     wrap_router: impl FnOnce(Router, &Node) -> Router,
 ) -> Result<()> {
     os::allow_open_files();
+    closed::close_new_files();
+    service_user::become_owner_of(&options.dir)?;
     let mut reloads = Reloads::new()?;
     let dir = &options.dir;
     let config = Config::read(dir)?;
     let mut setup = load(dir, &config)?;
+    let config = config.with_safe_api();
     let tls =
         config.api.tls.as_ref().map(|files| load_tls(dir, files, &mut reloads)).transpose()?;
-    let policy = access::load_policy(dir, &config, setup.secret.identity.public(), &mut reloads)?;
     let latest_config = load_peers(dir, &config, &setup, &mut reloads)?;
     let checkpoint = setup.spec.at_genesis();
     add_saved_epochs(&dir.join(&config.network).join(EPOCHS_FILE), &checkpoint)?;
-    reloads.start()?;
     let data = dir.join("data");
-    let _lock = os::lock_folder(&data)?;
+    let lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
+    // Under the lock, which is how `credential revoke` knows whether to wait for this node.
+    let policy = access::load_policy(dir, &config, identity, &mut reloads)?;
+    let failing_reloads = reloads.start()?;
+    if config.privacy() == Privacy::Private {
+        own_folders::close(dir, &config);
+    }
     backup::NodeFiles::of(dir)
         .install(&config.network, |volume| os::room_wanted_bytes(volume) > 0)?;
     let beginning = begin::Beginning::prepare(&data, &config)?;
@@ -127,10 +142,11 @@ fn run_until_stopped(
     let (progress, last_vote) = (Progress::of(dir, &setup.spec, identity), setup.last_vote.clone());
     progress.ensure_in_reach()?;
     last_vote.set(progress.last_vote());
+    let folders = OwnFolders::new(&data, &lock, &progress)?;
     if setup.spec.epoch_at(Height::GENESIS).index_of(&identity).is_some() {
-        setup.shares = Some(share_folder::open(dir)?);
+        setup.shares = Some(share_folder::open(dir, folders.shares.clone())?);
     } else {
-        setup.shares = Some(share_folder::open_when_needed(dir));
+        setup.shares = Some(share_folder::open_when_needed(dir, folders.shares.clone()));
     }
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
@@ -151,17 +167,23 @@ fn run_until_stopped(
         http::Resources { open_files: os::open_files_max(), memory_bytes: os::memory_bytes_max() };
     let result = runtime::Runner::new(runtime).start(async |context| {
         let (wall, start) = (SystemTime::now(), Instant::now());
-        let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(&data);
+        let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(folders.data.clone());
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
         host.data_folder().set(Some(data.clone()));
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
+        host.metric("reloads_failing", "Settings whose changed files cannot be used", failing_reloads);
+        host.collect(metrics::TlsMetrics(tls.clone()));
         host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
+            if setup.spec.newest_epoch().index_of(&identity).is_some() {
+                progress.ensure_writable()?;
+            }
             let last_addresses = last_addresses::LastAddresses::keep_in(&data, &host);
-            let transport = context.child("transport").with_sockets(sockets::Sockets::new(peers, last_addresses)?);
             let refusals = refusals::Refusals::default();
+            let sockets = sockets::Sockets::new(peers, last_addresses, refusals.dials.clone())?;
+            let transport = context.child("transport").with_sockets(sockets);
             let link = transport::connect(transport, &host, latest_config, &setup, refusals.clone())?;
             let link = wrap_link(link, &host, &mut setup);
             Retention::log(setup.retention);
@@ -170,6 +192,7 @@ fn run_until_stopped(
             host.spawn("progress", progress.clone().keep(node.clone(), last_vote.clone()));
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
+            folders.watch(&node)?;
             let voter = node.clone();
             host.spawn("lost_votes", async move {
                 voter.seat.until(|seat| seat.validator.is_some()).await;
@@ -203,6 +226,7 @@ fn run_until_stopped(
         };
         let mut serve = std::pin::pin!(serve);
         let result = tokio::select! {
+            reason = folders.data.failure() => Err(anyhow!(reason)),
             reason = host.failure() => Err(anyhow!(reason)),
             result = &mut serve => result,
             () = signals.received() => Ok(()),

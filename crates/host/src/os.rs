@@ -19,11 +19,12 @@ use tokio::{
     sync::oneshot,
 };
 
+use super::durable;
 use crate::limits;
 
 /// Locks the folder until the file is dropped or the process ends, however it ends.
 pub fn lock_folder(data: &Path) -> Result<File> {
-    let folder = fs::create_dir_all(data).and_then(|()| File::open(data));
+    let folder = durable::create_folder(data).and_then(|()| File::open(data));
     let folder = folder.with_context(|| format!("cannot open {}", data.display()))?;
     match retry_while_busy(|| folder.try_lock(), |error| matches!(error, TryLockError::WouldBlock))
     {
@@ -36,6 +37,11 @@ pub fn lock_folder(data: &Path) -> Result<File> {
 /// The room that is left on the folder's disk.
 pub fn free_bytes(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)
+}
+
+/// How many more files the folder's disk can hold. `None` too if its file system has no such limit.
+pub fn free_inodes(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_files > 0).map(|disk| disk.f_favail)
 }
 
 /// How much less room the folder's disk has than a node should start with.

@@ -44,6 +44,9 @@ pub const SUBMISSION_TRANSFERS_MAX: usize = 8192;
 /// order that one with fewer has called expired.
 pub const ORDER_ATTEMPTS: u64 = 20;
 
+/// The orders that a client remembers something of. It is as many as it has under way by default.
+pub const ORDERS_REMEMBERED: usize = 1 << 20;
+
 /// When an order may be placed: from 2001 to 2286. A time in seconds or microseconds is outside it.
 pub const ORDER_TIMES_MS: Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 
@@ -66,6 +69,10 @@ pub const K_MAX: u64 = 32;
 
 /// No account opens once this many exist, which leaves room for those already ordered.
 pub const ACCOUNTS_MAX: u32 = 1 << 31;
+
+/// A sender is hot once it has lately offered this many transfers. Gateways give it a flow of its own, and
+/// clients keep its transfers apart from the riders'.
+pub const HOT_TRANSFERS_MIN: u32 = 8;
 
 /// Validators in one network.
 pub const VALIDATORS_MAX: usize = 1024;

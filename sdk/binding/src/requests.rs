@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use serde::Deserialize;
-use tollway_client::{Canceller, Client, off_thread};
+use tollway_client::{Canceller, Client, NewAccount, off_thread};
 use tollway_protocol::{
     AccountId, Amount, Height, Order, Position, PublicKey, SecretKey, Timestamp, api,
 };
@@ -44,9 +44,17 @@ enum Request {
     },
     Deliver {
         transfers: Vec<api::Transfer>,
+        #[serde(default)]
+        sole_signer: bool,
     },
     Resolve {
         transfers: Vec<api::Transfer>,
+        #[serde(default)]
+        sole_signer: bool,
+    },
+    ProveUnpaid {
+        transfer: Box<api::Transfer>,
+        signer: PublicKey,
     },
     OpenAccounts {
         batch_id: String,
@@ -54,6 +62,7 @@ enum Request {
         sponsor: AccountId,
         key: Seed,
         accounts: Vec<(PublicKey, Amount)>,
+        controller: Option<AccountId>,
     },
     LearnEpochs {},
     LatestBlock {},
@@ -114,7 +123,8 @@ impl Call {
                 };
                 relay(client, updates, post).await
             }
-            Request::Deliver { transfers } => {
+            Request::Deliver { transfers, sole_signer } => {
+                let client = if sole_signer { &client.as_sole_signer() } else { client };
                 relay(client, client.deliver_each(signed(transfers), timeout), post).await
             }
             // Boxed, so that a payment that waits does not hold the room of the largest read.
@@ -138,11 +148,17 @@ async fn answer_whole(
             answer(Batch::of_outcomes(client, vec![outcome]))
         }
         Request::Account { account } => answer(client.account(account, timeout).await?),
-        Request::Resolve { transfers } => {
+        Request::Resolve { transfers, sole_signer } => {
+            let client = if sole_signer { &client.as_sole_signer() } else { client };
             let outcomes = client.resolve(&signed(transfers), timeout).await;
             answer(Batch::of_outcomes(client, outcomes))
         }
-        Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts } => {
+        Request::ProveUnpaid { transfer, signer } => {
+            answer(client.prove_unpaid(&(*transfer).into(), &signer, timeout).await?.is_some())
+        }
+        Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts, controller } => {
+            let new_account = |(owner, amount)| NewAccount { owner, amount, controller };
+            let accounts = Vec::from_iter(accounts.into_iter().map(new_account));
             let (batch, key) = ((batch_id.as_str(), placed_at), key.secret());
             let opened = client.open_accounts(batch, (sponsor, &key), &accounts, timeout).await?;
             let numbers = Vec::from_iter(opened.iter().map(|opening| opening.account));

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { inspect, promisify } from "node:util";
 import {
   Client,
+  Folder,
   fromJson,
   type Order,
   presentTap,
@@ -41,6 +42,22 @@ test("replicas pay an order once, and other terms are a conflict", async () => {
   assert.equal(balance, BALANCE + 250n);
 });
 
+test("an order that is signed elsewhere is paid after it has missed attempts", async () => {
+  const late = { id: "late", placedAt: Date.now() - 65_000, from: 20, to: 21, amount: 10n };
+  async function deliverInTurn(through: Client, soleSigner?: boolean) {
+    for (const attempt of network.attempts(late)) {
+      const signed = network.sign(attempt, folder.testKey(20));
+      const [outcome] = await through.deliver([signed], { timeoutMs: 20_000, soleSigner });
+      if (outcome?.status !== "expired") return outcome;
+    }
+    return undefined;
+  }
+  const first = await deliverInTurn(client);
+  const again = await deliverInTurn(new Folder(folder.path).client(), true);
+  assert(first?.status === "certified" && again?.status === "certified");
+  assert.deepEqual(again.position, first.position);
+});
+
 test("a decline comes at once, and holds up no other order", async () => {
   const orders = Array.from({ length: 100 }, (_, n) => order(`${n}`, 5, 6, BigInt(n + 1)));
   const [declined, paid] = [[] as unknown[], [] as SignedTransfer[]];
@@ -73,7 +90,7 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
   const key = SecretKey.generate();
   const accounts: [string, bigint][] = [[publicKey(key), 500n]];
   const [opened] = await client.openAccounts(
-    { batchId: "riders", placedAt, sponsor: 8, accounts },
+    { batchId: "riders", placedAt, sponsor: 8, accounts, controller: 8 },
     folder.testKey(8),
   );
   assert.equal(opened?.account, 50);
@@ -95,6 +112,10 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
     [400n, undefined],
   );
   await assert.rejects(owner.balance(8), { kind: "refused", code: "forbidden" });
+
+  const to = { kind: "freeze", account: 50 } as const;
+  const lost = { id: "lost", placedAt, from: 8, to, amount: 0n };
+  assert.equal((await client.pay(lost, folder.testKey(8))).status, "paid");
 });
 
 test("a hold, a tap and a split are paid, and a decline is made final", async () => {
@@ -123,6 +144,24 @@ test("a hold, a tap and a split are paid, and a decline is made final", async ()
   assert(out.status === "paid");
   const { balance } = await client.balance(gate, { minHeight: out.position.height });
   assert.equal(balance, BALANCE + 15n + 200n + 340n - 3n);
+  const again = await pay("again", { from: gate, to, amount: 340n }, folder.testKey(gate));
+  assert.equal(again.status, "cancelled");
+});
+
+test("a rider who has just been topped up is not cancelled", async () => {
+  assert.equal((await client.pay(...order("top-up", 22, 23, 1000n))).status, "paid");
+  const fare = order("fare", 23, 24, BALANCE + 900n);
+  assert.equal((await client.pay(...fare, { orCancel: folder.testKey(24) })).status, "paid");
+});
+
+test("a transfer with the wrong key is proved unpaid once it has expired", async () => {
+  const key = SecretKey.generate();
+  const sign = (lifetimeMs: number) =>
+    network.sign(network.newTransfer({ from: 25, to: 26, amount: 5n }, lifetimeMs), key);
+  const [expired, live] = [sign(-20_000), sign(600_000)];
+  assert.equal((await client.resolve([expired]))[0]?.status, "unknown");
+  assert.equal(await client.proveUnpaid(expired, publicKey(key)), true);
+  assert.equal(await client.proveUnpaid(live, publicKey(key)), false);
 });
 
 test("a call ends when it is aborted or its client is closed", async () => {

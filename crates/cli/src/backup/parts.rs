@@ -9,10 +9,11 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
-use tollway_datadir::backup::{HeaderFile, Section};
+use tollway_datadir::backup::{BlockId, Contents, HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{
+    Node,
     index::{Index, PART_BYTES, Part, Saved},
     store::Store,
 };
@@ -42,10 +43,32 @@ pub async fn fetch_epochs(store: &Store, index: &Index) -> Result<Vec<Bytes>> {
     Ok(files)
 }
 
+/// Examines the files of which the index does not say what they hold. Returns those that could not be read.
+pub async fn examine_unknown(
+    node: &Node,
+    store: &Store,
+    index: &mut Index,
+) -> Result<Vec<(Section, String)>> {
+    node.examiner.learn_epochs(&node.files, fetch_epochs(store, index).await?)?;
+    let is_unknown = |file: &Saved| file.contents.as_ref().is_none_or(Contents::is_outdated);
+    let mut unread = Vec::new();
+    for (&section, files) in index.sections.iter_mut().filter(|it| *it.0 != Section::Headers) {
+        for (name, file) in files.iter_mut().filter(|(_, file)| is_unknown(file)) {
+            let fetched = fetch(store, file).await?;
+            if fetched.is_whole {
+                file.contents = Some(node.examiner.examine(section, name, &fetched.bytes));
+            } else {
+                unread.push((section, name.clone()));
+            }
+        }
+    }
+    Ok(unread)
+}
+
 /// Fails only if the whole store is out of reach, so that one bad part costs no other.
 async fn fetch_part(store: &Store, part: Part) -> Result<Option<Bytes>> {
     match store.get_part(part.hash, part.length).await {
-        Err(error) if matches!(store.get_index().await, Ok(Some(_))) => {
+        Err(error) if store.get_index().await.is_ok() => {
             note(format_args!("warning: part {}: {error:#}", part.hash));
             Ok(None)
         }
@@ -101,6 +124,27 @@ impl<'a> SavedHeaders<'a> {
         self.is_whole &= found.is_some();
         Ok(self.current.insert((number, found.unwrap_or_default())).1.clone())
     }
+}
+
+/// Whether the last block of each share is on the chain, by the node's headers or else the `saved` ones. A
+/// share is left out if neither has that header.
+pub async fn place_shares(
+    node: &Node,
+    store: &Store,
+    index: &Index,
+    saved: Option<&Saved>,
+) -> Result<BTreeMap<BlockId, bool>> {
+    let (own, slots) = (node.files.headers(&node.examiner)?, node.examiner.slots());
+    let (mut saved, mut is_on_chain) = (SavedHeaders::new(store, saved, &own), BTreeMap::new());
+    let ends = index.files().filter_map(|(_, name, _)| BlockId::ending_share(name));
+    for last in BTreeSet::from_iter(ends) {
+        let verdict = match own.has(last)? {
+            None => last.is_in(&saved.read(&slots.at(last.height)).await?),
+            verdict => verdict,
+        };
+        is_on_chain.extend(verdict.map(|verdict| (last, verdict)));
+    }
+    Ok(is_on_chain)
 }
 
 /// How a part that is listed is known to be sound.

@@ -6,16 +6,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tollway_client::{Client, OrderOutcome, Payment};
+use tollway_client::{Client, OrderOutcome, Payment, Sought};
 use tollway_datadir::read_json;
 use tollway_protocol::{ChainSpec, Order};
 
 use super::{
-    ended::{self, Sought},
+    declines::telling_of_decline,
     pay::{Options, Paid, because, explaining_delay, why_unknown},
     record::Record,
 };
-use crate::{exit::Exit, output::note, state_proof::Proof};
+use crate::{
+    exit::Exit,
+    output::note,
+    state_proof::{Proof, absence},
+};
 
 pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     let client = options.connection.client()?;
@@ -38,7 +42,8 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
                 if options.key.is_some() {
                     client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
                 }
-                client.pay(order, &key, timeout.saturating_sub(began_at.elapsed())).await
+                let left = timeout.saturating_sub(began_at.elapsed());
+                telling_of_decline(client.pay_each(vec![(*order, key.into())], left)).await
             };
             explaining_delay(pay, format!("transfer {id}")).await
         }
@@ -78,10 +83,10 @@ async fn find_in_export(
     timeout: Duration,
 ) -> Result<OrderOutcome> {
     let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;
-    let found = ended::find(client, Sought::Order(*order), &included, timeout).await;
+    let found = client.search_blocks(Sought::Order(*order), &included, timeout).await;
     match found.context(Exit::Unknown)? {
         Some(payment) => Ok(OrderOutcome::of_payment(order, payment)),
-        None => Err(anyhow!(included.absence()).context(Exit::Refused)),
+        None => Err(anyhow!(absence(&included)).context(Exit::Refused)),
     }
 }
 

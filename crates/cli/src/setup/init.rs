@@ -12,9 +12,10 @@ use clap::{Args, value_parser};
 use rayon::prelude::*;
 use serde::Serialize;
 use tollway_daemon::{
-    Access, Address, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
+    Access, Address, Api, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
 };
 use tollway_datadir::{Cluster, ClusterNode, Folder, data_folder};
+use tollway_host::durable::Readers;
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
@@ -108,7 +109,8 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let folder = Folder::new(dir);
     let accounts =
         Accounts { keys: account_keys(&seed, balances.len()), balances, is_export: false };
-    let spec = found(&folder, "test", rules, publics, accounts)?;
+    let readers = if options.private { Readers::Owner } else { Readers::Anyone };
+    let spec = found(&folder, "test", rules, publics, accounts, readers)?;
     folder.write_test_seed(&seed)?;
     let access = if options.private { issue_for_test(&folder, &spec)? } else { Access::default() };
 
@@ -129,12 +131,14 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
         let name = PathBuf::from(format!("node-{node}"));
         let listen = SocketAddr::new(interface(address, is_local), address.port());
         let api = SocketAddr::new(listen.ip(), address.port() + 1);
+        // Its money is not real, and its load comes from other machines.
+        let plain = Api { listen: api, tls: None, proxies: None, plain_http: true };
         let config = Config {
             test_network: true,
             access: access.clone(),
             history: options.history(node),
             followers: followers.clone(),
-            ..node_folder::config("..".into(), listen, api, validators.clone())
+            ..node_folder::config("..".into(), listen, plain, validators.clone())
         };
         node_folder::create(&dir.join(&name), &seed.node_seed(node))?;
         let identity = ValidatorSecret::from_seed(seed.node_seed(node)).identity.public();

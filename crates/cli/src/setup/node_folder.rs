@@ -29,7 +29,8 @@ pub fn create(folder: &Path, seed: &[u8; 32]) -> Result<()> {
 pub fn note_new_key(folder: &Path, identity: PublicKey) -> Result<()> {
     let path = folder.join(NEW_KEY_FILE);
     let write = || {
-        let mut file = File::create(&path)?;
+        let mut file = durable::open_or_create(&path)?;
+        file.set_len(0)?;
         file.write_all(new_key_note(folder, identity)?.as_bytes())?;
         file.sync_all()?;
         durable::sync_name(&path)
@@ -71,12 +72,7 @@ fn new_key_note(folder: &Path, identity: PublicKey) -> io::Result<String> {
 }
 
 /// A configuration with everything else at its default.
-pub fn config(
-    network: PathBuf,
-    listen: SocketAddr,
-    api: SocketAddr,
-    validators: Vec<Peer>,
-) -> Config {
+pub fn config(network: PathBuf, listen: SocketAddr, api: Api, validators: Vec<Peer>) -> Config {
     let history = History { retention: Retention::among(validators.len()), ..History::default() };
     Config {
         network,
@@ -85,7 +81,7 @@ pub fn config(
         metrics: None,
         threads: None,
         test_network: false,
-        api: Api { listen: api, tls: None, proxies: None },
+        api,
         access: Access::default(),
         history,
         choice: None,

@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     Client, Intake, Outcome, Outcomes, Policy, Tag, Update,
+    declines::SignedBy,
     limits::{BULK_READS_MAX, REQUEST_ROWS_MAX},
     off_thread,
     pipeline::{Report, Timeout},
@@ -187,7 +188,7 @@ pub async fn run(
     // Sending may wait for outcomes to be read, so the two run side by side.
     tokio::select! {
         () = payer.run(outcomes) => {}
-        () = sign_and_send(client.spec(), unsigned, intake.with_declines()) => {}
+        () = sign_and_send(client.spec(), unsigned, intake.with_declines(&client, SignedBy::Client)) => {}
     }
 }
 
@@ -283,11 +284,10 @@ impl Payer {
         match open.cancelling {
             Cancelling::No if grants::may_lift(code) => {
                 open.cancelling = Cancelling::Examining;
-                let transfer = open.attempts.order.attempts(self.client.spec()).next();
-                let transfer = transfer.expect("an order has attempts");
+                let transfer = open.attempts.order.attempt(self.client.spec(), 0);
                 let finding = grants::examine(
                     self.client.clone(),
-                    transfer,
+                    (transfer, open.key.clone()),
                     code,
                     self.account_reads.clone(),
                 );
@@ -386,8 +386,7 @@ impl Payer {
             Goal::PayOrCancel(canceller) if *cancelling == Cancelling::Yes => Some(canceller),
             _ => None,
         };
-        let transfer = attempts.order.attempts(self.client.spec()).nth(attempt as usize);
-        let transfer = transfer.expect("a round ends with the last attempt");
+        let transfer = attempts.order.attempt(self.client.spec(), attempt.into());
         let form = if transfer.to.terms().key.is_some() { NAMES_KEY } else { 0 };
         Unsigned {
             tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),

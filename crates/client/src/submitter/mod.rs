@@ -128,6 +128,11 @@ impl<T: Ticket> Submitter<T> {
     ) {
         self.is_gathering = true;
         for (ticket, signed) in transfers {
+            let mut order = order;
+            // By the time of a vacancy the order's next two attempts would have expired too.
+            if self.spec.knows_as_attempt(&signed.transfer) {
+                order.question = Question::Absence;
+            }
             let senders = self.hot.count(signed.transfer.signer());
             let key =
                 self.pending.insert(Pending::new(ticket, signed, senders, order, self.handed_over));
@@ -243,13 +248,7 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// The request is over, and whatever it left unanswered needs another.
-    pub fn on_end(&mut self, now: Now, id: RequestId, mut end: End) {
-        // A node of 0.2.0 knows no such question, and is as good as any other for payments.
-        if let End::Refused { code: code @ Code::Malformed, .. } = &mut end
-            && self.requests.get(&id).is_some_and(|request| request.question == Question::Vacancy)
-        {
-            *code = Code::Overloaded;
-        }
+    pub fn on_end(&mut self, now: Now, id: RequestId, end: End) {
         if let (End::Refused { code, retry_after_ms }, Some(request)) =
             (end, self.requests.get(&id))
         {

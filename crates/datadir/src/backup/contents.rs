@@ -7,13 +7,13 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tollway_history::{ShareName, is_sound_share};
+use tollway_host::data_files::{self, body_of};
 use tollway_ledger::{GenesisKeys, Restore};
-use tollway_node::epochs::files::Name as EpochName;
 use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
 use tollway_store::{name::SegmentName, open::Label};
 
 use super::{
-    HEADER_BYTES, NodeFiles, OwnFile, Section,
+    NodeFiles, OwnFile, Section,
     blocks::{self, Blocks},
     headers::Slots,
     names_in,
@@ -32,6 +32,12 @@ pub struct BlockId {
 impl BlockId {
     pub(super) fn of(header: &Header) -> Self {
         Self { height: header.height, hash: header.hash() }
+    }
+
+    /// The last block of the share with this name, which tells its chain.
+    pub fn ending_share(name: &str) -> Option<Self> {
+        let segment = ShareName::parse(name.as_bytes())?.segment;
+        Some(Self { height: segment.last, hash: segment.hash })
     }
 }
 
@@ -140,30 +146,6 @@ impl Examiner {
         contents.unwrap_or(Contents::Unsound)
     }
 
-    /// Whether a node could use the file, but not by this name, as when a bit of that has flipped.
-    pub fn is_misnamed(&self, section: Section, name: &str, file: &[u8], found: &Contents) -> bool {
-        let is_possible = |name: &str| match (section, hex::decode(name)) {
-            (Section::Shares, _) => true,
-            (Section::Epochs, Ok(bytes)) if hex::encode(&bytes) == name => match decode(&bytes) {
-                Ok(EpochName::Change(_)) => decode::<SignedChange>(body_of(file)).is_ok(),
-                Ok(EpochName::Boundary(_)) => decode::<Boundary>(body_of(file)).is_ok(),
-                Ok(EpochName::Handover(_)) => decode::<Finality>(body_of(file)).is_ok(),
-                Err(_) => false,
-            },
-            (_, bytes) => bytes.is_ok_and(|bytes| hex::encode(bytes) == name),
-        };
-        if *found != Contents::Unsound {
-            let is_misnumbered = |segment| blocks::is_misnumbered(segment, body_of(file));
-            return !is_possible(name) || self.segment(section, name).is_some_and(is_misnumbered);
-        }
-        let mut others = (0..8 * name.len()).filter_map(|bit| {
-            let mut other = name.as_bytes().to_vec();
-            other[bit / 8] ^= 1 << (bit % 8);
-            String::from_utf8(other).ok()
-        });
-        others.any(|it| is_possible(&it) && self.examine(section, &it, file) != Contents::Unsound)
-    }
-
     /// Whether it is a file of the block log, of which two copies can be [united](Self::unite).
     pub fn is_of_records(&self, section: Section, name: &str) -> bool {
         self.segment(section, name).is_some()
@@ -201,13 +183,7 @@ impl Examiner {
 
     /// Checks each chunk against the root in the manifest.
     fn snapshot(&self, name: &str, body: &[u8]) -> Option<Contents> {
-        let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
-        let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
-        let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
-        if Hash::of(&[manifest]) != hash {
-            return None;
-        }
-        let (Finality { header, .. }, ends): (Finality, Vec<u64>) = decode(manifest).ok()?;
+        let (Finality { header, .. }, ends) = snapshot_manifest(body)?;
         let state = header.carried.height;
         let restore =
             Restore::new(header.carried, self.spec.version_at(state), self.genesis_keys.clone());
@@ -218,12 +194,12 @@ impl Examiner {
             start = end as usize;
         }
         let is_whole = ends.len() == restore.chunks() as usize;
-        (is_whole && name == format!("{:016x}", state.0))
+        (is_whole && name == snapshot_name(state))
             .then(|| Contents::Snapshot { state, carrier: BlockId::of(&header) })
     }
 
     fn is_sound_epoch(&self, file: &[u8]) -> bool {
-        let Some(body) = file.strip_prefix(&runtime_header()[..]) else { return false };
+        let Some(body) = file.strip_prefix(&data_files::header()[..]) else { return false };
         decode::<Boundary>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
             || decode::<Finality>(body).is_ok_and(|it| it.verify(&self.spec).is_ok())
             || decode::<SignedChange>(body).is_ok_and(|it| {
@@ -234,20 +210,22 @@ impl Examiner {
     }
 }
 
+/// The proof of a snapshot's state, and where each of its chunks ends.
+pub(super) fn snapshot_manifest(body: &[u8]) -> Option<(Finality, Vec<u64>)> {
+    let (rest, footer) = body.split_last_chunk::<{ size_of::<Hash>() + size_of::<u64>() }>()?;
+    let (hash, manifest_bytes): (Hash, u64) = decode(footer).ok()?;
+    let manifest = &rest[rest.len().checked_sub(manifest_bytes.try_into().ok()?)?..];
+    if Hash::of(&[manifest]) != hash {
+        return None;
+    }
+    decode(manifest).ok()
+}
+
+pub(super) fn snapshot_name(state: Height) -> String {
+    format!("{:016x}", state.0)
+}
+
 pub(super) fn readable_files(folder: &Path) -> Result<Vec<Bytes>> {
     let names = names_in(folder).with_context(|| format!("cannot list {}", folder.display()))?;
     Ok(names.iter().filter_map(|name| fs::read(folder.join(name)).ok()).map(Bytes::from).collect())
-}
-
-/// What follows the runtime's header in a file of `data`.
-pub(super) fn body_of(file: &[u8]) -> &[u8] {
-    file.get(HEADER_BYTES as usize..).unwrap_or_default()
-}
-
-/// The runtime begins every file of `data` with these bytes: a magic word, two versions and a checksum.
-pub(super) fn runtime_header() -> Vec<u8> {
-    let mut header = b"CWIK\0\x01\0\0".to_vec();
-    header.extend(commonware_cryptography::Crc32::checksum(&header).to_be_bytes());
-    header.resize(HEADER_BYTES as usize, 0);
-    header
 }

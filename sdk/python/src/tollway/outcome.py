@@ -42,7 +42,8 @@ class Refused:
 class Expired:
     """It is in no block and never will be, say f + 1 validators. Signing it anew is safe.
 
-    Nor is another transfer with its id in a block that could hold it.
+    Nor is another transfer with its id in a block that could hold it. Of an order's attempt it says
+    only that the next may be signed.
     """
 
     last_refusal: Code | None
@@ -55,7 +56,7 @@ class Unknown:
     Bytes that the nodes refuse as `bad_signature` end so too, at once if all of them do. Nobody
     signs that refusal, and the bytes may be a payment that another network has made, or a damaged
     copy of one that this network has. So do expired bytes whose sender is an `unknown_account`,
-    since nothing can check which network they were signed for.
+    since nothing can check which network they were signed for. `prove_unpaid` settles both.
     """
 
     last_refusal: Code | None

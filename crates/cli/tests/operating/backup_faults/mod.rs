@@ -4,6 +4,7 @@ mod disks;
 mod followers;
 mod indexes;
 mod past;
+mod providers;
 mod restoring;
 mod rot;
 mod series;
@@ -35,6 +36,7 @@ use crate::{
 };
 
 const PARTS: &str = "tollway-parts";
+const COPIES: &str = "tollway-indexes";
 
 fn back_up(past: &Past) -> Value {
     succeed(past.root(), &format!("backup saved {DIR}"))
@@ -303,6 +305,47 @@ async fn neither_a_backup_nor_a_restore_mixes_two_chains() {
 }
 
 #[tokio::test]
+async fn a_share_of_an_abandoned_chain_lets_no_block_leave_a_backup() {
+    let mut past = Past::of(1, "12s").await;
+    let is_finished = |share: &std::path::PathBuf| !share.with_extension("unfinished").exists();
+    past.go_on(|past| past.files("shares").first().is_some_and(is_finished)).await;
+    past.return_to(0);
+    copy(&past.root().join("moment-1/shares"), &past.path("shares"));
+    let abandoned = past.files("shares");
+    past.go_on(|_| true).await;
+    back_up(&past);
+    past.go_on_until_pruned().await;
+    let is_first = |share: &&std::path::PathBuf| share.to_str().unwrap().contains("/000000000001-");
+    let own = past.files("shares");
+    for share in own.iter().filter(is_first).filter(|share| !abandoned.contains(share)) {
+        fs::remove_file(share).unwrap();
+    }
+    tollway(past.root(), &format!("backup saved {DIR}")).output().unwrap();
+    past.lose(&["data", "shares"]);
+    restore(&past);
+    past.start().await;
+    let (client, paid) = (traffic::client(past.network.folder(), [0]), &past.paid[2]);
+    for position in paid.keys() {
+        let block = async || client.nodes()[0].block_transfers(position.height).await.ok();
+        crate::program::eventually("it serves the block", block).await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_keeps_the_blocks_of_a_share_that_has_rotted_since_it_was_sealed() {
+    let mut past = Past::of(1, "forever").await;
+    let is_agreed = |share: &std::path::PathBuf| share.with_extension("agreed").exists();
+    past.go_on(|past| past.files("shares").iter().filter(|it| is_agreed(it)).count() > 2).await;
+    let share = past.files("shares").remove(0);
+    let rows = (0..share.metadata().unwrap().len() / 2).step_by(4096);
+    rows.for_each(|offset| flip(&share, offset));
+    let path = past.path("node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"forever\"", "\"12s\"")).unwrap();
+    past.go_on_until_pruned().await;
+    past.assert_proves(0).await;
+}
+
+#[tokio::test]
 async fn a_restore_gives_a_node_no_block_that_its_choice_gives_up() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
@@ -358,13 +401,19 @@ async fn a_backup_waits_for_a_busy_server_and_needs_no_authorities_for_plain_htt
 #[tokio::test]
 async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
     const PART_BYTES: u64 = 16 << 20;
-    let past = Past::of(1, "forever").await;
+    let mut past = Past::of(1, "forever").await;
     let (path, spec) =
         (past.files("data/headers").remove(0), past.network.folder().spec().unwrap());
     let slot = |height| {
         let header = Header { height: Height(height), ..spec.genesis_header() };
         encode(&(&header, header.hash()))
     };
+    // A commit reaches the log first, and no header may be made up for a real block.
+    let last_slot = || (path.metadata().unwrap().len() - 4096) / slot(0).len() as u64 - 1;
+    while last_blocks::last_logged(past.root()) > last_slot() {
+        fs::remove_dir_all(past.root().join("logged")).unwrap();
+        past.go_on(|_| true).await;
+    }
     let mut sound = fs::read(&path).unwrap();
     for parts in [1, 2] {
         while sound.len() as u64 <= parts * PART_BYTES + 9999 {

@@ -9,7 +9,7 @@ use std::{
 use tollway_protocol::encode;
 
 use super::{
-    INDEX, assert_restores, back_up,
+    COPIES, INDEX, assert_restores, back_up,
     past::{DIR, Past, cut, flip},
     restore,
 };
@@ -122,6 +122,15 @@ async fn a_first_backup_fails_if_the_node_has_lost_its_oldest_or_its_newest_bloc
         fs::rename(&aside, file).unwrap();
         succeed(past.root(), &format!("backup saved-{place} {DIR}"));
     }
+
+    // Of blocks that were committed together, only the last is sure to have its header there.
+    let path = past.files("data/headers").remove(0);
+    let slot_bytes = encode(&past.network.folder().spec().unwrap().genesis_header()).len() + 32;
+    let mut headers = fs::read(&path).unwrap();
+    let last = headers.len() - slot_bytes;
+    headers[4096 + began.next().0 as usize * slot_bytes..last].fill(0);
+    fs::write(path, headers).and_then(|()| fs::remove_file(&files[files.len() - 1])).unwrap();
+    fail(past.root(), &format!("backup saved {DIR}"), "would need peers to restore");
 }
 
 #[tokio::test]
@@ -146,23 +155,24 @@ async fn a_first_backup_fails_if_the_node_has_lost_a_change_that_its_blocks_reco
 }
 
 #[tokio::test]
-async fn a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it() {
+async fn a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it() {
     let mut past = Past::of(2, "forever").await;
     back_up(&past);
     let index = past.root().join("saved").join(INDEX);
-    fs::remove_file(index.with_file_name("tollway-backup-copy.json")).unwrap();
+    fs::remove_dir_all(index.with_file_name(COPIES)).unwrap();
     let name = past.files("data/blocks")[0].file_name().unwrap().to_str().unwrap().to_owned();
     let wrong = format!("{}{}", &name[..23], if name.ends_with('0') { 1 } else { 0 });
     let sound = fs::read_to_string(&index).unwrap();
-    for (text, error) in [
-        (sound.replace(&name, &format!("1{}", &name[1..])), "index is damaged"),
-        (sound.replace(&name, &wrong).replace("checksum", "none"), "damaged in the backup"),
-        (sound.replace(&name, &wrong), "damaged in the backup"),
+    let own = past.files("data/blocks");
+    for text in [
+        sound.replace(&name, &format!("1{}", &name[1..])),
+        sound.replace(&name, &wrong).replace("checksum", "none"),
+        sound.replace(&name, &wrong),
     ] {
         fs::write(&index, text).unwrap();
         past.lose(&["data"]);
-        fail(past.root(), &format!("restore saved {DIR}"), error);
-        assert!(!past.files("data/blocks").is_empty(), "the other files are restored");
+        restore(&past);
+        assert_eq!(past.files("data/blocks"), own);
     }
     past.return_to(1);
     back_up(&past);
