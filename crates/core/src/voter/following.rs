@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollway_protocol::{Epoch, Hash, Header, Timestamp, ValidatorIndex, decode, encode};
 
-use super::Proposal;
+use super::{Proposal, hindrance::BLOCKS_BEHIND_MAX};
 use crate::{
     chain::Chain,
     term::{Term, is_near},
@@ -127,7 +127,7 @@ impl Support {
         let latest_time = now.plus(chain.rules_at(header.height).clock_tolerance());
         header.parent == proposal.parent
             && header.time <= latest_time
-            && holds_carried_state(chain, header)
+            && is_near_enough(chain, header)
     }
 
     /// The header of a block that was notarized in `view`, if this validator may vote to finalize it unsaved.
@@ -138,7 +138,7 @@ impl Support {
         let header = self.saved(view, block)?;
         let is_parent_on_record = view != Term::of(view).first_view()
             || chain.ordered().is_some_and(|ordered| ordered.hash() == header.parent);
-        (is_parent_on_record && holds_carried_state(chain, header)).then_some(header)
+        (is_parent_on_record && is_near_enough(chain, header)).then_some(header)
     }
 
     /// Whether a majority have voted to notarize this block.
@@ -173,8 +173,16 @@ impl Tally {
     }
 }
 
+/// Whether this validator may follow at all. With a large k it could hold the state, and yet be so far behind
+/// that its status says that it is not voting.
+fn is_near_enough(chain: &Chain, header: &Header) -> bool {
+    let is_level =
+        chain.ordered().is_some_and(|top| header.height <= top.height.plus(BLOCKS_BEHIND_MAX));
+    chain.is_current() && is_level && holds_carried_state(chain, header)
+}
+
 /// A summary has its height, and the majority have checked that this is k below the block's.
 fn holds_carried_state(chain: &Chain, header: &Header) -> bool {
     let mut states = chain.entries().filter_map(|entry| entry.state.as_ref());
-    chain.is_current() && states.any(|state| *state.summary() == header.carried)
+    states.any(|state| *state.summary() == header.carried)
 }

@@ -7,7 +7,7 @@ use tollway_protocol::{Height, Timestamp};
 use crate::chain::Chain;
 
 /// A validator is left behind once others are both this many blocks ahead and this long.
-const BLOCKS_BEHIND_MAX: u64 = 4;
+pub(super) const BLOCKS_BEHIND_MAX: u64 = 4;
 const TIME_BEHIND_MAX: Duration = Duration::from_secs(2);
 
 /// How far beyond its tolerance a committed block may be ahead of the clock. Votes wait that long.

@@ -96,6 +96,15 @@ fn a_validator_follows_only_while_it_holds_the_state_that_the_block_carries() {
 }
 
 #[test]
+fn a_validator_follows_at_most_four_blocks_above_its_last_commit_however_large_k_is() {
+    let (mut ahead, node) = (Node::new(8), Node::new(8));
+    for height in 1..=6 {
+        let header = ahead.commit_next(&[]).block.header().clone();
+        assert_eq!(follows_everyone(&node, &header), (height <= 4, height <= 4), "{height}");
+    }
+}
+
+#[test]
 fn a_validator_that_recovers_or_has_diverged_follows_nobody() {
     let (mut node, [header, ..]) = behind();
     let states =
