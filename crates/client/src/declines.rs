@@ -3,7 +3,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Instant,
@@ -25,40 +25,46 @@ pub(crate) enum SignedBy {
 pub(crate) struct DeclineWatch {
     signed_by: SignedBy,
     is_declined: bool,
-    capture: Option<Arc<Capture>>,
+    grant: Option<Arc<AwaitedGrant>>,
 }
 
-struct Capture {
+/// What a capture or a tap needs, and sound ones routinely lack for k blocks: its hold, or its card's earlier
+/// taps. Nodes give the same refusal if the hold has ended, or those taps never come.
+struct AwaitedGrant {
     client: Client,
-    /// The block that made its hold.
-    held_at: Height,
-    has_ended: AtomicBool,
+    refusal: Code,
+    /// The block of the hold. For a tap, the latest block at its first refusal.
+    made_by: OnceLock<Height>,
+    is_declined: AtomicBool,
 }
 
 impl DeclineWatch {
     pub fn new(client: &Client, transfer: &Transfer, signed_by: SignedBy) -> Self {
-        let capture = match Claim::of(transfer) {
-            Some(Claim::Capture { hold, .. }) => {
-                let (client, has_ended) = (client.clone(), false.into());
-                Some(Arc::new(Capture { client, held_at: hold.height, has_ended }))
-            }
+        let awaited = |refusal, made_by| {
+            let (client, is_declined) = (client.clone(), false.into());
+            Some(Arc::new(AwaitedGrant { client, refusal, made_by, is_declined }))
+        };
+        let grant = match Claim::of(transfer) {
+            Some(Claim::Capture { hold, .. }) => awaited(Code::UnknownHold, hold.height.into()),
+            Some(Claim::Tap { .. }) => awaited(Code::TapTooEarly, OnceLock::new()),
             _ => None,
         };
-        Self { signed_by, is_declined: false, capture }
+        Self { signed_by, is_declined: false, grant }
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.is_declined && !self.capture.as_ref().is_some_and(|it| it.has_ended.load(Relaxed))
+        !self.is_declined && !self.grant.as_ref().is_some_and(|it| it.is_declined.load(Relaxed))
     }
 
-    /// Calls `decline` if this refusal is one. For a capture that may be a moment later, even after its outcome.
+    /// Calls `decline` if this refusal is one. For a capture or a tap that may be a moment later, even after
+    /// its outcome.
     pub fn on_refusal(&mut self, code: Code, decline: impl FnOnce() + Send + 'static) {
         if !self.is_waiting() {
             return;
         }
-        if let (Code::UnknownHold, Some(capture)) = (code, self.capture.clone()) {
+        if let Some(grant) = self.grant.clone().filter(|grant| grant.refusal == code) {
             tokio::spawn(async move {
-                if capture.cannot_be_early().await && !capture.has_ended.swap(true, Relaxed) {
+                if grant.would_have_counted().await && !grant.is_declined.swap(true, Relaxed) {
                     decline();
                 }
             });
@@ -70,17 +76,19 @@ impl DeclineWatch {
     }
 }
 
-impl Capture {
-    /// Nodes say `unknown_hold` of a hold that is captured or over, but also in the k blocks before it counts.
-    async fn cannot_be_early(&self) -> bool {
+impl AwaitedGrant {
+    /// At any honest node, at the time of the refusal that has just come.
+    async fn would_have_counted(&self) -> bool {
         let (spec, refused_at) = (self.client.spec(), Instant::now());
         let Ok(latest) = self.client.latest_block(READ_TIMEOUT).await else { return false };
         let interval = spec.newest_epoch().rules().block_interval();
         let blocks_since = refused_at.elapsed().div_duration_f64(interval) as u64;
         // An honest node may be k blocks behind.
         let age_min = 2 * spec.k() + blocks_since;
+        let made_by = self.made_by.get_or_init(|| latest.height);
         // A hold's name comes from its certificate, so one from a later block names no hold.
-        latest.height.0.checked_sub(self.held_at.0).is_none_or(|age| age >= age_min)
+        let is_unmade = self.refusal == Code::UnknownHold && *made_by > latest.height;
+        is_unmade || latest.height.0 >= made_by.0.saturating_add(age_min)
     }
 }
 

@@ -65,7 +65,7 @@ impl<T> Updates<T> {
                 self.is_done.fill(true);
                 return (!updates.is_empty()).then_some(updates);
             }
-            // A capture's decline can trail its outcome.
+            // The decline of a capture or a tap can trail its outcome.
             updates.retain(|(index, update)| {
                 let was_done = self.is_done[*index];
                 self.is_done[*index] |= matches!(update, Update::Done(_));

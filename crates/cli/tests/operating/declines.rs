@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 use tempfile::{TempDir, tempdir};
 use tollway_client::{Canceller, Client, OrderOutcome, Update};
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, HoldId, Order, Payee, Position, SecretKey, TransferId,
+    AccountId, Action, Amount, Code, HoldId, Order, Payee, Position, Reference, SecretKey, Tap,
+    Timestamp, TransferId, limits::TAP_WINDOW,
 };
 use tollway_rig::{
     funding::Funding,
@@ -102,6 +103,23 @@ async fn a_capture_is_declined_if_its_hold_has_ended_and_not_if_it_is_new() {
     let again = till.client.new_capture(used, Amount(5)).sign(till.client.spec(), &till.key(GATE));
     let heard = till.client.deliver_each(vec![again], TIMEOUT).next().await;
     assert_eq!(heard, Some(vec![(0, Update::Declined(Code::UnknownHold))]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tap_is_declined_if_its_counter_is_out_of_reach_and_not_while_earlier_taps_settle() {
+    let till = Till::new().await;
+    let collect = async |counter| {
+        let (amount, valid_until) = (Amount(5), Timestamp::from(SystemTime::now()).plus(HOUR));
+        let reference = Reference::default();
+        let tap = Tap { card: RIDER, to: GATE, amount, counter, valid_until, key: None, reference };
+        till.pay(GATE, tap.sign(till.client.spec(), &till.key(RIDER)).present(), 5).await
+    };
+    for counter in [TAP_WINDOW, 2 * TAP_WINDOW] {
+        let heard = collect(counter).await;
+        assert!(matches!(heard, (None, OrderOutcome::Paid(_))), "{counter}: {heard:?}");
+    }
+    let heard = collect(4 * TAP_WINDOW).await;
+    assert!(matches!(heard, (Some(Code::TapTooEarly), OrderOutcome::Cancelled(_))), "{heard:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
