@@ -9,6 +9,8 @@ lifetime apart, so by then the next two had expired, and the signer never caught
 Rust, Python and TypeScript share that code, and a program of 0.3.0 needs no change. Where one program lists the attempts and another delivers them,
 Python and TypeScript now have `sole_signer` too.
 
+Python also listed all 20 attempts with the fee that it knew at the first, so none was paid after a rise. Each now takes the fee when its turn comes.
+
 **Not chosen.** The bytes cannot show that they are an order's, since its id must hash as it always has. A mark on the Python object is lost when the
 bytes go to a signing service and back. An option alone leaves the obvious loop broken. Guessing from expiries that are half a lifetime apart still loses a minute.
 

@@ -14,6 +14,7 @@ from tollway import (
     ChainSpec,
     Client,
     Folder,
+    Order,
     Paid,
     ProofError,
     TollwayError,
@@ -56,6 +57,15 @@ async def test_a_new_client_signs_its_own_transfer_for_the_fee_in_force(
     spec = from_genesis(changed)
     async with Client(spec, changed.urls):
         assert Transfer.new(spec, 1, 2, 10).fee_limit == 3
+
+
+def test_an_orders_next_attempt_is_for_the_fee_that_has_been_learnt_since(changed: Folder) -> None:
+    spec = from_genesis(changed)
+    attempts = Order("1", round(time.time() * 1000), 1, 2, 10).attempts(spec)
+    assert next(attempts).fee_limit == 1
+    until_the_rise = json.loads((changed.path / "epochs.json").read_bytes())["epochs"][:3]
+    add_epochs(spec, {"epochs": until_the_rise})
+    assert [attempt.fee_limit for attempt in attempts] == [9] * 19
 
 
 @pytest.mark.anyio

@@ -53,8 +53,11 @@ export class Network {
   }
 
   /** For a key that is kept elsewhere: sign and deliver each in turn, until one does not end as `expired`. */
-  attempts({ id, placedAt, from, to, amount }: Order): Transfer[] {
-    return call(this.native, { attempts: { order: { id, placedAt, from, to, amount } } });
+  *attempts({ id, placedAt, from, to, amount }: Order): Generator<Transfer, undefined> {
+    const order = { id, placedAt, from, to, amount };
+    const listed = () => call<Transfer[]>(this.native, { attempts: { order } });
+    // The fee may have risen since the one before.
+    for (const index of listed().keys()) yield listed()[index] as Transfer;
   }
 
   sign(transfer: Transfer, key: SecretKey): SignedTransfer {

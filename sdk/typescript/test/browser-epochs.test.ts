@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import { Network as NativeNetwork } from "tollway";
 import {
   type Epochs,
   learnEpochs,
@@ -56,6 +57,17 @@ test("a page with only genesis follows changes of fees and validators", async ()
     code: "fee_raised",
   });
   assert.equal((await insist(refused, sign(refused))).status, "certified");
+});
+
+test("an order's next attempt is for the fee that has been learnt since", async () => {
+  const network = new NativeNetwork(genesis);
+  const attempts = network.attempts({ id: "1", placedAt: Date.now(), from: 1, to: 2, amount: 5n });
+  assert.equal(attempts.next().value?.feeLimit, 1n);
+  network.addEpochs(await (await fetch(`${url}/v1/epochs`)).json());
+  assert.deepEqual(
+    Array.from(attempts, (attempt) => attempt.feeLimit),
+    Array(19).fill(3n),
+  );
 });
 
 test("no change can be altered or left out", async () => {

@@ -42,11 +42,13 @@ class Order:
         For a key that is kept elsewhere: sign and `deliver` each in turn, until one does not end as
         `Expired`. Give the spec that the client has.
         """
-        return map(Transfer.from_json, call("attempts", spec.native, order=self.to_json()))
+        for index in range(len(self._listed(spec))):
+            # The fee may have risen since the one before.
+            yield Transfer.from_json(self._listed(spec)[index])
 
     def expires_at(self, spec: ChainSpec) -> int:
         """The latest block time at which it can be paid."""
-        return max(attempt.expires_at for attempt in self.attempts(spec))
+        return Transfer.from_json(self._listed(spec)[-1]).expires_at
 
     def is_paid_by(self, transfer: Transfer) -> bool:
         """Whether `transfer` pays it on its terms. The fee limit is no term: fees may change."""
@@ -60,3 +62,6 @@ class Order:
             "to": payee_to_json(self.payee),
             "amount": str(self.amount),
         }
+
+    def _listed(self, spec: ChainSpec) -> list[object]:
+        return list(call("attempts", spec.native, order=self.to_json()))
