@@ -11,6 +11,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
 | [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
 | [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
+| [unpaid-in-the-client.md](unpaid-in-the-client.md) | Every interface proves a transfer unpaid by the same code, and nodes are asked in two ways |
 | [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
 | [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
