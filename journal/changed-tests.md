@@ -564,3 +564,4 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore`, now `a_name_that_has_rotted_in_an_index_without_a_checksum_loses_no_file` | `restore` had to fail and name the file | For the same flips, it must give back every file unchanged | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
 | `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
 | Reservations in `.config/nextest.toml` | `operating`, `recovery`, `refusal` and most of `load` reserved 4 cores, `lies` 6, and `simulation` 12 | 2, 3 for the tests of `lies` with four validators outside `joint` and `slow_peers`, and 6. Simulations run at idle priority beside the real networks, and Python's files on four workers | [Cores were reserved and idle](test-schedule.md). No test is changed, and each has less of the machine | Verdict: pending |
+| `a_run_that_wakes_late_spares_the_next_payment_under_the_same_name` | The next payment had the same amount | It has another. `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` demands that the same one is not sent | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Verdict: pending |

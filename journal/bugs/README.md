@@ -255,6 +255,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-paused-node-behind-a-balancer.md](bug-paused-node-behind-a-balancer.md) | Behind an HTTP balancer, one paused validator stopped a client for 30 s |
 | [bug-paused-pay-overwrites.md](bug-paused-pay-overwrites.md) | A paused `pay` overwrote a later payment under the same name |
 | [bug-pay-exit-codes.md](bug-pay-exit-codes.md) | `pay` said "failed" of a payment that it made |
+| [bug-pay-killed-after-its-result.md](bug-pay-killed-after-its-result.md) | A `pay` that was killed as it ended paid again when it was retyped |
 | [bug-pay-on-slow-blocks.md](bug-pay-on-slow-blocks.md) | `pay` could not pay where blocks were over 5 s apart |
 | [bug-pay-with-a-slow-clock.md](bug-pay-with-a-slow-clock.md) | With a slow clock `pay` never paid, and did not say why |
 | [bug-payment-in-doubt-after-a-new-genesis.md](bug-payment-in-doubt-after-a-new-genesis.md) | After a new genesis, nobody could show that a payment was unpaid, or check the export |

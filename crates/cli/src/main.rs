@@ -138,10 +138,6 @@ fn main() -> ExitCode {
     let output = Output { json };
     match command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            let exit = exit::Exit::of(&error);
-            output.print_error(&error, exit);
-            ExitCode::from(exit as u8)
-        }
+        Err(error) => ExitCode::from(exit::Exit::of(&output.print_error(error)) as u8),
     }
 }

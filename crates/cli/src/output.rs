@@ -15,10 +15,15 @@ pub struct Output {
     pub json: bool,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("printed already")]
+struct Printed;
+
 impl Output {
     pub fn print(self, result: &(impl Serialize + Display)) -> anyhow::Result<()> {
         let text = if self.json { serde_json::to_string(result)? } else { result.to_string() };
-        Ok(writeln!(stdout(), "{text}")?)
+        writeln!(stdout(), "{text}")?;
+        Ok(stdout().flush()?)
     }
 
     /// For what cannot be undone. The exit code says that it was done even if nothing can be
@@ -30,13 +35,18 @@ impl Output {
         Ok(())
     }
 
-    pub fn print_error(self, error: &anyhow::Error, exit: Exit) {
-        let message = format!("{error:#}");
+    /// Returns the error, marked so that it is not printed again.
+    pub fn print_error(self, error: anyhow::Error) -> anyhow::Error {
+        if error.is::<Printed>() {
+            return error;
+        }
+        let (message, exit) = (format!("{error:#}"), Exit::of(&error));
         if self.json {
             note(serde_json::json!({ "error": message, "exit_code": exit as u8 }));
         } else {
             note(format_args!("error: {message}"));
         }
+        error.context(Printed)
     }
 }
 

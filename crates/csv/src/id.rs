@@ -75,7 +75,7 @@ impl Ids {
             false => "",
         };
         Err(anyhow!(
-            "{flaw}. Check it where it was made. If it is exactly so there, write [{}] and give \
+            "{flaw}. Check the id where it was made. If it is exactly so there, write [{}] and give \
              `--ids bracketed`.{or_integers} Give new orders ids like fare-1, or UUIDs. Never rename one \
              that may have been sent, or it can be paid twice",
             shown(cell.as_bytes())
@@ -89,7 +89,7 @@ fn flaw(id: &str) -> Option<String> {
         return None;
     }
     if id.contains(' ') {
-        return Some("and a space may be padding, or part of a date or of a total's label".into());
+        return Some("and a space may be padding, or part of a date or of a total's label. Remove any padding or total".into());
     }
     let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || PUNCTUATION.contains(letter);
     if !id.starts_with(|first: char| first.is_ascii_alphanumeric()) || !id.chars().all(is_allowed) {
@@ -100,7 +100,10 @@ fn flaw(id: &str) -> Option<String> {
     }
     // Every language has its own words for true, false and total, and none has a digit.
     if id.len() > 1 && !id.contains(|letter: char| letter.is_ascii_digit()) {
-        return Some("which has no digit, so it may be a truth value or a total's label".into());
+        return Some(
+            "which has no digit, so it may be a truth value or a total's label. Remove any total"
+                .into(),
+        );
     }
     // With no space or colon, a number or a date has one word at most.
     let mut words =

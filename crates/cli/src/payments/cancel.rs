@@ -12,7 +12,7 @@ use super::{
     Connection,
     pay::{Paid, SAVED_PAYMENT_TIMEOUT, explaining_delay, why_unknown},
     record::Record,
-    signing,
+    signing, used_names,
 };
 use crate::{exit::Exit, output::note};
 
@@ -43,6 +43,8 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
     let client = connection.client()?;
     let (spec, timeout) = (client.spec(), *connection.timeout);
     let record = Record::read(&file, spec)?;
+    // Its run may have died before it marked the name.
+    _ = used_names::mark(&file, spec, &record);
     let payment = record.signed();
     let conclude = |holder: SignedTransfer, position: Position, certificate: &Certificate| {
         let mut record = Record::new(spec, holder, None);

@@ -15,6 +15,7 @@ mod signing;
 mod state_folders;
 mod tap;
 mod unfinished;
+mod used_names;
 
 use std::{
     collections::HashMap,

@@ -27,6 +27,7 @@ use super::{
     record::{self, Record},
     signing,
     unfinished::{Claim, Turn},
+    used_names,
 };
 use crate::{
     audit::Dated,
@@ -42,10 +43,12 @@ run, and each run shows that one payment. It exits with 6 if the order was paid 
 
 Without an order, the signed transfer is saved before it is sent. If the command is interrupted,
 or ends with exit code 4, run it again with --save naming that file: it can never pay twice. Once
-there is a file, only exit code 3 says that its payment was not made.
+there is a file, only exit code 3 says that its payment was not made. Give each payment a name of
+its own: once the file is moved, the same command sends nothing and exits with 4.
 
 With neither, the same command finishes a payment that it left unfinished, and makes no other.
-While another run is at that payment, it sends nothing and exits with 4.";
+While another run is at that payment, it sends nothing and exits with 4. A run that has printed
+its outcome has finished, even if it is then killed. A script should pay by order.";
 
 const DAMAGED: &str = "the file may be damaged, so it may have been paid";
 
@@ -198,13 +201,15 @@ pub async fn resolve(options: ResolveOptions, output: Output) -> Result<()> {
     report(outcome, claim, output)
 }
 
-/// The claim goes last: a run that is killed before it has said that it paid is unfinished too.
+/// The claim goes last: a run that is killed before it has printed its outcome is unfinished too.
 fn report(outcome: Result<Paid>, claim: Option<Claim>, output: Output) -> Result<()> {
     let outcome = outcome.and_then(|paid| output.print_done(&Described::from(paid)));
     let exit = outcome.as_ref().err().map(Exit::of);
-    if let (Some(claim), None | Some(Exit::Refused | Exit::Duplicate)) = (claim, exit) {
-        claim.release_or_warn();
-    }
+    let (Some(claim), None | Some(Exit::Refused | Exit::Duplicate)) = (claim, exit) else {
+        return outcome;
+    };
+    let outcome = outcome.map_err(|error| output.print_error(error));
+    claim.release_or_warn();
     outcome
 }
 
@@ -234,16 +239,34 @@ async fn send(
         Record::read_to_send(file, client.spec())?
     } else {
         // Invalid terms leave nothing behind.
-        sign(&client, (to, amount), None, options)?;
-        // Another run that finishes this file during the wait removes the draft, which stops this one.
+        let terms = sign(&client, (to, amount), None, options)?;
+        // Another run that finishes this file from now on removes the draft, which stops this one.
+        // One that finished it earlier has marked the name.
         let draft = record::first_draft(file);
-        let learnt = options.learn_soon(&client, to).await?;
         // The id is drawn at random now, by this run or by one that saves the file first.
         client = client.as_sole_signer();
-        sign(&client, (to, amount), learnt, options)?.finish_or_read(draft, file, client.spec())?
+        if draft.is_ok() && used_names::is_marked(file, client.spec(), &terms)? {
+            read_used(file, client.spec()).context(Exit::Unknown)?
+        } else {
+            let learnt = options.learn_soon(&client, to).await?;
+            let new = sign(&client, (to, amount), learnt, options)?;
+            new.finish_or_read(draft, file, client.spec())?
+        }
     };
+    used_names::mark(file, client.spec(), &record)?;
     *claim = Claim::on(&options.connection.trust, client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
+}
+
+/// An equal run may have saved the file a moment ago.
+fn read_used(file: &Path, spec: &ChainSpec) -> Result<Record> {
+    ensure!(
+        file.try_exists()?,
+        "this run sent nothing: {} has held a payment with these terms, and is gone. `resolve` that file \
+         where it is now. To make another payment, give --save a new name",
+        file.display()
+    );
+    Record::read_to_send(file, spec)
 }
 
 /// Makes the payment, or finishes the one that the same command left unfinished.
@@ -407,6 +430,8 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     let ResolveOptions { file, in_export, connection } = options;
     let (client, timeout) = (connection.client()?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
+    // Its run may have died before it marked the name. A file in an archive must resolve all the same.
+    _ = used_names::mark(&file, client.spec(), &record);
     *claim = Claim::on(&connection.trust, client.spec(), &record);
     let signed = [record.signed()];
     let Some(proof) = in_export else {

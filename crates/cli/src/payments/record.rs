@@ -275,8 +275,8 @@ impl Record {
     }
 }
 
-/// Makes the folders too. Their names are synced only once there is a draft, since a run that
-/// stalls before then cannot be stopped from paying again.
+/// Makes the folders too. Their names are synced only once there is a draft, by which another run
+/// can stop this one if a sync stalls.
 pub fn first_draft(path: &Path) -> io::Result<NewFile> {
     let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
     let new_folders = Vec::from_iter(path.ancestors().skip(1).take_while(is_new));

@@ -230,7 +230,7 @@ fn remove(path: &Path) -> Result<()> {
     remove().with_context(|| format!("cannot remove {}", path.display()))
 }
 
-fn leave_mark(path: &Path) -> Result<()> {
+pub fn leave_mark(path: &Path) -> Result<()> {
     durable::create_folder(durable::folder_of(path))
         .and_then(|()| durable::create(path, Readers::Anyone, ""))
         .or_else(|error| if path.exists() { Ok(()) } else { Err(error) })

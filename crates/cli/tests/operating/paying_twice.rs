@@ -215,3 +215,34 @@ async fn a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment() {
     }
     assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 300);
 }
+
+/// To the program, a run that stalled before its first instruction is one that starts later.
+#[tokio::test]
+async fn a_run_that_begins_after_its_payments_file_was_moved_sends_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let is_stopped = |name: &str| {
+        fs::rename(root.join(name), root.join(format!("done-{name}"))).unwrap();
+        exit_with(root, &format!("{PAY} --save {name}"), UNKNOWN, "this run sent nothing");
+        assert!(!root.join(name).exists());
+    };
+    succeed(root, &format!("{PAY} --save paid.json"));
+    is_stopped("paid.json");
+
+    let die_once_saved = |name: &str| {
+        exit_with(root, &format!("{PAY} {UNSENT} --save {name}"), UNKNOWN, "resolve");
+        fs::remove_dir_all(root.join(".tollway-used")).unwrap();
+    };
+    die_once_saved("cancelled.json");
+    succeed(root, "cancel --dir network cancelled.json");
+    is_stopped("cancelled.json");
+
+    die_once_saved("resolved.json");
+    fs::copy(root.join("resolved.json"), root.join("copy.json")).unwrap();
+    succeed(root, &format!("{PAY} --save copy.json"));
+    succeed(root, "resolve --dir network resolved.json");
+    is_stopped("resolved.json");
+
+    let next = succeed(root, &format!("{PAY} --save next.json"));
+    assert_eq!(balance(root, 2, &next), BALANCE + 300);
+}

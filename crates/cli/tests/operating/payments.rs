@@ -210,7 +210,8 @@ async fn a_run_that_wakes_late_spares_the_next_payment_under_the_same_name() {
     (0..2).for_each(|node| network.resume(node).unwrap());
     let first = succeed(root, pay);
     fs::rename(&file, root.join("done.json")).unwrap();
-    let unsent = format!("{pay} --node http://127.0.0.1:1 --timeout 100ms");
+    let next = pay.replace("100", "70");
+    let unsent = format!("{next} --node http://127.0.0.1:1 --timeout 100ms");
     exit_with(root, &unsent, UNKNOWN, "resolve fare.json");
     let saved = fs::read_to_string(&file).unwrap();
 
@@ -219,8 +220,8 @@ async fn a_run_that_wakes_late_spares_the_next_payment_under_the_same_name() {
     assert_eq!(fs::read_to_string(&file).unwrap(), saved);
     let kept = format!("verify --dir network {}.json", first["id"].as_str().unwrap());
     assert_eq!(succeed(root, &kept)["position"], first["position"]);
-    let second = succeed(root, pay);
-    assert_eq!(balance(root, 2, &second), BALANCE + 200);
+    let second = succeed(root, &next);
+    assert_eq!(balance(root, 2, &second), BALANCE + 170);
 }
 
 #[tokio::test]

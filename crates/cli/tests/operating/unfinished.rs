@@ -48,6 +48,23 @@ async fn a_cancelled_payment_is_not_signed_anew_and_a_cancelled_freeze_is() {
 }
 
 #[tokio::test]
+async fn a_cancel_is_reported_before_its_payment_counts_as_finished() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    leave_unfinished(root, "pay --from 1 --to 2 --amount 100", "cancel");
+    // With the claim locked and no place for a mark, finishing fails, and a warning shows when it was tried.
+    let mut claims = fs::read_dir(root.join("network/payments/unfinished")).unwrap();
+    let claim = fs::File::open(claims.next().unwrap().unwrap().path()).unwrap();
+    claim.lock().unwrap();
+    fs::write(root.join("network/payments/finished"), "").unwrap();
+
+    let output = tollway(root, "resolve --dir network copy.json").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    let kinds = Vec::from_iter(said.lines().filter_map(|line| line.split(':').next()));
+    assert_eq!((output.status.code(), kinds), (Some(REFUSED), vec!["error", "warning"]), "{said}");
+}
+
+#[tokio::test]
 async fn a_change_of_control_is_made_again_only_if_it_was_undone() {
     let root = tempfile::tempdir().unwrap();
     let (root, _network) = (root.path(), running_network(root.path(), "--private").await);
