@@ -541,7 +541,6 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_leader_that_censors_is_replaced_though_every_disk_is_slow` | At version 2, an honest run showed who leads once the disks are slow. That validator then lied, and had to be the leader again | At version 2 and at the newest, each of the four validators is the liar in turn. At least one must lead, and each that does meets the old assertions. The seed and the times are the same | At version 4 it failed before any lie, at "the liar has to lead". A run with a liar has another schedule than an honest one, so the old form held only by chance | Verdict: pending |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |
 | `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | Verdict: pending |
-| `no_flipped_bit_loses_a_vote_unnoticed` | The journal ended with a *notarize* in the view after its own *finalize* | It also has a *nullify* in that view, which the peers show. The same bits are flipped | That *notarize* is [no longer synced](following.md#the-first-votes-sync), so its loss alone is no sign of damage | Verdict: pending |
 | `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`, `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`, `a_whole_long_id_does_not_excuse_a_cut_one_beside_it`, `known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere` | Paid numeric ids, and demanded that their other spellings be refused | `an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_finished_in_brackets`: on a private network, every such id is refused | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
 | `known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches`, now without `known_bug_` | Expected to fail | Must pass, with its ids in brackets | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
 | `an_id_is_taken_as_written_or_refused` | Took `007`, `a b`, `1.5`, `4E-12` and `café` | The tests of `crates/csv/src/id` refuse those, and all that it refused. `an_id_names_the_order_that_it_names_elsewhere_in_whichever_form` compares the orders | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |

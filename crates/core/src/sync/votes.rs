@@ -25,15 +25,6 @@ impl Signed {
     /// All that the journal of a key that has never voted holds. An empty journal is a lost one.
     pub const GENESIS: Self = Self { view: 0, kind: Kind::Finalize, is_certificate: true };
 
-    /// The vote that, once it is on disk, lets this one leave with no sync of the journal.
-    ///
-    /// With a *finalize* in the view before, the disk shows that the validator entered this view. After a
-    /// restart the [guard](super::VoteGuard) then bars a second *notarize* there, whatever others answer.
-    pub fn covered_by(self) -> Option<Self> {
-        let view = self.view.checked_sub(1).filter(|_| self.kind == Kind::Notarize)?;
-        Some(Self { view, kind: Kind::Finalize, is_certificate: false })
-    }
-
     /// The view that this certificate takes a validator into. A notarization takes it nowhere until
     /// it or a majority has saved the block.
     pub fn leads_to(self, term_length: TermLength) -> Option<u64> {
@@ -68,12 +59,10 @@ impl VoteLog {
         self.0.iter().rfind(|signed| signed.is_finalization()).map_or(0, |signed| signed.view)
     }
 
-    /// Whether this signature shows the journal to be old: the engine would not know that it had signed it,
-    /// and no crash can have lost it.
+    /// Whether the engine, started on this journal, would not know that it had signed this.
     pub fn lacks(&self, signed: Signed) -> bool {
         signed.view > self.finalized_view()
             && !self.0.contains(&Signed { is_certificate: false, ..signed })
-            && !signed.covered_by().is_some_and(|earlier| self.0.contains(&earlier))
     }
 
     /// Whether it has a vote without the certificate that the engine needed in order to cast it.

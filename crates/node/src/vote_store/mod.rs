@@ -7,8 +7,7 @@
 //! The engine also syncs each certificate before it acts on it, which would add two syncs to every commit.
 //! A certificate that a crash loses is like one that never arrived, until this validator votes on the
 //! strength of it or promises that it has it. So a sync waits for the disk only if a vote is about to be sent,
-//! and whoever makes a promise first calls [`VoteStore::save`]. Nor does it wait for a vote that is
-//! [covered](Signed::covered_by) by one on disk.
+//! and whoever makes a promise first calls [`VoteStore::save`].
 
 mod copies;
 #[cfg(test)]
@@ -20,7 +19,6 @@ use commonware_runtime::{
     Blob, BlobVersion, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
-use tollway_core::sync::{Kind, Signed};
 use tollway_host::{
     Watch,
     disk::{Disk, DiskError},
@@ -44,8 +42,6 @@ struct Shared {
     state: Mutex<Option<State>>,
     /// Whether the engine's syncs go to the disk. They do until its first vote too, for the view that it starts from.
     has_unsent_vote: Watch<bool>,
-    /// It is on disk by the time that any later vote is sent.
-    last_finalize: Watch<Option<Signed>>,
     /// Whether a view has changed since the last save.
     is_dirty: Watch<bool>,
 }
@@ -73,23 +69,12 @@ impl VoteStore {
 
     fn new(disk: Option<(Box<dyn Disk>, DiskWaits)>, state: Option<State>) -> Self {
         let (has_unsent_vote, is_dirty) = (Watch::new(true), Watch::new(false));
-        let (state, last_finalize) = (Mutex::new(state), Watch::default());
-        Self(Arc::new(Shared { disk, state, has_unsent_vote, last_finalize, is_dirty }))
+        Self(Arc::new(Shared { disk, state: Mutex::new(state), has_unsent_vote, is_dirty }))
     }
 
     /// Call it in the engine's own task, before the vote is added to the journal.
-    pub fn note_vote_signed(&self, vote: Signed) {
-        if !self.is_covered(vote) {
-            self.0.has_unsent_vote.set(true);
-        }
-        if vote.kind == Kind::Finalize {
-            self.0.last_finalize.set(Some(vote));
-        }
-    }
-
-    /// Whether the vote may be sent before it is on disk.
-    pub fn is_covered(&self, vote: Signed) -> bool {
-        vote.covered_by().is_some_and(|earlier| self.0.last_finalize.get() == Some(earlier))
+    pub fn note_vote_signed(&self) {
+        self.0.has_unsent_vote.set(true);
     }
 
     /// The engine syncs all the votes that it has signed before it sends the first of them.

@@ -202,7 +202,7 @@ fn certificates_reach_the_disk_with_the_next_vote_or_save_and_not_before() {
         let (store, mut synced) = (open(&context), 1);
         store.note_vote_sent();
         vote(&store, &mut synced, 4).await;
-        store.note_vote_signed(signed(Kind::Notarize, 5));
+        store.note_vote_signed();
         vote(&store, &mut synced, 5).await;
         drop(store);
         assert!(read(&*disk).await.unwrap() == after(5));
@@ -214,30 +214,4 @@ fn certificates_reach_the_disk_with_the_next_vote_or_save_and_not_before() {
         drop(store);
         assert!(read(&*disk).await.unwrap() == after(6));
     });
-}
-
-fn signed(kind: Kind, view: u64) -> Signed {
-    Signed { view, kind, is_certificate: false }
-}
-
-#[test]
-fn only_a_notarize_in_the_view_after_a_finalize_leaves_without_a_sync() {
-    use Kind::*;
-    for (first, second, is_synced) in [
-        (signed(Finalize, 7), signed(Notarize, 8), false),
-        (signed(Finalize, 7), signed(Notarize, 9), true),
-        (signed(Finalize, 7), signed(Nullify, 8), true),
-        (signed(Finalize, 7), signed(Finalize, 8), true),
-        (signed(Notarize, 7), signed(Notarize, 8), true),
-    ] {
-        boot(Runner::default(), async |context| {
-            let (store, mut synced) = (open(&context), 0);
-            for (number, signed) in [(1, first), (2, second)] {
-                store.note_vote_signed(signed);
-                vote(&store, &mut synced, number).await;
-                store.note_vote_sent();
-            }
-            assert_eq!(store.is_dirty().get(), !is_synced, "{first:?}, {second:?}");
-        });
-    }
 }

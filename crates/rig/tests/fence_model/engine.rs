@@ -50,11 +50,6 @@ impl Engine {
         view > 0 && view == self.term_start(view)
     }
 
-    /// The first view that may have one.
-    pub fn first_block(self) -> u64 {
-        self.blank_terms * self.term_length + 1
-    }
-
     pub fn is_blank(self, view: u64) -> bool {
         view <= self.blank_terms * self.term_length
     }

@@ -114,11 +114,6 @@ mod sound {
     }
 
     #[test]
-    fn when_a_crash_loses_a_notarize_beside_a_liar() {
-        assert_sound(Network { liars: 1, tracked_votes: 2, ..with_terms(2, 7) });
-    }
-
-    #[test]
     fn on_a_wiped_disk_beside_a_liar_among_seven() {
         assert_sound(Network { faults: 2, liars: 1, ..four(4) });
     }
@@ -361,13 +356,6 @@ mod broken {
             let two = Network { restarters: 2, ..network };
             assert_broken(NO_CONFLICT, weakened(SoundWithoutCertificate, two));
         }
-    }
-
-    #[test]
-    fn by_an_unsynced_notarize_that_follows_no_finalize_or_that_the_guard_does_not_bar() {
-        let network = Network { liars: 1, tracked_votes: 2, ..with_terms(2, 7) };
-        assert_broken(INTACT_IS_FREE, weakened(EveryNotarizeUnsynced, network));
-        assert_broken(NO_CONFLICT, weakened(EnteredViewNotBarred, network));
     }
 
     #[test]

@@ -59,10 +59,6 @@ pub enum Weakening {
     FinalizationAfterNullification,
     /// A journal must hold a certificate for the view before each vote, even after a skipped term.
     GapCheckWithoutTerms,
-    /// A crash may lose any *notarize*, and not only one in the view after a *finalize*.
-    EveryNotarizeUnsynced,
-    /// The guard lets a restarted validator notarize in a view that its journal had entered.
-    EnteredViewNotBarred,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,8 +101,6 @@ pub enum Step {
         who: usize,
         kept: usize,
     },
-    /// It comes back on its own disk, without its last vote, which was not synced.
-    Crash(usize),
     /// These validators report. `extra` is what anyone adds to the least that they must show.
     Ask {
         who: usize,
@@ -184,11 +178,6 @@ impl Model for Network {
                 me.signed.push(vote);
             }
             Step::Restart { who, kept } => self.restart(&mut state.validators[who], kept),
-            Step::Crash(who) => {
-                let me = &mut state.validators[who];
-                me.journal.pop();
-                self.restart(me, me.journal.len());
-            }
             Step::Ask { who, reporters, extra } => self.ask(&mut state, who, reporters, extra)?,
             Step::Start { who, finalized_view } => {
                 let (me, floor) =
@@ -257,12 +246,6 @@ impl Network {
         let faulty = state.validators.iter().filter(|it| self.is_faulty(it)).count();
         let may_lose = faulty - usize::from(self.is_faulty(me))
             < self.faults + usize::from(self.is(Weakening::OneFaultTooMany));
-        if let [_, .., last] = me.journal[..]
-            && last == vote(last.view, Kind::Notarize)
-            && (me.is_covered(last) || self.is(Weakening::EveryNotarizeUnsynced))
-        {
-            steps.push(Step::Crash(who));
-        }
         for kept in 0..=me.journal.len() {
             let is_whole = kept > 0 && kept == me.journal.len();
             let last = me.journal[..kept].last();
@@ -371,10 +354,6 @@ impl Network {
         if me.vote_log().has_gap(checked_length) {
             me.journal.clear();
         }
-        let finalized = me.journal.iter().filter(|it| **it == vote(it.view, Kind::Finalize));
-        if !self.is(Weakening::EnteredViewNotBarred) {
-            me.barred_views = finalized.map(|it| it.view + 1).collect();
-        }
         (me.stage, me.shown_view) = (self.asking(me), 0);
         me.restarts += 1;
     }
@@ -414,7 +393,6 @@ impl Network {
             && me.disk == Disk::Old
             && !self.engine.is_blank(signed.view)
             && !me.journal.contains(&vote(signed.view, signed.kind))
-            && !me.is_covered(signed)
             && signed.view > me.vote_log().finalized_view()
         {
             me.disk = Disk::OldAndShown;

@@ -34,11 +34,6 @@ pub fn of(network: &Network) -> Vec<Property<Network>> {
             on(state, Disk::Intact).any(|me| me.restarts > 0 && can_vote(network, state, me))
         }),
     ];
-    if network.tracked_votes > 1 && network.engine.views > network.engine.first_block() {
-        all.push(Property::sometimes("a crash loses a notarize", |_, state| {
-            on(state, Disk::Intact).any(|me| me.lost_votes().next().is_some())
-        }));
-    }
     if network.liars == network.faults {
         return all;
     }
@@ -51,8 +46,9 @@ pub fn of(network: &Network) -> Vec<Property<Network>> {
             on(state, Disk::Wiped).any(|me| is_back(network, state, me))
         }),
     ]);
-    let Engine { views, term_length, .. } = network.engine;
-    if views > network.engine.first_block() + term_length {
+    let Engine { views, term_length, blank_terms } = network.engine;
+    let first_block = blank_terms * term_length + 1;
+    if views > first_block + term_length {
         all.push(Property::sometimes(
             "a wiped validator starts from a term's first view, in which it lost a vote",
             |network, state| on(state, Disk::Wiped).any(|me| is_back_at_once(network, state, me)),

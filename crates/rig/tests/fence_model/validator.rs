@@ -3,12 +3,12 @@
 use tollway_core::{
     PeerId,
     sync::{
-        Fence, FenceAction, FenceEvent, Floor, Join, Kind, PeerStatus, Signed, VoteLog,
+        Fence, FenceAction, FenceEvent, Floor, Join, PeerStatus, Signed, VoteLog,
         limits::FENCE_SPARE_ROUNDS_STOPPED,
     },
 };
 
-use crate::engine::{Engine, vote};
+use crate::engine::Engine;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Stage {
@@ -45,9 +45,6 @@ pub struct Validator {
     pub signed: Vec<Signed>,
     /// In the order written: tracked votes, each after its basis, and the floors of its starts.
     pub journal: Vec<Signed>,
-    /// The view after that of a *finalize* which its journal had as it restarted. The guard bars a *notarize*
-    /// there, as its own search shows.
-    pub barred_views: Vec<u64>,
 }
 
 impl Validator {
@@ -61,18 +58,11 @@ impl Validator {
             shown_view: 0,
             signed,
             journal,
-            barred_views: Vec::new(),
         }
     }
 
     pub fn vote_log(&self) -> VoteLog {
         VoteLog(self.journal.iter().copied().collect())
-    }
-
-    /// Whether it is a *notarize* that may have left before the journal was synced.
-    pub fn is_covered(&self, signed: Signed) -> bool {
-        signed.kind == Kind::Notarize
-            && self.journal.contains(&vote(signed.view - 1, Kind::Finalize))
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -99,8 +89,7 @@ impl Validator {
     pub fn may_sign(&self, engine: Engine, vote: Signed) -> bool {
         let Stage::Voting(floor) = self.stage else { return self.stage == Stage::Lying };
         let known = self.journal.iter().filter(|it| !it.is_certificate);
-        let is_barred = vote.kind == Kind::Notarize && self.barred_views.contains(&vote.view);
-        vote.view > floor && !is_barred && !self.contradicts(engine, known, vote)
+        vote.view > floor && !self.contradicts(engine, known, vote)
     }
 
     /// A finalization at or above a *nullify* releases its signer for the rest of the term.

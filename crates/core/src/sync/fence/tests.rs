@@ -114,22 +114,6 @@ fn a_journal_that_lacks_a_vote_in_the_first_open_view_is_old() {
 }
 
 #[test]
-fn a_journal_may_lack_a_notarize_only_in_the_view_after_its_own_finalize() {
-    let journal = [certificate(Notarize, 11), vote(Finalize, 11), certificate(Finalize, 11)];
-    for (shown, is_old) in [
-        (vote(Notarize, 12), false),
-        (certificate(Notarize, 12), false),
-        (vote(Nullify, 12), true),
-        (certificate(Finalize, 12), true),
-        (certificate(Notarize, 13), true),
-    ] {
-        let events = [ours(shown), reports(1)[0], reports(2)[0]];
-        let (_, is_set_aside) = floor(&mut fence(&journal), &events).unwrap();
-        assert_eq!(is_set_aside, is_old, "{shown:?}");
-    }
-}
-
-#[test]
 fn a_journal_has_a_gap_if_it_lacks_the_certificate_that_one_of_its_votes_needed() {
     let cases: [(&str, &[Signed], bool); 9] = [
         ("no vote", &[], false),

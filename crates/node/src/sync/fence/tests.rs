@@ -352,10 +352,8 @@ fn a_journal_half_removed_counts_as_empty() {
 #[test]
 fn no_flipped_bit_loses_a_vote_unnoticed() {
     Testbed::run(4, 3, async |bed| {
-        let (disk, mut history) = (bed.context(), bed.history());
-        // Even a crash may lose the last *notarize*, and the guard bars another.
-        history.push(Artifact::Nullify(bed.nullify(0, 5012)));
-        let latest = shows(&[history[4].clone(), history[6].clone()]);
+        let (disk, history) = (bed.context(), bed.history());
+        let latest = shows(&history[4..]);
         for view in 5010..=5012_u64 {
             for offset in (0..400).step_by(23).chain(4080..4096) {
                 disk.remove(Journal::PARTITION, None).await.ok();
@@ -367,7 +365,7 @@ fn no_flipped_bit_loses_a_vote_unnoticed() {
                 drop(file);
 
                 let floor = bed.floor([latest.clone(), latest.clone(), latest.clone(), None]).await;
-                let is_whole = bed.journal().await.evidence.len() == 6;
+                let is_whole = bed.journal().await.evidence.len() == 5;
                 assert!(is_whole || floor >= Some(5012), "view {view}, byte {offset}: {floor:?}");
             }
         }

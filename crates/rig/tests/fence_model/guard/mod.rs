@@ -13,8 +13,7 @@ use crate::{assert_broken, assert_sound, engine::Engine};
 /// Four validators, of which one loses its disk once.
 fn four(term_length: u64, views: u64) -> Network {
     let engine = Engine { views, term_length, blank_terms: 0 };
-    let (seals, crashes) = (false, false);
-    Network { engine, faults: 1, liars: 0, losses: 1, seals, crashes, weakening: None }
+    Network { engine, faults: 1, liars: 0, losses: 1, seals: false, weakening: None }
 }
 
 fn seven(term_length: u64, views: u64) -> Network {
@@ -34,13 +33,6 @@ mod sound {
         assert_sound(Network { seals: true, ..four(2, 4) });
         assert_sound(Network { seals: true, losses: 2, ..four(2, 3) });
         assert_sound(Network { seals: true, liars: 1, ..seven(2, 3) });
-    }
-
-    #[test]
-    fn when_a_crash_loses_a_notarize_beside_f_liars_or_lost_disks() {
-        assert_sound(Network { crashes: true, liars: 1, losses: 0, ..four(2, 5) });
-        assert_sound(Network { crashes: true, liars: 2, losses: 0, ..seven(2, 4) });
-        assert_sound(Network { crashes: true, ..four(2, 4) });
     }
 
     #[test]
@@ -85,13 +77,6 @@ mod broken {
     #[test]
     fn by_keeping_the_key_to_a_restarted_validators_sealed_votes() {
         assert_caught(NO_CONFLICT, KeysKept, Network { seals: true, ..four(2, 4) });
-    }
-
-    #[test]
-    fn by_an_unsynced_notarize_unless_the_own_disk_shows_its_view_and_bars_it() {
-        let crashing = Network { crashes: true, liars: 1, losses: 0, ..four(2, 5) };
-        assert_caught(NO_CONFLICT, EntryUnsynced, crashing);
-        assert_caught(NO_CONFLICT, OwnViewIgnored, crashing);
     }
 
     #[test]

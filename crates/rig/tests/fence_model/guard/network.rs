@@ -29,8 +29,6 @@ pub struct Network {
     pub losses: usize,
     /// Whether the tracked vote may leave sealed, and be opened only after its sender has started again.
     pub seals: bool,
-    /// Whether a crash may lose a tracked *notarize*. The disk is intact, so that is none of the f faults.
-    pub crashes: bool,
     pub weakening: Option<Weakening>,
 }
 
@@ -55,10 +53,6 @@ pub enum Weakening {
     EnteredWithoutBlock,
     /// A validator keeps the key of one whose guard it answers.
     KeysKept,
-    /// A *notarize* leaves before the disk shows that its view was entered.
-    EntryUnsynced,
-    /// After a restart, a validator goes by the others' answers alone.
-    OwnViewIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -119,8 +113,6 @@ pub enum Step {
         later: u8,
     },
     LoseDisk(usize),
-    /// It forgets the *notarize* that it has just sent. Every answer that it then gets is as low as can be.
-    Crash(usize),
     /// One round of questions, which everyone answers who can.
     Ask(usize),
     /// It enters the first view in which it may notarize, and no longer counts among the f.
@@ -147,10 +139,6 @@ impl Model for Network {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         self.losses(state, steps);
-        if self.crashes && state.has_just_sent {
-            let is_unsynced = |me: &Validator| me.sent.is_some_and(|it| it.kind == Kind::Notarize);
-            steps.extend(state.validators.iter().position(is_unsynced).map(Step::Crash));
-        }
         if state.has_just_sent {
             return;
         }
@@ -168,7 +156,7 @@ impl Model for Network {
         for (who, me) in state.validators.iter().enumerate() {
             match me.health {
                 Health::Old(_) => steps.extend([Step::Ask(who), Step::Recover(who)]),
-                Health::Sound if !has_sender && (self.crashes || self.may_lose(state)) => {
+                Health::Sound if !has_sender && self.may_lose(state) => {
                     self.votes(state, who, &sets, steps)
                 }
                 Health::Sound | Health::Lying => {}
@@ -200,13 +188,6 @@ impl Model for Network {
                 (me.health, me.view) = (Health::Old(entered_view), 1);
                 me.guard = Some(self.new_guard(me.view));
                 state.losses += 1;
-            }
-            Step::Crash(who) => {
-                let me = &mut state.validators[who];
-                let own_view = if self.is(Weakening::OwnViewIgnored) { 1 } else { me.view };
-                let mut guard = self.new_guard(own_view);
-                guard.note_answers(&vec![0; self.quorum() - 1]);
-                me.guard = Some(guard);
             }
             Step::Ask(who) => self.ask(&mut state, who),
             Step::Recover(who) => {
@@ -281,7 +262,6 @@ impl Network {
         let entered_view = match vote.kind {
             Kind::Finalize => vote.view + 1,
             Kind::Notarize if self.is(Weakening::VotingAhead) => vote.view - 1,
-            Kind::Notarize if self.is(Weakening::EntryUnsynced) => 1,
             Kind::Notarize | Kind::Nullify => vote.view,
         };
         let shows = match validator.health {

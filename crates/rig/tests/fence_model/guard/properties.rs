@@ -28,11 +28,6 @@ pub fn of(network: &Network) -> Vec<Property<Network>> {
         }),
         Property::always(GOES_ON, every_quorum_goes_on),
     ];
-    if network.crashes {
-        all.push(Property::sometimes("a crash loses a notarize", |_, state| {
-            recovered(state).any(|(forgotten, view)| forgotten == vote(view, Kind::Notarize))
-        }));
-    }
     if network.losses == 0 || network.liars == network.faults {
         return all;
     }
