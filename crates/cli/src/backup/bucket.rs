@@ -65,7 +65,8 @@ impl Bucket {
         })
     }
 
-    /// `length` is what it should be, if that is known.
+    /// `length` is that of a part. A server may fail for good on one that has rotted, so for a part this
+    /// waits only if the server says that it is busy.
     pub async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Object>> {
         let get = async || match self.usual.get(&name.into()).await {
             Err(Error::NotFound { .. }) => Ok(None),
@@ -75,7 +76,11 @@ impl Bucket {
                 Ok(Some(Object { bytes: found.bytes().await?, tag }))
             }
         };
-        match persist(length.map_or(REQUEST_TIME_MAX, time_for), &self.has_answered, get).await {
+        let outcome = match length {
+            Some(length) => repeat(time_for(length), is_busy, get).await,
+            None => self.persist(REQUEST_TIME_MAX, get).await,
+        };
+        match outcome {
             Err(error @ Error::PermissionDenied { .. }) => Err(anyhow::Error::new(error)
                 .context("the keys are wrong, or lack s3:GetObject or s3:ListBucket")),
             outcome => Ok(outcome?),
@@ -117,7 +122,7 @@ impl Bucket {
         let put = async |client: &dyn ObjectStore| {
             let put =
                 async || client.put_opts(&path, bytes.clone().into(), mode.clone().into()).await;
-            persist(time, &self.has_answered, put).await.map(drop)
+            self.persist(time, put).await.map(drop)
         };
         if self.needs_checksums.get() {
             return put(&self.fallback).await;
@@ -140,7 +145,7 @@ impl Bucket {
                 .await
         };
         let is_no_bucket = |(_, body): (_, &str)| body.contains("<Code>NoSuchBucket</Code>");
-        match persist(Duration::MAX, &self.has_answered, list).await {
+        match self.persist(Duration::MAX, list).await {
             // Some servers make a bucket when it is first written to.
             Err(error) if answer_in(&error).is_some_and(is_no_bucket) => Ok(Vec::new()),
             listed => Ok(listed?),
@@ -161,6 +166,20 @@ impl Bucket {
         }
         Ok(())
     }
+
+    /// Also waits for a server that is restarting.
+    async fn persist<T>(
+        &self,
+        time: Duration,
+        request: impl AsyncFn() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let may_pass = |error: &Error| {
+            is_busy(error)
+                || matches!(answer_in(error), Some((500 | 502..=599, _)))
+                || (self.has_answered.get() && is_unanswered(error))
+        };
+        repeat(time, may_pass, request).await.inspect(|_| self.has_answered.set(true))
+    }
 }
 
 fn time_for(bytes: u64) -> Duration {
@@ -168,18 +187,18 @@ fn time_for(bytes: u64) -> Duration {
 }
 
 /// Repeats a request that stalls, or whose failure may pass.
-async fn persist<T>(
+async fn repeat<T>(
     time: Duration,
-    has_answered: &Cell<bool>,
+    may_pass: impl Fn(&Error) -> bool,
     request: impl AsyncFn() -> Result<T, Error>,
 ) -> Result<T, Error> {
     let (mut pauses, mut stalls) = (BUSY_PAUSES_SECONDS.into_iter(), 0);
     loop {
         match timeout(time, request()).await {
-            Ok(Err(error)) if is_busy(&error) || (has_answered.get() && is_unanswered(&error)) => {
+            Ok(Err(error)) if may_pass(&error) => {
                 sleep(Duration::from_secs(pauses.next().ok_or(error)?)).await;
             }
-            Ok(outcome) => return outcome.inspect(|_| has_answered.set(true)),
+            Ok(outcome) => return outcome,
             Err(_) if stalls < STALLS_MAX => stalls += 1,
             Err(_) => {
                 return Err(Error::Generic {
@@ -193,8 +212,7 @@ async fn persist<T>(
 
 fn is_busy(error: &Error) -> bool {
     answer_in(error).is_some_and(|(status, body)| {
-        matches!(status, 408 | 429 | 500 | 502..=599)
-            || body.contains("<Code>RequestTimeout</Code>")
+        matches!(status, 408 | 429 | 503) || body.contains("<Code>RequestTimeout</Code>")
     })
 }
 
@@ -230,7 +248,7 @@ mod tests {
                 }
                 Ok(())
             };
-            let outcome = persist(Duration::from_millis(1), &Cell::new(true), request).await;
+            let outcome = repeat(Duration::from_millis(1), is_busy, request).await;
             assert_eq!(outcome.is_ok(), is_answered);
         }
     }

@@ -67,13 +67,15 @@ pub async fn examine_unknown(
 
 /// Fails only if the whole store is out of reach, so that one bad part costs no other.
 async fn fetch_part(store: &Store, part: Part) -> Result<Option<Bytes>> {
-    match store.get_part(part.hash, part.length).await {
-        Err(error) if store.get_index().await.is_ok() => {
-            note(format_args!("warning: part {}: {error:#}", part.hash));
-            Ok(None)
-        }
-        found => found,
+    if let Ok(found) = store.get_part(part.hash, part.length).await {
+        return Ok(found);
     }
+    // This waits for a server that is restarting.
+    store.get_index().await?;
+    Ok(store.get_part(part.hash, part.length).await.unwrap_or_else(|error| {
+        note(format_args!("warning: part {}: {error:#}", part.hash));
+        None
+    }))
 }
 
 fn zeros(part: Part) -> Bytes {

@@ -79,6 +79,24 @@ async fn a_backup_waits_for_a_gateway_that_restarts() {
     }
 }
 
+#[tokio::test]
+async fn a_restore_outlasts_a_failing_server_and_soon_gives_up_a_part_that_always_fails() {
+    let (mut past, server) = (Past::of(1, "forever").await, Server::start().await);
+    assert!(server.run(past.root(), "backup", DIR).await);
+    for failures in [FAILURES, usize::MAX] {
+        let (part, reads) = (server.first_part("snapshots"), Arc::new(AtomicUsize::new(0)));
+        let counted = reads.clone();
+        server.hook(move |request| {
+            let fails = request.key == part && counted.fetch_add(1, Ordering::SeqCst) < failures;
+            ready(fails.then_some(StatusCode::INTERNAL_SERVER_ERROR))
+        });
+        past.lose(&["data"]);
+        assert_eq!(server.run(past.root(), "restore", DIR).await, failures == FAILURES);
+        assert!(reads.load(Ordering::SeqCst) <= 2 * FAILURES);
+        past.assert_proves(0).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_goes_to_the_server_that_the_variable_for_s3_names() {
     let past = Past::of(0, "forever").await;
