@@ -12,6 +12,7 @@ use tollway_protocol::{decode, encode};
 
 use super::{
     Lie,
+    collusion::helps_to_commit,
     layer::{Layer, Tactic},
 };
 
@@ -24,9 +25,7 @@ impl Tactic for Lure {
     fn send(layer: &Arc<Layer<Self>>, to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
         let has_victim = tactic.chunks_asked.load(Relaxed) > 0;
-        if has_victim
-            && matches!(channel, Channel::Votes | Channel::Certificates | Channel::Entered)
-        {
+        if has_victim && helps_to_commit(channel, &bytes) {
             return;
         }
         if channel != Channel::Responses || !liar.lies.contains(&Lie::Lure) {

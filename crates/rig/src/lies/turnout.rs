@@ -21,7 +21,7 @@ use tollway_protocol::decode;
 use super::{
     Liar, Lie,
     bad_votes::forge,
-    collusion::{Vote, claim_saved},
+    collusion::{Vote, claim_saved, helps_to_commit},
     layer::{Layer, Tactic},
 };
 
@@ -34,10 +34,11 @@ const INTERVALS_BEFORE_DESERTING: u32 = 40;
 
 const VIEWS_KEPT: u64 = 16;
 
-/// The three things that a commit needs from a quorum.
+/// The three things that a commit needs from a quorum, and the word that lets a slow validator follow.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     Notarize,
+    Save,
     EnterNext,
     Finalize,
 }
@@ -57,9 +58,7 @@ pub struct Turnout {
 impl Tactic for Turnout {
     fn send(layer: &Arc<Layer<Self>>, mut to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
-        let is_voting =
-            matches!(channel, Channel::Votes | Channel::Entered | Channel::Certificates);
-        if !is_voting || !has_begun(liar) {
+        if !helps_to_commit(channel, &bytes) || !has_begun(liar) {
             return outbox.send(to, channel, bytes);
         }
         let began_at = *tactic.began_at.get_or_init(|| liar.host.clock());
@@ -139,6 +138,7 @@ fn favoured(liar: &Liar) -> Option<Vec<PeerId>> {
 fn round_of(channel: Channel, bytes: &Bytes) -> Option<Round> {
     match channel {
         Channel::Entered => Some((decode::<u64>(bytes).ok()?.checked_sub(1)?, Step::EnterNext)),
+        Channel::Cuts => Some((Saved::from_bytes(bytes)?.0.view, Step::Save)),
         Channel::Votes => match Vote::decode(bytes.clone()).ok()? {
             Vote::Notarize(vote) => Some((vote.view().get(), Step::Notarize)),
             Vote::Finalize(vote) => Some((vote.view().get(), Step::Finalize)),
