@@ -10,6 +10,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, channel::mpsc, future::try_join};
 use prometheus_client::metrics::{counter::Counter, family::Family};
+use rand::{SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 use tollway_core::{
     Limit,
     access::Privacy,
@@ -136,21 +137,21 @@ impl Intake {
         Ok((events, refused))
     }
 
-    /// Reports any damage that a refusal may rest on, and withdraws such refusals. Only the first few
-    /// accounts are proved, or junk would be dear to refuse.
+    /// Reports any damage that a refusal may rest on, and withdraws such refusals. Only a few accounts are
+    /// proved, or junk would be dear to refuse. They are drawn afresh each time, so no order of rows hides one.
     fn confirm(&self, verdict: &mut Verdict, transfers: &[SignedTransfer]) {
         verdict.damage.inspect(|&damage| self.node.report_damaged_key(damage));
         let mut accounts = Vec::new();
         for &(row, _) in verdict.refused.iter().filter(|it| rests_on_an_account(it.1)) {
             let transfer = &transfers[row as usize].transfer;
-            for account in [transfer.signer()].into_iter().chain(transfer.subject()) {
-                if !accounts.contains(&account) {
-                    accounts.push(account);
-                }
-            }
-            if accounts.len() >= REFUSED_ACCOUNTS_PROVED {
-                break;
-            }
+            accounts.push(transfer.signer());
+            accounts.extend(transfer.subject());
+        }
+        accounts.sort_unstable();
+        accounts.dedup();
+        if accounts.len() > REFUSED_ACCOUNTS_PROVED {
+            let mut rng = ChaCha8Rng::seed_from_u64(self.node.host.random());
+            accounts = accounts.sample(&mut rng, REFUSED_ACCOUNTS_PROVED).copied().collect();
         }
         let damage_to = |account| {
             let check =

@@ -1,11 +1,11 @@
 //! A balance or a profile changes in a running validator's memory.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{fs::File, os::unix::fs::FileExt, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::{MMPermissions, MMapPath, Process};
-use tollway_client::Client;
-use tollway_protocol::{AccountId, Action, Amount, Code, Payee, SecretKey};
+use tollway_client::{Answer, Client};
+use tollway_protocol::{AccountId, Action, Amount, Code, Payee, SecretKey, stream::Refusal};
 
 use crate::trial::{MARKED, Trial, files_under, opening_balance};
 
@@ -47,6 +47,30 @@ async fn a_validator_does_not_refuse_a_transfer_for_a_corrupted_balance() -> Res
     trial.clients.deliver(vec![transfer]).await;
     repairs_itself(&mut trial).await?;
     trial.audit().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupted_balance_is_noticed_behind_many_senders_that_are_rightly_refused() -> Result<()>
+{
+    const REQUESTS_MAX: usize = 40;
+    let mut trial = Trial::begin(3, &[]).await?;
+    corrupt(&trial, Amount(0))?;
+    // Each request proves 8 of its 10 accounts.
+    let (mut others, mut refusals) = ((1..).map(AccountId).filter(|&it| it != MARKED), 0);
+    let senders = Vec::from_iter(others.by_ref().take(9).chain([MARKED]));
+    let payee = others.next().expect("numbers never end");
+    while trial.events(0, "divergence").await? == 0 {
+        let amount = |from| if from == MARKED { 500 } else { opening_balance(from).0 * 1000 };
+        let rows = senders.iter().map(|&from| trial.clients.sign(from, payee, amount(from)));
+        if let Ok(mut attempt) = trial.nodes[0].submit(rows.collect(), Duration::ZERO).await
+            && let Ok(Some(Answer::Refused(refused))) = attempt.next().await
+        {
+            let is_false = |it: &Refusal| (it.row, it.code) == (9, Code::InsufficientReserve);
+            refusals += refused.iter().filter(|it| is_false(it)).count();
+        }
+        ensure!(refusals < REQUESTS_MAX, "it goes on calling a funded sender short of money");
+    }
+    repairs_itself(&mut trial).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
