@@ -23,7 +23,7 @@ use crate::{
 
 pub struct Index {
     history: Arc<History>,
-    files: Files,
+    files: Arc<Files>,
     contents: Watch<Contents>,
     /// When a request last lacked earlier blocks.
     wanted_at: Watch<Option<SystemTime>>,
@@ -64,7 +64,7 @@ impl Contents {
 impl Index {
     pub fn start(history: Arc<History>) -> Arc<Self> {
         let index = Arc::new(Self {
-            files: Files(history.node.key_changes.clone()),
+            files: Files::new(history.node.key_changes.clone()).into(),
             contents: Watch::new(Contents::of(Head::empty(0).into())),
             wanted_at: Watch::default(),
             history,
