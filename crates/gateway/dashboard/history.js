@@ -1,7 +1,8 @@
 // What changed an account's balance, newest first.
 
 import { Problem, read } from "./api.js";
-import { element, grouped, link, textOf } from "./page.js";
+import { element, grouped, link } from "./page.js";
+import { shown } from "./reference.js";
 
 const LINES_LISTED = 20;
 const LINES_SEARCHED = 1000;
@@ -13,15 +14,15 @@ const WORDS = {
   terms: describeTerms,
 };
 
-/** The account's latest lines, and a button that adds older ones. With a `reference`, only those that have it. */
-export async function history(account, reference) {
+/** The account's latest lines, and a button that adds older ones. With `references`, only those that have one of them. */
+export async function history(account, references) {
   const [list, note, older] = [element("ul", "history"), element("p", "note"), element("button", "", "Older")];
   let cursor;
   async function extend() {
     older.disabled = true;
     try {
-      const page = await statement(account, cursor, reference ? LINES_SEARCHED : LINES_LISTED);
-      list.append(...page.lines.filter(({ movement }) => !reference || movement.reference === reference).map(line));
+      const page = await statement(account, cursor, references ? LINES_SEARCHED : LINES_LISTED);
+      list.append(...page.lines.filter(({ movement }) => !references || references.has(movement.reference)).map(line));
       cursor = page.next;
       older.hidden = !cursor;
       note.textContent = cursor ? `That goes back to block ${grouped(cursor.height)}.` : `That is all, from block ${grouped(page.first_height)} on.`;
@@ -51,6 +52,6 @@ function describeTerms({ action, counterparty, paid, received, fee, reference })
   return [
     `“${action.replace("_", " ")}”${counterparty === null ? "" : ` with account ${counterparty}`}`,
     ...sums.map(([name, amount]) => `${name} ${grouped(amount)}`),
-    ...(reference ? [`reference “${textOf(reference)}”`] : []),
+    ...(reference ? [`reference “${shown(reference)}”`] : []),
   ].join(", ");
 }

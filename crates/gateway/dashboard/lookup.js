@@ -3,7 +3,8 @@
 import { isDenial } from "./access.js";
 import { Problem, read } from "./api.js";
 import { history as accountHistory } from "./history.js";
-import { byId, element, grouped, link, textOf, write } from "./page.js";
+import { byId, element, grouped, link, write } from "./page.js";
+import { hex, meanings, shown } from "./reference.js";
 
 const TRANSFERS_LISTED = 6;
 const ORDER_ATTEMPTS = 20;
@@ -109,7 +110,7 @@ async function payment(height, index) {
 }
 
 async function byReference(number, text) {
-  return { Account: accountLink(number), Reference: text, History: await accountHistory(number, hex(new TextEncoder().encode(text))) };
+  return { Account: accountLink(number), Reference: text, History: await accountHistory(number, meanings(text)) };
 }
 
 /** An order fixes its transfers' id and expiries, as docs/wire.md says. */
@@ -147,7 +148,7 @@ function describeReport(from, id, { status, transfer, position, receipt }) {
       : Number.isInteger(payee) ? accountLink(payee)
       : (to?.new || to?.kind === "open") && "a new account",
     Concerns: Number.isInteger(to?.account) && accountLink(to.account),
-    Reference: to?.reference && textOf(to.reference),
+    Reference: to?.reference && shown(to.reference),
     Fee: transfer && (receipt ? grouped(receipt.fee) : `at most ${grouped(transfer.fee_limit)}`),
     Position: position && [blockLink(position.height), `, index ${position.index}`],
     Id: code(id),
@@ -155,7 +156,6 @@ function describeReport(from, id, { status, transfer, position, receipt }) {
 }
 
 const stage = (name) => element("span", `light ${STAGES[name][0]}`, STAGES[name][1]);
-const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 const code = (text) => element("code", "", text);
 const accountLink = (number) => link(`account/${number}`, `account ${number}`);
 const blockLink = (height) => link(`block/${height}`, `block ${grouped(height)}`);

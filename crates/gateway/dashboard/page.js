@@ -42,8 +42,6 @@ export function fill(bar, part, whole) {
 /** Money comes as a string, because it can be too large for a number. */
 export const grouped = (value) => BigInt(value).toLocaleString("en");
 
-export const textOf = (hex) => new TextDecoder().decode(Uint8Array.from(hex.match(/../g), (byte) => parseInt(byte, 16)));
-
 export const compact = new Intl.NumberFormat("en", { notation: "compact" }).format;
 
 export function duration(ms) {

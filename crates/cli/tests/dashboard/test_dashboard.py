@@ -142,6 +142,20 @@ def test_a_payment_is_found_by_its_reference(browser, devnet):
 
 
 @pytest.mark.parametrize(
+    ("payer", "reference", "shown"),
+    [(11, ' a "b"\\\t\u200b', "2061202262225c09e2808b"), (12, "c0ffee", "c0ffee")],
+)
+def test_a_reference_is_found_as_each_command_prints_it(browser, devnet, payer, reference, shown):
+    terms = "--from", str(payer), "--to", "9", "--amount", "13", "--reference", reference
+    pay = [devnet.program, "pay", "--dir", devnet.folder, *terms]
+    (quoted,) = re.findall(r"reference +(.*)", subprocess.check_output(pay, text=True))
+    digits = reference.encode().hex()
+    for spelling in quoted, digits, digits.upper(), shown:
+        found = f"paid 13, fee 1, reference “{shown}”"
+        finds(browser, "reference", f"{payer} {spelling}", found)
+
+
+@pytest.mark.parametrize(
     ("kind", "what", "answer"),
     [
         ("account", 5000, "no such account"),

@@ -36,6 +36,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("leaders.js", SCRIPT),
     asset!("lookup.js", SCRIPT),
     asset!("history.js", SCRIPT),
+    asset!("reference.js", SCRIPT),
 ];
 
 pub(super) fn routes() -> Router<Api> {
