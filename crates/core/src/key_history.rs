@@ -1,14 +1,12 @@
 //! What a key may learn of the transfers that it has signed, once its account has another.
 //!
-//! A key speaks for its own time: for a transfer that it could have had ordered, and of the holders of
-//! that transfer's id that were ordered before it was replaced. `docs/use/access.md` has the reasons.
+//! On a private network it learns only what the blocks up to its replacement show. Any answer that rests
+//! on a later block would tell a thief which ids the next key has used.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollway_protocol::{
-    AccountId, Action, Block, Height, Position, PublicKey, Timestamp, Transfer,
-};
+use tollway_protocol::{AccountId, Action, Block, Code, Height, Position, PublicKey, Timestamp};
 
 use crate::access::Privacy;
 
@@ -32,13 +30,20 @@ pub struct KeyHistory<'a> {
     pub unread_until: Option<Timestamp>,
 }
 
+/// The block that replaced a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    pub height: Height,
+    pub time: Timestamp,
+}
+
 /// Of the key that signed a transfer for its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// It is the account's key. Where nothing is secret, so is any that the account ever had.
+    /// It is the account's key. To whoever may read the account, so is any that the account ever had.
     Full,
-    /// It was replaced in the block at this height, when the transfer could already be ordered.
-    Until(Height),
+    /// It was replaced when the transfer could already be ordered.
+    Until(Replacement),
     /// It was replaced before any block could hold the transfer.
     Lapsed,
     /// The account never had it, or does not exist.
@@ -76,7 +81,10 @@ impl KeyHistory<'_> {
                 Some(replaced) if replaced != key => {}
                 Some(_) if privacy == Privacy::Public => return Some(Standing::Full),
                 Some(_) if change.time < orderable_from => return Some(Standing::Lapsed),
-                Some(_) => return Some(Standing::Until(change.position.height)),
+                Some(_) => {
+                    let (height, time) = (change.position.height, change.time);
+                    return Some(Standing::Until(Replacement { height, time }));
+                }
                 None => unknown_until = Some(change.time),
             }
         }
@@ -97,24 +105,27 @@ impl KeyHistory<'_> {
 }
 
 impl Standing {
-    /// Whether it is told the fate of its transfer.
-    pub fn speaks(self) -> bool {
-        matches!(self, Self::Full | Self::Until(_))
-    }
-
-    /// Whether it is shown the `holder` of its `own` transfer's id, which is in the block at `height`. A
-    /// cancel of that very transfer holds nothing but its fate.
-    pub fn sees(self, own: &Transfer, holder: &Transfer, height: Height) -> bool {
-        let is_own_cancel = || {
-            holder.action() == Some(&Action::Cancel)
-                && holder.cancels(own)
-                && holder.to.terms().reference == own.to.terms().reference
-        };
+    /// Whether it may be told that its transfer is absent, which rests on every block up to `time`.
+    pub fn sees_up_to(self, time: Timestamp) -> bool {
         match self {
             Self::Full => true,
-            Self::Until(replaced_at) => height <= replaced_at || is_own_cancel(),
+            Self::Until(replacement) => time < replacement.time,
             Self::Lapsed | Self::Stranger => false,
         }
+    }
+
+    /// Whether it is shown a holder of its transfer's id that is in the block at `height`.
+    pub fn sees_block(self, height: Height) -> bool {
+        match self {
+            Self::Full => true,
+            Self::Until(replacement) => height <= replacement.height,
+            Self::Lapsed | Self::Stranger => false,
+        }
+    }
+
+    /// What it is told in place of an answer that it may not have.
+    pub fn refusal(self) -> Code {
+        if self == Self::Stranger { Code::UnknownAccount } else { Code::WrongKey }
     }
 }
 
@@ -146,14 +157,18 @@ mod tests {
         )
     }
 
+    fn until(at: u64) -> Standing {
+        Until(Replacement { height: Height(at), time: Timestamp(at) })
+    }
+
     #[test]
     fn a_key_speaks_for_what_it_could_have_had_ordered() {
         for (key, expiry, expected) in [
-            (1, 110, Until(Height(100))),
+            (1, 110, until(100)),
             (1, 111, Lapsed),
-            (3, 250, Until(Height(300))),
+            (3, 250, until(300)),
             (3, 311, Lapsed),
-            (2, 410, Until(Height(400))),
+            (2, 410, until(400)),
             (9, 250, Stranger),
         ] {
             assert_eq!(
@@ -178,6 +193,6 @@ mod tests {
             }
         }
         assert_eq!(standing(450, 1, 490, Privacy::Private), Some(Lapsed));
-        assert_eq!(standing(350, 2, 400, Privacy::Private), Some(Until(Height(400))));
+        assert_eq!(standing(350, 2, 400, Privacy::Private), Some(until(400)));
     }
 }

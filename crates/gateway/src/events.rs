@@ -20,6 +20,7 @@ use super::{
     Rejection,
     lookup::{Asked, Located, Lookup, Outcome},
     quota::Permit,
+    signers::Asker,
     tips,
 };
 
@@ -38,7 +39,7 @@ pub struct Events {
     pub queue_wait: Option<Duration>,
     /// In a submission: how many rows were accepted that were not pending already.
     pub new_transfers: usize,
-    pub(super) privacy: Privacy,
+    pub(super) asker: Asker,
     question: Question,
     lookup: Arc<Lookup>,
     ready: VecDeque<Event>,
@@ -75,7 +76,7 @@ impl Events {
             was_validator: lookup.node.validator().is_some(),
             queue_wait: None,
             new_transfers: 0,
-            privacy: Privacy::Public,
+            asker: Privacy::Public.into(),
             question: Question::Absence,
             lookup,
             ready: VecDeque::new(),
@@ -94,7 +95,7 @@ impl Events {
     pub(super) async fn look_up(
         lookup: &Arc<Lookup>,
         question: Question,
-        privacy: Privacy,
+        asker: Asker,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Self, Rejection> {
@@ -103,11 +104,11 @@ impl Events {
         let mut events = Self {
             is_look_up: true,
             question,
-            privacy,
+            asker,
             ..Self::new(lookup.clone(), no_notices, wait)
         };
         events.watched = (0..).zip(transfers).collect();
-        events.unchecked_from = (privacy == Privacy::Private).then_some(0);
+        events.unchecked_from = (events.asker.privacy == Privacy::Private).then_some(0);
         events.look().await;
         if events.looked.is_none() && events.located.is_empty() {
             return Err(rejections.retry(Code::NotReady));
@@ -132,7 +133,7 @@ impl Events {
 
     /// For a submission of these transfers, before its first event is read.
     pub(super) async fn review_refusals(&mut self, privacy: Privacy, transfers: &[SignedTransfer]) {
-        self.privacy = privacy;
+        self.asker = privacy.into();
         if let Some(Event::Refused(refusals)) = self.ready.front_mut() {
             let Lookup { signers, rejections, .. } = &*self.lookup;
             signers.recognize_ordered(refusals, transfers);
@@ -162,7 +163,7 @@ impl Events {
                 return Some(event);
             }
             if let Some(located) = self.located.front() {
-                let outcome = self.lookup.certify(located, self.question, self.privacy).await;
+                let outcome = self.lookup.certify(located, self.question, &self.asker).await;
                 self.located.pop_front();
                 self.record(outcome);
                 continue;
@@ -218,8 +219,7 @@ impl Events {
                 self.announce(Event::Refused(forged));
             }
         }
-        let (height, outcome) =
-            self.lookup.locate(&self.watched, self.question, self.privacy).await;
+        let (height, outcome) = self.lookup.locate(&self.watched, self.question, &self.asker).await;
         (self.watched, self.looked) = (Vec::new(), height);
         self.record(outcome);
     }

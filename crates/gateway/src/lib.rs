@@ -34,7 +34,7 @@ use tollway_protocol::{
     Timestamp, Transfer, TransferId, api,
 };
 
-pub use self::{events::Events, quota::Holder, rejection::Rejection};
+pub use self::{events::Events, quota::Holder, rejection::Rejection, signers::Asker};
 use self::{
     history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
     read_limiter::ReadLimiter, rejection::Rejections,
@@ -122,12 +122,12 @@ impl Gateway {
     pub async fn ask(
         &self,
         question: Question,
-        privacy: Privacy,
+        asker: impl Into<Asker>,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
-        Events::look_up(&self.lookup, question, privacy, transfers, wait).await
+        Events::look_up(&self.lookup, question, asker.into(), transfers, wait).await
     }
 
     pub async fn transfer(

@@ -50,6 +50,9 @@ With neither, the same command finishes a payment that it left unfinished, and m
 While another run is at that payment, it sends nothing and exits with 4. A run that has printed
 its outcome has finished, even if it is then killed. A script should pay by order.";
 
+const REPLACED_KEY: &str = ". If the key has been replaced on a private network, add --key with the present one, or a \
+    --credential that names the account";
+
 const DAMAGED: &str = "the file may be damaged, so it may have been paid";
 
 /// Short, because a payment that is refused for want of funds has no certain outcome before then.
@@ -152,6 +155,9 @@ pub struct ResolveOptions {
     /// made, given that export's proof.json. One of the old network's nodes is enough.
     #[arg(long, value_name = "PROOF")]
     in_export: Option<PathBuf>,
+    /// The sender's present secret key, for a private network, if the key that signed has been replaced.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -427,8 +433,8 @@ async fn confirm(
 }
 
 async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<Paid> {
-    let ResolveOptions { file, in_export, connection } = options;
-    let (client, timeout) = (connection.client()?, *connection.timeout);
+    let ResolveOptions { file, in_export, key, connection } = options;
+    let (client, timeout) = (connection.client_as(key.as_deref())?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
     // Its run may have died before it marked the name. A file in an archive must resolve all the same.
     _ = used_names::mark(&file, client.spec(), &record);
@@ -570,8 +576,13 @@ async fn finish(
                 let why = why_unknown(client, last_refusal).await;
                 let file = file.display();
                 let wait = wait_for_vacancy(&signed.transfer, client.spec());
-                let advice =
-                    anyhow!("no certificate came{why}. {wait}Ask later with `resolve {file}`");
+                let access = match last_refusal {
+                    Some(Code::WrongKey) => REPLACED_KEY,
+                    _ => "",
+                };
+                let advice = anyhow!(
+                    "no certificate came{why}. {wait}Ask later with `resolve {file}`{access}"
+                );
                 return Err(advice.context(Exit::Unknown));
             }
         },

@@ -57,6 +57,34 @@ async fn a_rider_pays_and_reads_its_own_account_with_only_its_key() {
 }
 
 #[tokio::test]
+async fn a_payment_that_was_in_flight_at_a_change_of_key_is_resolved_by_the_present_key_or_a_credential()
+ {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let network = running_network(root, "--private --lifetime-ms 8000").await;
+    let outside = from_outside(&network);
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("old.key"), &key.seed()).unwrap();
+    let unfunded = format!("pay {outside} --key old.key --from 1 --to 2 --amount {BALANCE}");
+    until_exit(root, &format!("{unfunded} --save fare.json --timeout 1s"), 4).await;
+    let owner = succeed(root, "new-key --out new.key")["public_key"].take();
+    let owner = owner.as_str().unwrap();
+    succeed(root, &format!("replace-key --dir network --account 1 --owner {owner}"));
+    let issue = "credential issue --dir network --issuer network/issuer.key --name till";
+    succeed(root, &format!("{issue} --scope account:1 --out till.json"));
+
+    for access in ["--key new.key", "--credential till.json"] {
+        fs::copy(root.join("fare.json"), root.join("copy.json")).unwrap();
+        until_exit(root, &format!("resolve copy.json {outside} {access}"), 3).await;
+    }
+    let alone = format!("resolve fare.json {outside} --timeout 10s");
+    let alone = tollway(root, &alone).output().unwrap();
+    let said = String::from_utf8_lossy(&alone.stderr);
+    assert_eq!(alone.status.code(), Some(4), "{said}");
+    assert!(said.contains("add --key with the present one"), "{said}");
+}
+
+#[tokio::test]
 async fn a_test_networks_folder_has_the_credential_that_commands_and_a_load_need() {
     let root = tempdir().unwrap();
     let root = root.path();

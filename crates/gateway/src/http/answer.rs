@@ -39,7 +39,7 @@ pub fn json(
     let results = vec![Outcome::Pending; transfers.len()];
     let answer = JsonAnswer {
         node,
-        privacy: events.privacy,
+        privacy: events.asker.privacy,
         transfers,
         results,
         absences: Vec::new(),

@@ -30,7 +30,7 @@ use super::{
     socket::Throttle,
 };
 use crate::{
-    Events, Gateway, Holder, Privacy, Rejection,
+    Asker, Events, Gateway, Holder, Privacy, Rejection,
     limits::{
         JSON_BYTES_MAX, JSON_ROW_BYTES, JSON_STRING_BYTES_MAX, PAYER_FAVOUR, RECEIVE_TIMEOUT,
     },
@@ -93,11 +93,14 @@ pub(super) async fn certificates(
 ) -> Result<Response, Rejection> {
     let posted = Posted::read::<LookUpQuery>(request, &api).await?;
     let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
-    let privacy = match reader.and_then(|reader| reader.require(Scope::Ledger)) {
-        Ok(()) => Privacy::Public,
-        Err(_) => Privacy::Private,
+    let asker = match reader {
+        Ok(Reader::Bearer(bearer)) if !bearer.has_scope(Scope::Ledger) => {
+            Asker { privacy: Privacy::Private, bearer: Some(bearer) }
+        }
+        Ok(_) => Privacy::Public.into(),
+        Err(_) => Privacy::Private.into(),
     };
-    let events = api.gateway.ask(posted.question, privacy, posted.transfers, posted.wait).await?;
+    let events = api.gateway.ask(posted.question, asker, posted.transfers, posted.wait).await?;
     Ok(reply.send(&api.gateway, events))
 }
 

@@ -2,19 +2,21 @@
 //!
 //! Signatures are checked elsewhere. A present key is known by the state, and never waits for the index.
 
+mod before_replacement;
 mod files;
 mod index;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, future::pending, sync::Arc};
 
 use tollway_core::{
-    access::Privacy,
+    access::{Bearer, Privacy},
     key_history::{KeyHistory, Standing},
 };
 use tollway_ledger::State;
 use tollway_node::Node;
 use tollway_protocol::{
-    Code, Height, PublicKey, Signatory, SignedTransfer, Timestamp, Transfer, stream::Refusal,
+    AccountId, Code, Height, Position, PublicKey, Signatory, SignedTransfer, Timestamp, Transfer,
+    stream::Refusal,
 };
 
 use self::index::{Changes, Index};
@@ -23,6 +25,39 @@ use crate::limits::{KEY_FILL_POLL, READ_WAIT_MAX};
 
 /// A standing, or what to say while there is none.
 pub type Verdict = Result<Standing, Code>;
+
+/// What a private node can tell of a signed transfer before it looks for the holder of its id.
+#[derive(Clone, Copy)]
+pub enum Screened {
+    Key(Verdict),
+    /// Its key cannot be judged yet, but these very bytes are ordered.
+    Ordered(Position),
+}
+
+/// Whoever asks after transfers.
+#[derive(Clone)]
+pub struct Asker {
+    pub privacy: Privacy,
+    /// Its token, if the node has accepted one.
+    pub bearer: Option<Arc<Bearer>>,
+}
+
+impl From<Privacy> for Asker {
+    fn from(privacy: Privacy) -> Self {
+        Self { privacy, bearer: None }
+    }
+}
+
+impl Asker {
+    /// An account is public to its present key, and to a credential that names it.
+    pub(super) fn privacy_of(&self, state: &State, account: AccountId) -> Privacy {
+        let may_read = |bearer: &Arc<Bearer>| {
+            bearer.covers(account)
+                || state.is_present_key(Signatory { account, key: Some(&bearer.key()) })
+        };
+        if self.bearer.as_ref().is_some_and(may_read) { Privacy::Public } else { self.privacy }
+    }
+}
 
 pub struct Signers {
     node: Arc<Node>,
@@ -34,6 +69,14 @@ pub struct Signers {
 pub struct Keys {
     pub state: State,
     pub is_fresh: bool,
+}
+
+impl Keys {
+    /// A node that is behind does not know the keys and accounts that have come since, so only a fresh state
+    /// turns a key away.
+    pub fn refusal(&self, standing: Standing) -> Code {
+        if self.is_fresh { standing.refusal() } else { Code::NotReady }
+    }
 }
 
 impl Signers {
@@ -53,47 +96,56 @@ impl Signers {
         Ok(Keys { state: tip.executed.clone(), is_fresh })
     }
 
-    /// A node that is behind does not know the keys and accounts that have come since, so only a fresh state
-    /// turns a key away.
+    /// As [`Self::so_far`], but it waits a little for the index.
     pub async fn judge(
         &self,
-        keys: &Keys,
+        state: &State,
         transfers: &[Transfer],
-        privacy: Privacy,
+        asker: &Asker,
     ) -> Vec<Verdict> {
-        let mut verdicts = self.soon(&keys.state, transfers, privacy).await;
-        for verdict in &mut verdicts {
-            if !keys.is_fresh && verdict.is_ok_and(|standing| !standing.speaks()) {
-                *verdict = Err(Code::NotReady);
-            }
+        let (host, began) = (&self.node.host, self.node.host.clock());
+        let mut verdicts = self.so_far(state, transfers, asker).await;
+        while verdicts.contains(&Err(Code::NotReady)) && host.since(began) < READ_WAIT_MAX / 2 {
+            host.sleep(KEY_FILL_POLL).await;
+            verdicts = self.so_far(state, transfers, asker).await;
         }
         verdicts
     }
 
-    /// As [`Self::so_far`], but it waits a little for the index.
-    pub async fn soon(
+    /// As [`Self::judge`], but it then looks for the very bytes of the transfers that it could not judge.
+    ///
+    /// That search takes longer if an id is in use. So unless it finds all those bytes, it is given a fixed
+    /// time, and the answer waits for all of that time and no longer.
+    pub async fn screen(
         &self,
         state: &State,
-        transfers: &[Transfer],
-        privacy: Privacy,
-    ) -> Vec<Verdict> {
-        let (host, began) = (&self.node.host, self.node.host.clock());
-        let mut verdicts = self.so_far(state, transfers, privacy).await;
-        while verdicts.contains(&Err(Code::NotReady)) && host.since(began) < READ_WAIT_MAX / 2 {
-            host.sleep(KEY_FILL_POLL).await;
-            verdicts = self.so_far(state, transfers, privacy).await;
+        signed: &[SignedTransfer],
+        asker: &Asker,
+    ) -> Vec<Screened> {
+        let transfers = Vec::from_iter(signed.iter().map(|signed| signed.transfer));
+        let verdicts = self.judge(state, &transfers, asker).await;
+        let rows = Vec::from_iter((0..signed.len()).filter(|&row| verdicts[row].is_err()));
+        let mut screened = Vec::from_iter(verdicts.into_iter().map(Screened::Key));
+        if rows.is_empty() {
+            return screened;
         }
-        verdicts
+        let unjudged = Vec::from_iter(rows.iter().map(|&row| signed[row]));
+        let search = async {
+            let positions = self.history.locate(&unjudged).await;
+            for (&row, position) in rows.iter().zip(&positions) {
+                screened[row] = position.map_or(screened[row], Screened::Ordered);
+            }
+            if positions.contains(&None) {
+                pending::<()>().await;
+            }
+        };
+        self.node.host.timeout(READ_WAIT_MAX / 2, search).await;
+        screened
     }
 
     /// The verdicts by `state`, and by what the index has now.
-    pub async fn so_far(
-        &self,
-        state: &State,
-        transfers: &[Transfer],
-        privacy: Privacy,
-    ) -> Vec<Verdict> {
-        let known = Vec::from_iter(transfers.iter().map(|it| self.by_state(state, it, privacy)));
+    async fn so_far(&self, state: &State, transfers: &[Transfer], asker: &Asker) -> Vec<Verdict> {
+        let known = Vec::from_iter(transfers.iter().map(|it| self.by_state(state, it, asker)));
         let open = transfers.iter().zip(&known).filter(|(_, known)| known.is_none());
         let accounts = BTreeSet::from_iter(open.map(|(transfer, _)| transfer.from));
         if accounts.is_empty() {
@@ -111,6 +163,7 @@ impl Signers {
             let changes = &changes[..changes.partition_point(|it| it.account == account)];
             let history = KeyHistory { first, previous, changes, unread_until };
             let (key, lifetime) = (*key.unwrap_or(&first), self.node.spec.longest_lifetime());
+            let privacy = asker.privacy_of(state, account);
             history.standing(key, transfer.expires_at, lifetime, privacy).ok_or(shortfall)
         };
         let verdicts = known.into_iter().zip(transfers);
@@ -123,7 +176,7 @@ impl Signers {
     }
 
     /// `None` if it takes the index to tell.
-    fn by_state(&self, state: &State, transfer: &Transfer, privacy: Privacy) -> Option<Verdict> {
+    fn by_state(&self, state: &State, transfer: &Transfer, asker: &Asker) -> Option<Verdict> {
         let sender = sender_of(transfer);
         // A decline has two signers, and nothing can check the signature of one that does not exist.
         if sender.account.max(transfer.signer()).0 >= state.accounts() {
@@ -133,6 +186,7 @@ impl Signers {
             return Some(Ok(Standing::Full));
         }
         if state.remembers_key(sender) {
+            let privacy = asker.privacy_of(state, sender.account);
             return (privacy == Privacy::Public).then_some(Ok(Standing::Full));
         }
         match state.profile(sender.account) {
@@ -184,10 +238,10 @@ impl Signers {
         let is_replaced = |it: Signatory| state.remembers_key(it) && !state.is_present_key(it);
         let (mut doubted, mut by_replaced) = (Vec::new(), Vec::new());
         for refusal in withheld {
-            let transfer = transfers[refusal.row as usize].transfer;
+            let signed @ SignedTransfer { transfer, .. } = transfers[refusal.row as usize];
             if !state.is_present_key(sender_of(&transfer)) {
                 doubted.push(refusal);
-                by_replaced.push(transfer);
+                by_replaced.push(signed);
             } else if matches!(refusal.code, Code::TapUsed | Code::TapExpired | Code::TapTooEarly)
                 && transfer.cosignatory().is_some_and(is_replaced)
             {
@@ -195,17 +249,15 @@ impl Signers {
             }
         }
         // Intake has shown the node to be fresh.
-        let verdicts = self.soon(&state, &by_replaced, Privacy::Private).await;
-        let unjudged = doubted.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_err());
-        let unjudged = Vec::from_iter(unjudged.map(|(it, _)| transfers[it.row as usize]));
-        let mut own_positions = self.history.locate(&unjudged).await.into_iter();
-        for ((refusal, verdict), transfer) in doubted.into_iter().zip(verdicts).zip(&by_replaced) {
-            let is_ordered = verdict.is_err() && own_positions.next().flatten().is_some();
-            match verdict {
-                // These very bytes may be ordered.
-                Ok(standing) if standing.speaks() && refusal.code == Code::Duplicate => {}
-                Err(_) if is_ordered && refusal.code == Code::Duplicate => {}
-                Err(_) if state.remembers_key(sender_of(transfer)) => {
+        let screened = self.screen(&state, &by_replaced, &Privacy::Private.into()).await;
+        for ((refusal, screened), signed) in doubted.into_iter().zip(screened).zip(&by_replaced) {
+            let (transfer, is_duplicate) = (&signed.transfer, refusal.code == Code::Duplicate);
+            match screened {
+                Screened::Ordered(_) if is_duplicate => {}
+                Screened::Key(Ok(Standing::Until(replacement)))
+                    if is_duplicate && self.live_holder_before(transfer, replacement).is_some() => {
+                }
+                Screened::Key(Err(_)) if state.remembers_key(sender_of(transfer)) => {
                     replace(refusal, Code::NotReady)
                 }
                 _ => replace(refusal, Code::WrongKey),

@@ -448,7 +448,19 @@ fn a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are
         let results = served.submit(&probes).await.results;
         assert_eq!([&results[0], &results[1]].map(refusal), [Some(Code::WrongKey); 2]);
         assert!(matches!(results[2], Outcome::Refused { position: None, .. }), "{results:?}");
+        assert_eq!(refusal(&results[2]), Some(Code::WrongKey), "as for a free id");
         assert_eq!(refusal(&results[3]), Some(Code::Duplicate), "those very bytes are ordered");
-        assert_eq!(served.look_up(&[served.sign(guess)]).await.certificates, []);
+        let look_up = async |token: Token| {
+            let request = served.post_json("/v1/certificates?wait_ms=0", &[served.sign(guess)]);
+            let response = served.with_retries(request.bearer_auth(token.to_text())).await;
+            response.json::<Answer>().await.unwrap()
+        };
+        for token in [node.token(&old, None), node.with_scopes("account:2")] {
+            let Answer { results, certificates, .. } = look_up(token).await;
+            assert_eq!((results, certificates), (vec![Outcome::Pending], vec![]));
+        }
+        for token in [node.token(&new, None), node.with_scopes("account:1")] {
+            assert_eq!(look_up(token).await.certificates[0].0.transfers, [paid]);
+        }
     });
 }

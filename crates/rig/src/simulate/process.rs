@@ -43,6 +43,8 @@ pub struct Ailments {
     pub sync_delay: Duration,
     /// For the syncs that a new file takes.
     pub creation_delay: Duration,
+    /// Added to each read of a file.
+    pub read_delay: Duration,
 }
 
 /// A crash that waits for a bad moment, which one at a random time would seldom hit.
@@ -145,6 +147,10 @@ impl Process {
 
     pub fn access_time(&self) -> Duration {
         self.about(100)
+    }
+
+    pub fn read_time(&self) -> Duration {
+        self.access_time() + self.ailments.lock().read_delay
     }
 
     pub fn creation_delay(&self) -> Duration {

@@ -179,7 +179,7 @@ impl Blob for OpenFile {
         length: usize,
         _: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.process.true_clock.sleep(self.process.access_time()).await;
+        self.process.true_clock.sleep(self.process.read_time()).await;
         let file = self.file.lock();
         let bytes = file.cached.get(offset as usize..).and_then(|rest| rest.get(..length));
         Ok(bytes.ok_or(Error::BlobInsufficientLength)?.to_vec().into())

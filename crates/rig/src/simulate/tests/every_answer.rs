@@ -96,11 +96,14 @@ impl Scene {
     /// Asks once, in a way that the seed draws. Returns the fates that the node could not tell yet.
     async fn untold(&self, node: usize, fates: &[(SignedTransfer, Said)]) -> Fates {
         let Some(gateway) = self.0.machines[node].gateway() else { return fates.into() };
-        let privacy = [Privacy::Public, Privacy::Private][self.0.roll(0..2)];
+        let cards_owner = self.bearer_of(&SecretKey::from_seed([4; 32]), None);
+        let way = self.0.roll(0..3);
+        let asker = [Privacy::Public.into(), Privacy::Private.into(), cards_owner][way].clone();
+        let is_anonymous = asker.privacy == Privacy::Private && asker.bearer.is_none();
         let question = [Question::Absence, Question::Vacancy][self.0.roll(0..2)];
         let transfers = fates.iter().map(|(signed, _)| *signed).collect();
         let asking = async {
-            let events = gateway.ask(question, privacy, transfers, Duration::ZERO).await;
+            let events = gateway.ask(question, asker, transfers, Duration::ZERO).await;
             Said::of_each(events, fates.len()).await
         };
         // A node that is stopped meanwhile never answers.
@@ -111,10 +114,18 @@ impl Scene {
         let mut untold = Fates::new();
         for (&(signed, truth), said) in fates.iter().zip(answers) {
             let is_unordered = matches!(truth, Said::Expired | Said::Refused(Code::BadSignature));
-            if said == Said::Refused(Code::NotReady) || (said == Said::Pending && is_unordered) {
+            // The card's keys were replaced soon after, so its absences can rest on later keys' blocks.
+            let is_withheld = is_anonymous
+                && truth == Said::Expired
+                && signed.transfer.from == AccountId(self.0.plan.accounts())
+                && said == Said::Refused(Code::WrongKey);
+            if is_withheld
+                || said == Said::Refused(Code::NotReady)
+                || (said == Said::Pending && is_unordered)
+            {
                 untold.push((signed, truth));
             } else {
-                assert_eq!(said, truth, "node {node}, {privacy:?}, {question:?}: {signed:?}");
+                assert_eq!(said, truth, "node {node}, way {way}, {question:?}: {signed:?}");
             }
         }
         untold

@@ -24,7 +24,7 @@ const PAID_AT: Duration = Duration::from_secs(80);
 
 impl Scene {
     /// Each way to ask, with its answer.
-    async fn answers_to(&self, node: usize, guess: SignedTransfer) -> Vec<String> {
+    pub(super) async fn answers_to(&self, node: usize, guess: SignedTransfer) -> Vec<String> {
         let gateway = self.gateway(node).with_privacy(Privacy::Private);
         let submitted = gateway.submit(CALLER, vec![guess], Duration::ZERO).await;
         let mut answers = vec![format!("submitted: {:?}", Said::last_of(submitted).await)];

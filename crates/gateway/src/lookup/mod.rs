@@ -3,23 +3,25 @@
 //! It takes two steps, so that a request holds few certificates that its client has not read.
 //! [`Lookup::locate`] finds where in the ledger each row may be, and [`Lookup::certify`] proves a few.
 
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+mod findings;
+mod screen;
+
+use std::{mem::take, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
-use tollway_core::{access::Privacy, key_history::Standing, mempool::check_each};
+use tollway_core::{access::Privacy, mempool::check_each};
 use tollway_ledger::{Ordered, State};
-use tollway_node::{Node, Tip};
+use tollway_node::Node;
 use tollway_protocol::{
-    Absence, ChainSpec, Code, Height, Inclusion, Position, Question, SignedTransfer, Timestamp,
-    Transfer,
-    stream::{Event, Refusal, Row},
+    Absence, Code, Height, Question, SignedTransfer, Timestamp, Transfer,
+    stream::{Event, Row},
 };
 use tollway_store::Search;
 
+use self::findings::{Candidate, Duplicate, Findings};
 use super::{
     History, ReadLimiter, Rejections,
-    history::{Excerpt, Finding},
-    signers::{Keys, Signers, Verdict, sender_of},
+    signers::{Asker, Keys, Signers, Verdict, sender_of},
 };
 use crate::limits::CERTIFIED_AT_ONCE_MAX;
 
@@ -56,36 +58,6 @@ pub struct Located {
     candidates: Vec<Candidate>,
 }
 
-/// A row whose sender and id are at `index` in a block, perhaps in a different transfer.
-#[derive(Clone, Copy)]
-struct Candidate {
-    index: u32,
-    asked: Asked,
-}
-
-/// A row whose sender and id are those of another transfer in the ledger.
-struct Duplicate {
-    asked: Asked,
-    holder: SignedTransfer,
-    inclusion: Inclusion,
-}
-
-/// An [`Outcome`] in the making.
-#[derive(Default)]
-struct Findings {
-    candidates: BTreeMap<Height, Vec<Candidate>>,
-    refused: Vec<Refusal>,
-    certified: Vec<Event>,
-    duplicates: Vec<Duplicate>,
-    /// Expired, and not searched for, since their keys seem not to speak for them.
-    unsearched: Vec<Asked>,
-    absent: Vec<Asked>,
-    /// Absent. A block of this time has each one's id, but not in a rival. An earlier block may have one.
-    reused: Vec<(Asked, Timestamp)>,
-    unordered: Vec<Asked>,
-    unreadable: Vec<Asked>,
-}
-
 impl Lookup {
     pub fn new(history: Arc<History>, limiter: ReadLimiter, rejections: Rejections) -> Self {
         let node = history.node.clone();
@@ -98,76 +70,12 @@ impl Lookup {
         Self { node, rejections, signers, history, limiter, certificates, expired }
     }
 
-    /// The refusals of those `rows` that are forged, and whose senders are numbered `first` or higher.
-    /// Also returns how many accounts exist: the rows of later senders could not be checked.
-    pub async fn forgeries(&self, rows: &[Asked], first: u32) -> Option<(Vec<Refusal>, u32)> {
-        let keys = self.node.tip.get()?.executed.clone();
-        let senders = first..keys.accounts();
-        let mut rows = rows.to_vec();
-        rows.retain(|(_, signed)| senders.contains(&signed.transfer.from.0));
-        let mut findings = Findings::default();
-        if !rows.is_empty() {
-            let verdicts = self.check_signatures(keys.clone(), &rows).await?;
-            for (asked, is_signed) in rows.into_iter().zip(verdicts) {
-                if !is_signed {
-                    findings.refuse(asked, Code::BadSignature);
-                }
-            }
+    /// The time of the last block that can bear on the answer.
+    fn decided_at(&self, asked: &Asked, question: Question) -> Timestamp {
+        match question {
+            Question::Absence => expiry_of(asked),
+            Question::Vacancy => expiry_of(asked).plus(self.node.spec.longest_lifetime()),
         }
-        Some((findings.refused, senders.end))
-    }
-
-    /// Fails unless the transfer is signed, by a key that may ask where exactly these bytes are.
-    pub async fn require_signed(
-        &self,
-        signed: SignedTransfer,
-        privacy: Privacy,
-    ) -> Result<(), Code> {
-        let sender = sender_of(&signed.transfer);
-        let keys = self
-            .signers
-            .keys(|state| sender.account.max(signed.transfer.signer()).0 >= state.accounts())
-            .await?;
-        // The signature comes first, or a forgery would tell whose key it names.
-        let is_signed = self.check_signatures(keys.state, &[(0, signed)]).await;
-        if !is_signed.ok_or(Code::NotReady)?[0] {
-            return Err(Code::BadSignature);
-        }
-        let keys = self.signers.keys(|state| !have_present_keys(state, &[(0, signed)])).await?;
-        match self.signers.so_far(&keys.state, &[signed.transfer], privacy).await[0] {
-            Ok(standing) if !standing.speaks() && !keys.is_fresh => Err(Code::NotReady),
-            Ok(standing) => require_speaker(standing).map(drop),
-            // As in `screen`.
-            Err(_) => Ok(()),
-        }
-    }
-
-    /// The rows that may be searched for. For any other key, even the time that the search took would tell
-    /// whether a guessed id was paid. One that cannot be judged yet may get its own certificate, and no more.
-    async fn screen(&self, tip: &Tip, rows: &[Asked], findings: &mut Findings) -> Vec<Asked> {
-        let transfers = Vec::from_iter(rows.iter().map(|(_, signed)| signed.transfer));
-        let verdicts = self.signers.soon(&tip.executed, &transfers, Privacy::Private).await;
-        let (mut admitted, mut unjudged) = (Vec::new(), Vec::new());
-        for (&asked, verdict) in rows.iter().zip(verdicts) {
-            let has_expired = expiry_of(&asked) < tip.ordered.time;
-            match verdict {
-                Ok(standing) if standing.speaks() => admitted.push(asked),
-                Ok(_) if has_expired => findings.unsearched.push(asked),
-                Ok(_) => findings.unordered.push(asked),
-                Err(code) => {
-                    unjudged.push((asked, if has_expired { code } else { Code::NotReady }))
-                }
-            }
-        }
-        let transfers = Vec::from_iter(unjudged.iter().map(|&((_, signed), _)| signed));
-        for ((asked, code), own) in unjudged.into_iter().zip(self.history.locate(&transfers).await)
-        {
-            match own.filter(|position| position.height <= tip.ordered.height) {
-                Some(position) => findings.locate(position, asked),
-                None => findings.refuse(asked, code),
-            }
-        }
-        admitted
     }
 
     /// Also returns the height of the tip that it goes by, if there is one.
@@ -175,19 +83,19 @@ impl Lookup {
         &self,
         rows: &[Asked],
         question: Question,
-        privacy: Privacy,
+        asker: &Asker,
     ) -> (Option<Height>, Outcome) {
         let mut findings = Findings::default();
         let Some(tip) = self.node.tip.get() else {
-            match privacy {
+            match asker.privacy {
                 Privacy::Public => self.locate_on_disk(rows, &mut findings).await,
                 Privacy::Private => findings.unreadable.extend(rows),
             }
-            return (None, self.conclude(findings, question, privacy).await);
+            return (None, self.conclude(findings, question, asker).await);
         };
-        let rows = match privacy {
+        let rows = match asker.privacy {
             Privacy::Public => rows,
-            Privacy::Private => &self.screen(&tip, rows, &mut findings).await,
+            Privacy::Private => &self.screen(&tip, rows, (question, asker), &mut findings).await,
         };
         let mut expired = Vec::new();
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
@@ -198,7 +106,7 @@ impl Lookup {
             let ordered = ordered.or_else(|| self.live_holder(&transfer));
             let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
             let may_be_taken_yet = question == Question::Vacancy
-                && tip.ordered.time <= expires_at.plus(self.node.spec.longest_lifetime());
+                && tip.ordered.time <= self.decided_at(&asked, question);
             if may_be_taken_yet && ordered.is_none() {
                 findings.unordered.push(asked);
             } else if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
@@ -212,7 +120,7 @@ impl Lookup {
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        (Some(tip.ordered.height), self.conclude(findings, question, privacy).await)
+        (Some(tip.ordered.height), self.conclude(findings, question, asker).await)
     }
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
@@ -238,24 +146,19 @@ impl Lookup {
         &self,
         Located { height, candidates }: &Located,
         question: Question,
-        privacy: Privacy,
+        asker: &Asker,
     ) -> Outcome {
         let findings = self.compare(*height, candidates).await;
         self.certificates.inc_by(findings.certified.len() as u64);
-        self.conclude(findings, question, privacy).await
+        self.conclude(findings, question, asker).await
     }
 
-    async fn conclude(
-        &self,
-        mut findings: Findings,
-        question: Question,
-        privacy: Privacy,
-    ) -> Outcome {
+    async fn conclude(&self, mut findings: Findings, question: Question, asker: &Asker) -> Outcome {
         if question == Question::Vacancy {
             self.search_after_expiry(&mut findings).await;
         }
-        self.confirm_absent(&mut findings, privacy).await;
-        self.name_holders(&mut findings, privacy).await;
+        self.confirm_absent(&mut findings, question, asker).await;
+        self.name_holders(&mut findings, question, asker).await;
         if self.node.is_halted() {
             // They may be in the conflicting chain, which the operators may choose to keep.
             findings.unordered.append(&mut findings.absent);
@@ -319,16 +222,8 @@ impl Lookup {
         let sought =
             |&((_, signed), expires_at): &(Asked, _)| Transfer { expires_at, ..signed.transfer };
         let transfers: Vec<_> = rows.iter().map(sought).collect();
-        let mut absent = Vec::new();
-        for ((asked, _), found) in rows.into_iter().zip(self.history.search(&transfers).await) {
-            match found {
-                Finding::Found(position) => findings.locate(position, asked),
-                Finding::Absent => absent.push(asked),
-                Finding::Gone => findings.refuse(asked, Code::Pruned),
-                Finding::NotYet => findings.unreadable.push(asked),
-            }
-        }
-        absent
+        let found = self.history.search(&transfers).await;
+        findings.record(rows.into_iter().map(|(asked, _)| asked).zip(found))
     }
 
     async fn compare(&self, height: Height, candidates: &[Candidate]) -> Findings {
@@ -349,7 +244,7 @@ impl Lookup {
     /// Bytes that their sender never signed for this network may be a payment that another has made, or
     /// a miscopy of one. They are in no block, but saying so would invite another payment. The same
     /// goes for those of an unknown sender, whose signature nothing can check.
-    async fn confirm_absent(&self, findings: &mut Findings, privacy: Privacy) {
+    async fn confirm_absent(&self, findings: &mut Findings, question: Question, asker: &Asker) {
         let searched = findings.absent.len();
         let rows = [take(&mut findings.absent), take(&mut findings.unsearched)].concat();
         if rows.is_empty() {
@@ -360,8 +255,11 @@ impl Lookup {
         let Some(keys) = keys.ok().filter(|keys| keys.is_fresh || !signs) else {
             return findings.unreadable.extend(rows);
         };
-        for (number, verdict) in self.judge(&keys, &rows, privacy).await.into_iter().enumerate() {
+        for (number, verdict) in self.judge(&keys, &rows, asker).await.into_iter().enumerate() {
             match verdict {
+                Ok(standing) if !standing.sees_up_to(self.decided_at(&rows[number], question)) => {
+                    findings.refuse(rows[number], keys.refusal(standing));
+                }
                 Ok(_) if number < searched => findings.absent.push(rows[number]),
                 Ok(_) => findings.unreadable.push(rows[number]),
                 Err(code) => findings.refuse(rows[number], code),
@@ -371,7 +269,7 @@ impl Lookup {
 
     /// A holder is shown only for bytes that the sender signed. Otherwise anyone who guessed an id
     /// could read that payment.
-    async fn name_holders(&self, findings: &mut Findings, privacy: Privacy) {
+    async fn name_holders(&self, findings: &mut Findings, question: Question, asker: &Asker) {
         let duplicates = take(&mut findings.duplicates);
         let rows = Vec::from_iter(duplicates.iter().map(|duplicate| duplicate.asked));
         if rows.is_empty() {
@@ -380,7 +278,7 @@ impl Lookup {
         let Ok(keys) = self.signers.keys(|state| !have_present_keys(state, &rows)).await else {
             return findings.unreadable.extend(rows);
         };
-        let verdicts = self.judge(&keys, &rows, privacy).await;
+        let verdicts = self.judge(&keys, &rows, asker).await;
         let time = self.node.tip.get().map(|tip| tip.ordered.time);
         for (Duplicate { asked, holder, inclusion }, verdict) in
             duplicates.into_iter().zip(verdicts)
@@ -388,34 +286,34 @@ impl Lookup {
             let ((row, SignedTransfer { transfer, .. }), height) =
                 (asked, inclusion.finality.header.height);
             match verdict {
-                Ok(standing) if standing.sees(&transfer, &holder.transfer, height) => {
+                Ok(standing) if standing.sees_block(height) => {
                     let (holder, inclusion) = (holder.into(), inclusion.into());
                     findings.certified.push(Event::Duplicate { row, holder, inclusion });
                 }
-                Ok(_) => findings.refuse(asked, Code::Duplicate),
                 Err(Code::BadSignature) if holder.transfer == transfer => {
                     findings.refuse(asked, Code::Duplicate);
                 }
                 Err(Code::BadSignature) => findings.refuse(asked, Code::BadSignature),
                 // It hears what it would if the id were free.
-                Err(_) if time.is_some_and(|time| time <= transfer.expires_at) => {
+                _ if time.is_some_and(|time| time <= self.decided_at(&asked, question)) => {
                     findings.unordered.push(asked);
                 }
+                Ok(standing) => findings.refuse(asked, keys.refusal(standing)),
                 Err(code) => findings.refuse(asked, code),
             }
         }
     }
 
-    /// The standing of each row's key, or the row's refusal unless it is signed by one that speaks for it.
-    async fn judge(&self, keys: &Keys, rows: &[Asked], privacy: Privacy) -> Vec<Verdict> {
+    /// The standing of each row's key, or the row's refusal if it is forged or cannot be judged.
+    async fn judge(&self, keys: &Keys, rows: &[Asked], asker: &Asker) -> Vec<Verdict> {
         let Some(are_signed) = self.check_signatures(keys.state.clone(), rows).await else {
             return vec![Err(Code::NotReady); rows.len()];
         };
         let genuine = rows.iter().zip(&are_signed).filter(|(_, is_signed)| **is_signed);
         let transfers = Vec::from_iter(genuine.map(|((_, signed), _)| signed.transfer));
-        let mut verdicts = self.signers.judge(keys, &transfers, privacy).await.into_iter();
+        let mut verdicts = self.signers.judge(&keys.state, &transfers, asker).await.into_iter();
         let verdict = |is_signed| match is_signed {
-            true => verdicts.next().expect("each has a verdict").and_then(require_speaker),
+            true => verdicts.next().expect("each has a verdict"),
             false => Err(Code::BadSignature),
         };
         are_signed.into_iter().map(verdict).collect()
@@ -457,66 +355,4 @@ fn have_present_keys(state: &State, rows: &[Asked]) -> bool {
     rows.iter().all(|(_, SignedTransfer { transfer, .. })| {
         transfer.signer().0 < state.accounts() && state.is_present_key(sender_of(transfer))
     })
-}
-
-fn require_speaker(standing: Standing) -> Verdict {
-    match standing {
-        Standing::Full | Standing::Until(_) => Ok(standing),
-        Standing::Lapsed => Err(Code::WrongKey),
-        Standing::Stranger => Err(Code::UnknownAccount),
-    }
-}
-
-impl Findings {
-    fn of_candidates(spec: &ChainSpec, candidates: &[Candidate], excerpts: Vec<Excerpt>) -> Self {
-        let mut findings = Self::default();
-        let mut candidates = candidates.iter().copied().peekable();
-        for excerpt in excerpts {
-            let (mut rows, mut slots) = (Vec::new(), Vec::new());
-            while let Some((slot, found)) = candidates.peek().and_then(|it| excerpt.at(it.index)) {
-                let Candidate { asked: asked @ (row, signed), .. } =
-                    candidates.next().expect("just seen");
-                let (own, expiry) = (signed.transfer, found.transfer.expires_at);
-                if *found == signed && slots.last() == Some(&slot) {
-                    // A proof names a slot once, and the request has these bytes twice.
-                    let inclusion = Box::new(excerpt.prove(vec![slot]));
-                    findings.certified.push(Event::Certified { rows: vec![row], inclusion });
-                } else if *found == signed {
-                    rows.push(row);
-                    slots.push(slot);
-                } else if found.signature == signed.signature {
-                    // The payment was made, and this is a wrong copy of it. Calling it absent
-                    // would invite a second payment.
-                    findings.refuse(asked, Code::Duplicate);
-                } else if !own.overlaps(expiry, spec.longest_lifetime()) {
-                    // Only the search of earlier blocks finds such a use, and it finds the last.
-                    findings.absent.push(asked);
-                } else if excerpt.time() > own.expires_at
-                    && !own.rivals(expiry, spec.longest_lifetime())
-                {
-                    findings.reused.push((asked, excerpt.time()));
-                } else {
-                    let inclusion = excerpt.prove(vec![slot]);
-                    findings.duplicates.push(Duplicate { asked, holder: *found, inclusion });
-                }
-            }
-            if !rows.is_empty() {
-                let inclusion = Box::new(excerpt.prove(slots));
-                findings.certified.push(Event::Certified { rows, inclusion });
-            }
-        }
-        findings.unreadable.extend(candidates.map(|it| it.asked));
-        findings
-    }
-
-    fn locate(&mut self, Position { height, index }: Position, asked: Asked) {
-        self.candidates.entry(height).or_default().push(Candidate { index, asked });
-    }
-
-    fn refuse(&mut self, asked @ (row, _): Asked, code: Code) {
-        match code {
-            Code::NotReady => self.unreadable.push(asked),
-            _ => self.refused.push(Refusal { row, code, retry_after_ms: 0 }),
-        }
-    }
 }
