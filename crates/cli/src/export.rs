@@ -43,6 +43,7 @@ const BLOCKS_FILE: &str = "blocks.csv";
 const TRANSFERS_FILE: &str = "transfers.csv";
 const ACTIONS_FILE: &str = "actions.csv";
 const POSTINGS_FILE: &str = "postings.csv";
+const NAMED_KEYS_FILE: &str = "named-keys.csv";
 const BALANCES_FILE: &str = "balances.csv";
 
 const LAST_RESORT: &str = "If its chain cannot go on, stop it and use `tollway export-state`";
@@ -52,8 +53,8 @@ pub struct Options {
     /// The node's API.
     #[arg(long, value_name = "URL")]
     node: String,
-    /// The folder for blocks.csv, transfers.csv, actions.csv, postings.csv and balances.csv. It
-    /// must have none of them yet.
+    /// The folder for blocks.csv, transfers.csv, actions.csv, postings.csv, named-keys.csv and
+    /// balances.csv. It must have none of them yet.
     #[arg(long)]
     out: PathBuf,
     /// The first block.
@@ -79,7 +80,9 @@ pub struct Exported {
 
 #[tokio::main]
 pub async fn run(options: Options) -> Result<Exported> {
-    for name in [BLOCKS_FILE, TRANSFERS_FILE, ACTIONS_FILE, POSTINGS_FILE, BALANCES_FILE] {
+    for name in
+        [BLOCKS_FILE, TRANSFERS_FILE, ACTIONS_FILE, POSTINGS_FILE, NAMED_KEYS_FILE, BALANCES_FILE]
+    {
         let path = options.out.join(name);
         ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
     }
@@ -157,6 +160,7 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
         "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
     let mut actions_file = Table::create(out, ACTIONS_FILE, columns)?;
     let mut postings_file = Table::create(out, POSTINGS_FILE, "height,index,from,to,amount")?;
+    let mut named_keys_file = Table::create(out, NAMED_KEYS_FILE, "height,index,key,signed")?;
 
     let bar = progress("exporting blocks", last_height.0 + 1 - from);
     let fetch = |height| tokio::spawn(fetch_block(node.clone(), Height(height)));
@@ -179,10 +183,12 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
         transfers_file.rows.write_all(&rows.transfers)?;
         actions_file.rows.write_all(&rows.actions)?;
         postings_file.rows.write_all(&rows.postings)?;
+        named_keys_file.rows.write_all(&rows.named_keys)?;
         (previous, total) = (Some(hash), total + u64::from(transfers));
         bar.inc(1);
     }
-    let mut tables = vec![blocks_file, transfers_file, actions_file, postings_file];
+    let mut tables =
+        vec![blocks_file, transfers_file, actions_file, postings_file, named_keys_file];
     if let Some((_, balances)) = &latest {
         let mut balances_file = Table::create(out, BALANCES_FILE, "account,balance")?;
         for (account, balance) in balances.iter().enumerate() {
@@ -206,6 +212,8 @@ struct Rows {
     transfers: Vec<u8>,
     actions: Vec<u8>,
     postings: Vec<u8>,
+    /// The plain transfers that name their keys, again.
+    named_keys: Vec<u8>,
 }
 
 async fn fetch_block(node: Node, height: Height) -> Result<(Block, Rows)> {
@@ -226,10 +234,15 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Rows)> {
     for (index, signed @ SignedTransfer { transfer, .. }) in (0..).zip(&transfers) {
         let (id, fee_limit) = (transfer.id, transfer.fee_limit);
         let fee = transfer.fee(node.spec().epoch_at(height).rules());
+        // Whether a transfer names its key has no bearing on what it does.
+        let terms = match transfer.to.with_key(None) {
+            Payee::Terms(terms) => Some(terms),
+            Payee::Account(_) | Payee::New(_) => None,
+        };
         for Posting { from, to, amount } in transfer.payments() {
             let to = to.map(|to| to.0).or_else(|| opened.next());
             let to = to.context("more accounts were opened than exist")?;
-            match transfer.action() {
+            match terms {
                 None => writeln!(
                     rows.transfers,
                     "{height},{index},{id},{from},{to},{amount},{fee_limit},{fee}"
@@ -237,7 +250,16 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Rows)> {
                 Some(_) => writeln!(rows.postings, "{height},{index},{from},{to},{amount}")?,
             }
         }
-        let Payee::Terms(Terms { reference, action, .. }) = transfer.to else { continue };
+        let Some(Terms { reference, action, .. }) = terms else {
+            if let Some(key) = transfer.signatory().key {
+                writeln!(
+                    rows.named_keys,
+                    "{height},{index},{key},{}",
+                    hex::encode(encode(signed))
+                )?;
+            }
+            continue;
+        };
         let (from, signer, amount) = (transfer.from, transfer.signer(), transfer.amount);
         let hold = match action {
             Action::Capture { payer, hold, .. } => {

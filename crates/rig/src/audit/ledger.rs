@@ -47,16 +47,10 @@ pub struct Block {
 
 impl Block {
     fn push(&mut self, transfer: &Transfer) {
-        let to = match transfer.to {
-            Payee::Account(account) => account,
-            Payee::New(_) => OPENED,
-            Payee::Terms(_) => {
-                self.with_terms.insert(self.transfers.len() as u32, *transfer);
-                WITH_TERMS
-            }
-        };
-        let Transfer { from, amount, fee_limit, id, .. } = *transfer;
-        self.transfers.push(Entry { id, terms: Terms { from, to, amount, fee_limit } });
+        if let Payee::Terms(_) = transfer.to {
+            self.with_terms.insert(self.transfers.len() as u32, *transfer);
+        }
+        self.transfers.push(Entry::of(transfer));
     }
 }
 
@@ -64,6 +58,17 @@ impl Block {
 pub struct Entry {
     pub id: TransferId,
     pub terms: Terms,
+}
+
+impl Entry {
+    fn of(&Transfer { from, to, amount, fee_limit, id, .. }: &Transfer) -> Self {
+        let to = match to {
+            Payee::Account(account) => account,
+            Payee::New(_) => OPENED,
+            Payee::Terms(_) => WITH_TERMS,
+        };
+        Self { id, terms: Terms { from, to, amount, fee_limit } }
+    }
 }
 
 impl Ledger {
@@ -116,15 +121,34 @@ impl Ledger {
         ensure!(heights.iter().zip(first.0..).all(|(at, due)| at.0 == due), "a block is missing");
 
         let mut ledger = Self { first, blocks, balances: Vec::new() };
-        let mut actions = read_actions(&folder.join("actions.csv"))?.into_iter().peekable();
+        let columns =
+            "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
+        let mut actions = read_signed(&folder.join("actions.csv"), columns)?.into_iter().peekable();
+        // An export by 0.3.0 has these among its actions.
+        let (path, mut named_keys) = (folder.join("named-keys.csv"), BTreeMap::new());
+        if path.try_exists()? {
+            named_keys.extend(read_signed(&path, "height,index,key,signed")?);
+        }
         let columns = "height,index,id,from,to,amount,fee_limit";
         for line in table::read(&folder.join("transfers.csv"), columns, transfer_line)? {
             let (position, entry) = line?;
             while let Some((at, transfer)) = actions.next_if(|(at, _)| *at < position) {
                 ledger.block_ending_at(at)?.push(&transfer);
             }
-            ledger.block_ending_at(position)?.transfers.push(entry);
+            let block = ledger.block_ending_at(position)?;
+            match named_keys.remove(&position) {
+                Some(named) => {
+                    let plain = Entry::of(&Transfer { to: named.to.with_key(None), ..named });
+                    // An opening's row has the new account's number.
+                    let to = if named.opens_account() { OPENED } else { entry.terms.to };
+                    let listed = Entry { terms: Terms { to, ..entry.terms }, ..entry };
+                    ensure!(plain == listed, "{position:?} differs in named-keys.csv");
+                    block.push(&named);
+                }
+                None => block.transfers.push(entry),
+            }
         }
+        ensure!(named_keys.is_empty(), "named-keys.csv has a row that transfers.csv lacks");
         for (at, transfer) in actions {
             ledger.block_ending_at(at)?.push(&transfer);
         }
@@ -141,12 +165,12 @@ impl Ledger {
     }
 }
 
-fn read_actions(path: &Path) -> Result<Vec<(Position, Transfer)>> {
-    let columns =
-        "height,index,id,from,kind,signer,subject,amount,fee_limit,fee,reference,hold,signed";
-    let line = |fields: &mut Fields<'_>| {
+/// A file whose rows begin with a position and end with a signed transfer.
+fn read_signed(path: &Path, columns: &'static str) -> Result<Vec<(Position, Transfer)>> {
+    let between = columns.split(',').count() - 3;
+    let line = move |fields: &mut Fields<'_>| {
         let position = Position { height: fields.parse()?, index: fields.parse()? };
-        (0..10).try_for_each(|_| fields.text().map(drop))?;
+        (0..between).try_for_each(|_| fields.text().map(drop))?;
         Ok((position, decode::<SignedTransfer>(&hex::decode(fields.text()?)?)?.transfer))
     };
     table::read(path, columns, line)?.collect()

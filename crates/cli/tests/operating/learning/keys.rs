@@ -1,13 +1,17 @@
 //! Whether to name a key, where a read of the account does not settle that.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    fs,
+    time::{Duration, SystemTime},
+};
 
+use serde_json::Value;
 use tollway_client::{Client, OrderOutcome, Update};
 use tollway_protocol::{Amount, Code, Order, Payee, SecretKey};
-use tollway_rig::local::TIMEOUT;
+use tollway_rig::{audit, local::TIMEOUT};
 
 use super::{Condition::*, RIDER, TILL, Till};
-use crate::program::{BALANCE, eventually};
+use crate::program::{ACCOUNTS, BALANCE, eventually};
 
 async fn an_open_order_hides_no_paid_one_whose_key_was_replaced(till: Till) {
     let (key, now) = (till.key(RIDER), SystemTime::now().into());
@@ -68,10 +72,33 @@ async fn a_first_key_is_not_named_because_a_listed_node_is_down() {
     eventually("the key is not named", is_plain).await;
 }
 
-/// `journal/bugs/bug-first-key-named-beside-a-dead-node.md` says why it is.
+/// A hanging node has a first key named, as a replaced one always is.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a plain payment would have terms")]
-async fn known_bug_a_first_key_is_not_named_because_a_listed_node_hangs() {
-    let till = Till::new(&[PausedNode]).await;
-    assert!(!names_first_key(&till).await, "a plain payment would have terms");
+async fn a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key() {
+    for condition in [PausedNode, ReplacedKeys] {
+        let till = Till::new(&[condition]).await;
+        let owner = SecretKey::generate().public();
+        let plain = ["pay --to 2 --amount 77".into(), format!("open --owner {owner} --amount 88")];
+        let paid = plain.map(|command| till.run(&format!("{command} --from 1 --key 1.key")));
+        let noted = till.run("pay --to 2 --amount 99 --reference trip --from 1 --key 1.key");
+        let height = noted["position"]["height"].as_u64().unwrap();
+        till.network.wait_for(0, |status| status.executed_height.0 >= height).await.unwrap();
+        let out = till.root().join("export");
+        till.network.export(0, &out).unwrap();
+
+        let rows_of = |file: &str, paid: &Value| {
+            let Value::Object(position) = &paid["position"] else { panic!("{paid}") };
+            let start = format!("{},{},", position["height"], position["index"]);
+            let text = fs::read_to_string(out.join(file)).unwrap();
+            text.lines().filter(|row| row.starts_with(&start)).count()
+        };
+        let files = ["transfers.csv", "named-keys.csv", "actions.csv", "postings.csv"];
+        for paid in &paid {
+            assert_eq!(files.map(|file| rows_of(file, paid)), [1, 1, 0, 0], "{paid}");
+        }
+        assert_eq!(files.map(|file| rows_of(file, &noted)), [0, 0, 1, 1]);
+        let (ledger, client) = (audit::Ledger::read_export(&out).unwrap(), till.new_client());
+        let replayed = audit::replay(&ledger, client.spec(), &[BALANCE; ACCOUNTS as usize]);
+        assert_eq!(replayed.kinds(), []);
+    }
 }
