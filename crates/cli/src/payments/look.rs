@@ -7,7 +7,8 @@ use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Error};
 use tollway_protocol::{
-    AccountId, Code, Height, Position, SignedTransfer, Timestamp, TransferId,
+    AccountId, Amount, ChainSpec, Code, Height, Payee, Position, SignedTransfer, Timestamp,
+    TransferId,
     api::{self, Stage},
 };
 
@@ -47,13 +48,30 @@ pub struct TransferOptions {
 }
 
 #[derive(Serialize)]
-pub struct Balance(api::Account);
+pub struct Balance {
+    #[serde(flatten)]
+    account: api::Account,
+    /// What a payment's fee limit exceeds its fee by. It is left out of `spendable`.
+    #[serde(skip)]
+    margin: Amount,
+}
 
 #[derive(Serialize)]
 pub struct Report(api::TransferReport);
 
 #[derive(Serialize)]
 pub struct Balances(Vec<api::Balance>);
+
+impl Balance {
+    /// A fee limit must reach the fee of genesis after a cut, and the coming fee before a rise.
+    fn new(mut account: api::Account, spec: &ChainSpec) -> Self {
+        let payee = Payee::Account(AccountId::FEE_COLLECTOR);
+        let fee = spec.begun_epoch().rules().fee;
+        let margin = spec.fee_limit(&payee, Amount::ZERO).checked_sub(fee).unwrap_or_default();
+        account.spendable = account.spendable.checked_sub(margin).unwrap_or_default();
+        Self { account, margin }
+    }
+}
 
 impl BalanceOptions {
     async fn client_and_height(&self) -> Result<(Client, Height)> {
@@ -88,7 +106,7 @@ pub async fn balance(options: BalanceOptions) -> Result<Balance> {
     let (client, min_height) = options.client_and_height().await?;
     let timeout = *options.connection.timeout;
     match client.balance(options.account, Some(min_height), timeout).await {
-        Ok(account) => Ok(Balance(account)),
+        Ok(account) => Ok(Balance::new(account, client.spec())),
         // From this call alone it is proved, and not just the last thing that some node said.
         Err(error) if error.code() == Some(Code::UnknownAccount) => {
             Err(anyhow::Error::new(error).context(Exit::Refused))
@@ -134,13 +152,20 @@ impl fmt::Display for Balances {
 
 impl fmt::Display for Balance {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let api::Account { account, balance, height, spendable, .. } = self.0;
+        let api::Account { account, balance, height, spendable, .. } = self.account;
         write!(
             formatter,
             "Account {account} holds {balance} after block {height} (verified against genesis).\n\
              The node says that it can spend {spendable} now."
         )?;
-        let Some(profile) = &self.0.profile else { return Ok(()) };
+        if self.margin > Amount::ZERO {
+            let margin = self.margin;
+            write!(
+                formatter,
+                " A payment must also reserve {margin} more than its fee, which is not charged."
+            )?;
+        }
+        let Some(profile) = &self.account.profile else { return Ok(()) };
         if profile.frozen {
             write!(
                 formatter,

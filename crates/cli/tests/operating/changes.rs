@@ -90,6 +90,19 @@ async fn the_fee_rises_under_load_with_a_validator_down_and_every_reader_gives_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_a_cut_in_fees_all_that_balance_calls_spendable_can_be_paid() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let _network = running_network(root, "").await;
+    let spendable = || succeed(root, "balance --dir network 1")["spendable"].take();
+    assert_eq!(spendable(), BALANCE.to_string());
+    succeed(root, "change --dir network --fee 0");
+    fs::remove_file(root.join("network/epochs.json")).unwrap();
+    assert_eq!(spendable(), (BALANCE - 1).to_string());
+    succeed(root, &format!("pay --dir network --from 1 --to 2 --amount {}", BALANCE - 1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_round() {
     let folder = tempdir().unwrap();
     let root = folder.path();
