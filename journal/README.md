@@ -93,6 +93,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |
+| [replaced-keys.md](replaced-keys.md) | What a replaced key learns, and why the index of keys stays |
 | [privacy.md](privacy.md) | Credentials, tokens and attested balances, and the indirect ways in which a gateway told of an account |
 | [proxies.md](proxies.md) | Finding out what a proxy speaks, and how many requests it takes |
 | [gateway-crate.md](gateway-crate.md) | Why the gateway was first kept a module of the node |

@@ -565,3 +565,10 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
 | Reservations in `.config/nextest.toml` | `operating`, `recovery`, `refusal` and most of `load` reserved 4 cores, `lies` 6, and `simulation` 12 | 2, 3 for the tests of `lies` with four validators outside `joint` and `slow_peers`, and 6. Simulations run at idle priority beside the real networks, and Python's files on four workers | [Cores were reserved and idle](test-schedule.md). No test is changed, and each has less of the machine | Verdict: pending |
 | `a_run_that_wakes_late_spares_the_next_payment_under_the_same_name` | The next payment had the same amount | It has another. `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` demands that the same one is not sent | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Verdict: pending |
+| `known_bug_a_replaced_key_cannot_tell_whether_a_guessed_id_is_taken`, now without its prefix | Expected to fail, for one look-up | Must pass, for every way of asking at four times | [A replaced key no longer learns what rests on later blocks](replaced-keys.md) | Verdict: pending |
+| `known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_change`, now `known_bug_a_replaced_key_gets_an_outcome_for_what_was_unpaid_at_the_change` | A late expiry gets no outcome | Nor does a transfer that was in flight. `the_present_key_or_a_credential_learns_every_fate_of_a_replaced_keys_transfers` has both | The same. **This known issue has grown** | Verdict: pending |
+| `a_forgotten_key_learns_its_transfers_fates_even_from_a_node_that_has_only_peers_shares`, `a_saved_index_of_keys_gives_the_same_answers_whether_it_is_sound_or_damaged` | A private node gave anyone the absence of a fare that was in flight at the change | It gives that to a credential for the account, and `wrong_key` to others | The same | Verdict: pending |
+| `every_node_tells_every_fate_truly_or_not_yet_on_seed_0` and `_1` | Asked in public or anonymously, and demanded every fate | Also asks with the card's present key, and demands every fate. Anonymously, the card's own unpaid transfers may get `wrong_key` | The same | Verdict: pending |
+| `a_private_node_shows_a_replaced_key_nothing_that_a_later_key_paid`, `a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are` | The old key was shown a later cancel, and heard `duplicate` of a later payment's id | Only the present key or a credential is. The old key hears what it would of a free id | The same | Verdict: pending |
+| `known_bug_a_first_key_is_not_named_because_a_listed_node_hangs` | Expected to fail: the key was named | Replaced by `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key`. The key is still named | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Verdict: pending |
+| Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | Verdict: pending |

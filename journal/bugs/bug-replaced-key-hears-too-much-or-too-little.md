@@ -1,6 +1,6 @@
 # A replaced key learns that an id is taken, and gets no certificate of it
 
-Found by reading, with the design of [what a replaced key may read](../../docs/use/access.md#replaced-keys). It breaks S7, C3 and C7. It is open, and no fix keeps all three.
+Found by reading, with the design of [what a replaced key may read](../../docs/use/access.md#replaced-keys). It breaks S7, C3 and C7. No fix keeps all three. This is how 0.3.0 answered. [The leak has since been ended](../replaced-keys.md), at the cost of the second option below.
 
 **How it shows.** On a private network, a key is replaced and its successor pays.
 
@@ -19,6 +19,3 @@ Found by reading, with the design of [what a replaced key may read](../../docs/u
 - A certificate, or a true absence at any later date, lets a thief read or follow the successor's payments for ever.
 
 The present answers pay nothing twice, and end the leak two lifetimes after the change. The present key, or a credential, gets the certificate and the outcome.
-
-**Tests,** expected to fail: `known_bug_a_replaced_key_cannot_tell_whether_a_guessed_id_is_taken`, `known_bug_a_replaced_key_gets_a_certificate_as_a_second_signer`,
-`known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_change`.
