@@ -138,11 +138,15 @@ impl Archive {
             reads_every_block_alone(self.root.path(), &mut self.network, node).await;
         }
 
-        // By themselves the founders have the first blocks only as shares.
+        // A log is pruned again after each start. The founders then have the first blocks only as shares.
         self.start(&FOUNDERS).await;
         for node in FOUNDERS {
-            let lowest = self.network.probe(node).count("tollway_history_lowest_block").await;
-            assert!(lowest.unwrap() > 1024, "node {node} has the first blocks in its log");
+            let lowest =
+                async || self.network.probe(node).count("tollway_history_lowest_block").await;
+            let has_pruned = async || lowest().await.is_ok_and(|lowest| lowest > 1024);
+            self.network.until("the first blocks have left the log", has_pruned).await.unwrap();
+        }
+        for node in FOUNDERS {
             exports_as_it_did(self.root(), &self.network, node).await;
         }
         self.start(&[JOINER, FOLLOWER]).await;
