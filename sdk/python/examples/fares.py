@@ -144,6 +144,7 @@ if __name__ == "__main__":
     path = options.database
     if not (path.exists() or path.is_absolute() or path.is_relative_to(options.dir.path)):
         parser.error(f"a new {path} would charge every tap again. Give --database its full path")
+    path.touch(mode=0o600)  # It will hold every rider's journeys.
     database = open_database(path)
     try:
         if options.taps:

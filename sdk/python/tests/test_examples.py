@@ -123,6 +123,11 @@ def charge(
     return done.returncode, done.stdout.splitlines()
 
 
+def test_no_other_user_can_read_a_new_record_of_fares(folder: Folder, tmp_path: Path) -> None:
+    assert charge(folder.path, tmp_path, None) == (0, [])
+    assert (tmp_path / "fares.sqlite").stat().st_mode & 0o077 == 0
+
+
 def save_fares(tmp_path: Path, fares: dict[str, SignedTransfer]) -> None:
     with closing(sqlite3.connect(tmp_path / "fares.sqlite")) as database, database:
         database.executemany(
