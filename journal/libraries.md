@@ -80,3 +80,13 @@ chain still holds it, through a weak reference. It scans 64 entries at most.
 - It serves every request at once, with no queue or byte limit for each peer. Ours would have to be rebuilt inside it.
 - It takes Commonware's channels and a trait each for consumers and producers. Requests that are not fetches would
   still need `Peers::ask`.
+
+## The queue of log lines
+
+`tracing-appender` 0.2.6 was read and not run. Its lossy writer is our queue, but for the moments that the queue exists for:
+
+- The only way to wait for the last lines is to drop its guard. If the queue is full, that prints to standard output, which under systemd or `2>&1` is the same full pipe. A node that has failed would then never exit.
+- It passes over a write that fails, so lines for a reader that has gone would not be counted.
+- The line that reports a loss would still need a writer of ours around it.
+
+So `log_queue.rs` stays. It has 85 lines without its tests.
