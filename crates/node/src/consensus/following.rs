@@ -1,10 +1,12 @@
 //! Keeps the [`Support`] of recent blocks, and waits until it lets this validator follow.
 
+use std::future::pending;
+
 use bytes::Bytes;
 use commonware_macros::select;
 use tollway_core::{
     chain::Chain,
-    voter::{Saved, Support},
+    voter::{Saved, Support, can_follow},
 };
 use tollway_host::Watch;
 use tollway_p2p::{PeerId, Peers};
@@ -29,7 +31,8 @@ impl Following {
 
     /// Only for a vote that came on `peer`'s own connection. False shares may open a sealed vote as anything.
     pub fn hear_vote(&self, peer: PeerId, vote: Bytes) {
-        if let Some(voter) = self.peers.index_of(peer)
+        if can_follow(self.peers.epoch())
+            && let Some(voter) = self.peers.index_of(peer)
             && let Some(vote) = Evidence::leading_vote(vote)
             && let Some(block) = vote.block_to_notarize()
         {
@@ -48,6 +51,9 @@ impl Following {
 
     /// Waits until `decide` gives something.
     pub async fn find<T>(&self, decide: impl Fn(&Support, &Chain) -> Option<T>) -> T {
+        if !can_follow(self.peers.epoch()) {
+            return pending().await;
+        }
         loop {
             let chain = self.chain.snapshot();
             // The chain is read afresh, so that no decision rests on one that has diverged since.
