@@ -110,4 +110,6 @@ that one true share. A cure needs a commitment to each share, which [doubles the
 The simulation reads each honest validator's disk as it gives the word or votes to finalize, its states as it votes to notarize, and its answers about freshness afterwards (`simulate/grounds.rs`).
 With `--slow-voters`, validators followed to notarize in 78 of 80 seeds, and finalized a block that they lacked in 64. Five planted bugs each break one condition.
 
+Slow derivation also showed an older fault. After an outage, a validator whose status went from "cut off" straight to "behind" voted for a block that it had derived meanwhile. A *notarize* now waits until the node is no longer behind.
+
 **A wrong guess.** The liars that withhold votes at first still gave the word, which made their attacks easier to bear than a real liar's. They now ration both alike.
