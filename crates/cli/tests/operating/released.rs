@@ -233,9 +233,25 @@ async fn exports_as_it_did(root: &Path, network: &LocalNetwork, node: usize) {
     succeed(root, &format!("export --node {} --out export-{node}", probe.api()));
     let read = |folder: &str, file| fs::read_to_string(root.join(folder).join(file)).unwrap();
     let now = format!("export-{node}");
-    assert_eq!(read(&now, "transfers.csv"), read("export", "transfers.csv"), "node {node}");
+    // Releases up to 0.3.0 put a plain payment that names its key in actions.csv.
+    let mut transfers = read(&now, "transfers.csv");
+    for named in read(&now, "named-keys.csv").lines().skip(1) {
+        let [height, index, _, signed] = cells(named);
+        let position = format!("{height},{index},");
+        let row = transfers.lines().find(|row| row.starts_with(&position)).unwrap().to_owned();
+        let [_, _, id, from, _, amount, fee_limit, fee] = cells(&row);
+        let action =
+            format!("{position}{id},{from},pay,{from},,{amount},{fee_limit},{fee},,,{signed}");
+        assert!(read("export", "actions.csv").lines().any(|row| row == action), "{action}");
+        transfers = transfers.replace(&format!("\n{row}\n"), "\n");
+    }
+    assert_eq!(transfers, read("export", "transfers.csv"), "node {node}");
     assert_eq!(read(&now, "balances.csv"), read("export", "balances.csv"), "node {node}");
     assert!(read(&now, "blocks.csv").starts_with(&read("export", "blocks.csv")), "node {node}");
+}
+
+fn cells<const COUNT: usize>(row: &str) -> [&str; COUNT] {
+    Vec::from_iter(row.split(',')).try_into().unwrap()
 }
 
 async fn has_the_statement_that_it_had(root: &Path, network: &LocalNetwork, node: usize) {
