@@ -44,10 +44,11 @@ function diagnose({ activity, gaps }, rules, isFresh) {
   if (activity === "behind") {
     return ["wary", "behind", "This node executes more slowly than blocks come. It refuses new transfers until it has caught up."];
   }
-  if (activity !== "voting" && activity !== "following") {
+  const isCutOff = activity === "out of touch with a quorum";
+  if (activity !== "voting" && activity !== "following" && !isCutOff) {
     return ["wary", "recovering", `This node is recovering: ${activity}. It carries on by itself when that is done.`];
   }
-  if (answeredAt - lastBlock.seenAt > SILENCE_MS + rules.block_interval_ms) {
+  if (isCutOff || answeredAt - lastBlock.seenAt > SILENCE_MS + rules.block_interval_ms) {
     return ["ill", "no new blocks", "This node sees no new blocks. Either it is cut off, or too few validators are up."];
   }
   if (!isFresh) {
