@@ -35,7 +35,8 @@ fn told_status(conflicting_chain: bool) -> Heard {
         "network": Hash::ZERO, "ordered_height": 20, "executed_height": 20, "settled_height": 17,
         "voting": false, "activity": "", "conflicting_chain": conflicting_chain, "time_ms": 0,
         "pending": 0, "backlog": 0, "budget": 0, "term": 3, "leaders": [], "evictions": [],
-        "peers": [],
+        "peers": [], "version": "0.3.0", "protocol_version": 4, "adopted_blocks": 0, "gaps": [],
+        "lane_open": false,
     });
     Heard::from(&serde_json::from_value::<api::Status>(status).unwrap())
 }
