@@ -9,7 +9,7 @@ The release build began only after the last Rust test. The first failure ended t
 |---|---|---|
 | 1 | The tests' build, and the checks of sources | Clippy, the release build, and the builds without a lock file |
 | 2 | Unit tests, `operating`, `recovery`, Python on four workers, TypeScript, the API, the dashboard | Simulations, and what is left of the builds |
-| 3 | `load`, `lies`, `bench` and `faults`, once every compiler has ended | Simulations |
+| 3 | `load`, `lies`, `bench` and `faults`, once all of that has ended | Nothing |
 | 4 | The six networks of 31 nodes or more, one at a time | Nothing |
 
 No test, limit or seed changed. Light networks now reserve 2 cores, and networks of four with a liar 3. Below 16 cores the steps run one after another:
@@ -18,7 +18,8 @@ there an idle step would starve until nextest took it for hung, and four builds 
 | Option | Why not |
 |---|---|
 | `nice -n 19` for the builds | A node's own executors run at niceness 5, and a thread that wakes does not always preempt a nice one. It always preempts an idle one |
-| Builds beside the timed tests, at idle priority | Priority does not cover the disk, where a compiler's writes delay a validator's syncs. Simulations write nothing |
+| Builds beside the timed tests, at idle priority | Priority does not cover the disk, where a compiler's writes delay a validator's syncs |
+| Simulations beside the timed tests, at idle priority | In the first whole run, an honest leader lost its term to one stall in `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term`. Other builds shared that machine, and the stall was not traced. Those tests now have the machine to themselves |
 | A fixed half of the cores for each kind | Nodes size their pools by the cores that they see, and each half would be idle for part of the run |
 
 **What went wrong on the way.**

@@ -71,11 +71,9 @@ step() {
     await "$1"
 }
 
-await_all() { await_all_but ''; }
-
-await_all_but() {
+await_all() {
     local name
-    for name in "${names[@]}"; do [ "$name" = "$1" ] || await "$name" || true; done
+    for name in "${names[@]}"; do await "$name" || true; done
 }
 
 # Waits for every step, prints the report and exits.
