@@ -4,20 +4,24 @@ mod audit;
 mod backup;
 mod burn;
 mod change;
+mod connection;
 mod conviction;
 mod credentials;
 mod csv_file;
+mod dated;
 mod demo;
 mod devnet;
 mod exit;
 mod export;
 mod export_state;
+mod json_file;
 mod migrate;
 mod not_ready;
 mod output;
 mod payments;
 mod setup;
 mod state_proof;
+mod verify;
 
 use std::{path::PathBuf, process::ExitCode};
 

@@ -16,14 +16,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tollway_client::{Client, Error, Node};
 use tollway_protocol::{AccountId, Code};
 
-pub use self::{
-    period::Dated,
-    proof::{Unreachable, find, verify},
-};
+pub use self::proof::{Unreachable, find, verify};
 use crate::{
+    connection::{Connection, explain},
     not_ready::{RETRY_PAUSE, STEADILY},
     output::Output,
-    payments::{Connection, look::explain},
 };
 
 #[derive(Subcommand)]

@@ -3,29 +3,15 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use chrono::{DateTime, Days, NaiveDate, NaiveTime, SecondsFormat};
+use chrono::{DateTime, Days, NaiveDate, NaiveTime};
 use futures::future::select_ok;
-use serde::Serialize;
 use tollway_client::{Client, Node};
 use tollway_protocol::{Code, Height, Timestamp};
 
 use super::until;
-use crate::payments::look::explain;
+use crate::{connection::explain, dated::format};
 
 const FORMS: &str = "write a date such as 2027-01-31, or a time such as 2027-01-31T18:00:00+01:00";
-
-/// A block's time, for people and for programs.
-#[derive(Serialize)]
-pub struct Dated {
-    pub time: String,
-    time_ms: Timestamp,
-}
-
-impl From<Timestamp> for Dated {
-    fn from(time_ms: Timestamp) -> Self {
-        Self { time: format(time_ms), time_ms }
-    }
-}
 
 /// A time, or the start of a day in UTC.
 pub fn start(text: &str) -> Result<Timestamp, &'static str> {
@@ -47,13 +33,6 @@ fn parse(text: &str, later: Days) -> Result<Timestamp, &'static str> {
     // Blocks are dated in whole milliseconds, so rounding up leaves the same ones before the time.
     let is_whole = time.timestamp_subsec_nanos().is_multiple_of(1_000_000);
     Ok(Timestamp(if is_whole { whole_ms } else { whole_ms + 1 }))
-}
-
-pub fn format(time: Timestamp) -> String {
-    match i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_millis) {
-        Some(time) => time.to_rfc3339_opts(SecondsFormat::Millis, true),
-        None => format!("{} ms after 1970", time.0),
-    }
 }
 
 /// The last block up to `top` that is dated before `time`, or else genesis. Each date is verified.

@@ -16,11 +16,10 @@ use tollway_protocol::{
 
 use super::{Audited, from_follower};
 use crate::{
+    connection::{Connection, explain},
     exit::Exit,
     not_ready::{self, RETRY_PAUSE},
     payments::{
-        Connection,
-        look::explain,
         pay::{self, Paid},
         record::Record,
     },

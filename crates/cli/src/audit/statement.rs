@@ -19,9 +19,10 @@ use tollway_protocol::{
 
 use super::{Audited, from_follower, period, until};
 use crate::{
+    connection::{Connection, explain},
+    dated,
     exit::Exit,
     output::{Output, note},
-    payments::{Connection, look::explain},
 };
 
 #[derive(Args)]
@@ -149,14 +150,14 @@ pub async fn run(Options { audited, from, to, connection }: Options, output: Out
 
     let mut table = Table::new(output);
     let edge = |kind: &str, time: Option<Timestamp>, height, balance| {
-        let (time, balance) = (time.map(period::format), as_balance(balance)?);
+        let (time, balance) = (time.map(dated::format), as_balance(balance)?);
         anyhow::Ok(Row { kind: kind.into(), time, height, balance, ..Row::default() })
     };
     table.write(&edge("opening", from, before, balance)?)?;
     let print = |line: &StatementLine| {
         balance += Row::of(line).change();
         table.write(&Row {
-            time: Some(period::format(line.time_ms)),
+            time: Some(dated::format(line.time_ms)),
             balance: as_balance(balance)?,
             ..Row::of(line)
         })

@@ -15,7 +15,7 @@ use tollway_protocol::{
     Timestamp, ValidatorSecret, Version, api::Hex,
 };
 
-use crate::payments::Trust;
+use crate::connection::Trust;
 
 /// Time for every node to connect to a new validator.
 const JOINING_NOTICE: Duration = Duration::from_secs(10);

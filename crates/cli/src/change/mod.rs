@@ -6,30 +6,27 @@ mod network;
 mod risks;
 
 use std::{
-    io::Write,
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use serde::Serialize;
 use tollway_daemon::{Address, Config};
 use tollway_datadir::{Folder, secret_file};
-use tollway_host::durable::{NewFile, Readers};
 use tollway_protocol::{
     Appointment, ChangeError, Hash, Joiner, SecretKey, SignedChange, Timestamp, ValidatorSecret,
 };
 
-pub use self::network::save_epochs;
 use self::{
     describe::{Appointed, Described, History},
     draft::Wanted,
     network::Caution,
 };
 use crate::{
+    connection::{Connection, Trust, save_epochs},
+    json_file::replace_json,
     output::Output,
-    payments::{Connection, Trust},
     setup::write_json,
 };
 
@@ -143,7 +140,7 @@ pub async fn run(options: Options, output: Output) -> Result<()> {
         }
         Some(Command::List { connection }) => {
             let client = network::connect(&connection).await?;
-            network::save_epochs(client.spec(), &connection);
+            save_epochs(client.spec(), &connection);
             output.print(&History::of(client.spec())?)
         }
     }
@@ -186,16 +183,4 @@ fn approve(file: &Path, id: Hash, key_file: &Path, trust: &Trust) -> Result<Desc
     signed.add(approvals);
     replace_json(file, file, &draft::File::new(&spec, signed.clone()))?;
     Described::new(&spec, &signed)
-}
-
-/// If there is no such file yet, it gets the owner and the mode of `model`.
-fn replace_json(path: &Path, model: &Path, value: &impl Serialize) -> Result<()> {
-    let text = serde_json::to_string_pretty(value)?;
-    let write = || {
-        let mut file = NewFile::begin(path, Readers::Anyone)?;
-        file.share_as(model)?;
-        writeln!(file, "{text}")?;
-        file.replace()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -6,15 +6,17 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tollway_client::Client;
-use tollway_protocol::{ChainSpec, Change, ChangeError, SignedChange, api};
+use tollway_protocol::{Change, ChangeError, SignedChange};
 
 use super::{
     describe::{Described, History},
     draft::{self, Wanted},
-    replace_json,
     risks::ensure_no_risk,
 };
-use crate::{exit::Exit, output::note, payments::Connection};
+use crate::{
+    connection::{Connection, save_epochs},
+    exit::Exit,
+};
 
 const TEST_NETWORK_NOTICE: Duration = Duration::from_secs(5);
 
@@ -141,15 +143,4 @@ async fn until_in_force(client: &Client, connection: &Connection) -> Result<()> 
         height = timeout(limit, next_block).await.context(stalled).context(Exit::Unknown)?;
     }
     Ok(())
-}
-
-pub fn save_epochs(spec: &ChainSpec, connection: &Connection) {
-    let save = || {
-        // A node that cannot read this file does not start.
-        let file = connection.trust.epochs_file()?;
-        replace_json(&file, &file.with_file_name("genesis.json"), &api::Epochs::known_to(spec))
-    };
-    if let Err(error) = save() {
-        note(format_args!("warning: the epochs are not saved: {error:#}"));
-    }
 }

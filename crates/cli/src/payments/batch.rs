@@ -17,11 +17,11 @@ use tollway_protocol::{
 };
 
 use super::{
-    Connection,
     batch_file::{self, Declared, Names},
     pay::because,
 };
 use crate::{
+    connection::Connection,
     csv_file,
     exit::Exit,
     output::{Output, progress},

@@ -9,12 +9,11 @@ use tollway_client::Outcome;
 use tollway_protocol::{Certificate, Position, SignedTransfer, api::Hex};
 
 use super::{
-    Connection,
     pay::{Paid, SAVED_PAYMENT_TIMEOUT, explaining_delay, why_unknown},
     record::Record,
     signing, used_names,
 };
-use crate::{exit::Exit, output::note};
+use crate::{connection::Connection, exit::Exit, output::note};
 
 #[derive(Args)]
 #[group(skip)]

@@ -5,15 +5,19 @@ use std::{fmt, path::PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Error};
+use tollway_client::Client;
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Height, Payee, Position, SignedTransfer, Timestamp,
     TransferId,
     api::{self, Stage},
 };
 
-use super::{Connection, describe::describe};
-use crate::{audit, credentials, exit::Exit};
+use super::describe::describe;
+use crate::{
+    audit,
+    connection::{Connection, explain},
+    exit::Exit,
+};
 
 #[derive(Args)]
 pub struct BalanceOptions {
@@ -128,17 +132,6 @@ pub async fn transfer(options: TransferOptions) -> Result<Report> {
         return Ok(Report(old));
     }
     Ok(Report(report))
-}
-
-pub fn explain(error: Error) -> anyhow::Error {
-    match error.code() {
-        Some(code) if code.denies_access() => {
-            credentials::advise(error.into(), "--key and --credential")
-        }
-        Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
-        None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
-        None => error.into(),
-    }
 }
 
 impl fmt::Display for Balances {

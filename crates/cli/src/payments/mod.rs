@@ -7,7 +7,7 @@ mod control;
 mod declines;
 mod describe;
 mod fares;
-pub mod look;
+mod look;
 mod order;
 pub mod pay;
 pub mod record;
@@ -17,28 +17,15 @@ mod tap;
 mod unfinished;
 mod used_names;
 
-use std::{
-    collections::HashMap,
-    env, fmt, fs,
-    path::{Path, PathBuf},
-    sync::{Arc, Mutex},
-};
+use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, Subcommand};
-use serde::{Serialize, de::IgnoredAny};
-use tollway_client::Client;
-use tollway_datadir::{EPOCHS_FILE, Folder, add_saved_epochs, read_json, secret_file};
-use tollway_node::misbehaviour::Accusation;
-use tollway_protocol::{AccountId, Action, Amount, ChainSpec, Leg, PublicKey, SecretKey};
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use serde::Serialize;
+use tollway_datadir::secret_file;
+use tollway_protocol::{AccountId, Action, Amount, Leg, PublicKey, SecretKey};
 
-use crate::{
-    audit, conviction,
-    credentials::CredentialOption,
-    exit::Exit,
-    output::{Output, note},
-    state_proof::Proof,
-};
+use crate::{connection::Trust, output::Output, verify};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -135,152 +122,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Fares(command) => fares::run(command, output).await,
         Command::Resolve(options) => pay::resolve(options, output).await,
-        Command::Verify { file, trust } => verify(file, &trust.spec()?, output),
+        Command::Verify { file, trust } => verify::run(file, &trust.spec()?, output),
         Command::Balance(options) if !options.more.is_empty() => {
             output.print(&look::balances(options).await?)
         }
         Command::Balance(options) => output.print(&look::balance(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),
-    }
-}
-
-fn verify(file: PathBuf, spec: &ChainSpec, output: Output) -> Result<()> {
-    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    // Whoever takes the file for a payment must not be told that something else in it is sound.
-    let earlier_lines = bytes.trim_ascii_end().split(|&byte| byte == b'\n').rev().skip(1);
-    let has_one_object = !earlier_lines.flatten().any(|&byte| byte == b'{');
-    let has_transfer = serde_json::from_slice::<HashMap<String, IgnoredAny>>(&bytes)
-        .is_ok_and(|fields| fields.contains_key("transfer"));
-    if has_one_object && let Some(accusation) = Accusation::from_file(&bytes) {
-        Accusation::add_epochs_of_file(&bytes, spec).context(Exit::Unproven)?;
-        output.print(&conviction::verify(&accusation, spec)?)
-    } else if !has_transfer && let Ok(proof) = serde_json::from_slice::<Proof>(&bytes) {
-        output.print(&proof.verify(&file, spec)?)
-    } else {
-        output.print(&audit::verify(file, spec)?)
-    }
-}
-
-const GENESIS_VARIABLE: &str = "TOLLWAY_GENESIS";
-
-/// Where genesis is, which is all that these commands trust.
-#[derive(Args)]
-#[command(next_help_heading = "Network")]
-pub struct Trust {
-    /// A network's folder, with genesis.json and cluster.json.
-    #[arg(long, env = "TOLLWAY_DIR", required_unless_present = "genesis")]
-    dir: Option<PathBuf>,
-    /// The network's genesis.json, in place of a folder.
-    #[arg(long, env = GENESIS_VARIABLE, value_name = "FILE")]
-    genesis: Option<PathBuf>,
-}
-
-impl Trust {
-    pub fn folder(&self) -> Option<Folder> {
-        self.dir.as_ref().map(Folder::new)
-    }
-
-    /// Where to save the epochs that are known: beside genesis. A file that does not follow from this
-    /// genesis may be all that proves another network's certificates, and is left alone.
-    pub fn epochs_file(&self) -> Result<PathBuf> {
-        let spec = self.genesis()?;
-        let (usual, spare) = self.epochs_files(&spec)?;
-        let Err(error) = add_saved_epochs(&usual, &spec) else { return Ok(usual) };
-        note(format_args!("The epochs go in {}, since {error:#}", spare.display()));
-        Ok(spare)
-    }
-
-    /// The usual one, and one that is named after the network.
-    fn epochs_files(&self, spec: &ChainSpec) -> Result<(PathBuf, PathBuf)> {
-        let beside = self.genesis.as_ref().map(|genesis| genesis.with_file_name(EPOCHS_FILE));
-        let in_folder = self.dir.as_ref().map(|dir| dir.join(EPOCHS_FILE));
-        let usual = beside.or(in_folder).context("give --dir or --genesis")?;
-        let spare = usual.with_file_name(format!("epochs-{}.json", spec.id()));
-        Ok((usual, spare))
-    }
-
-    /// With any epochs that are saved beside genesis.
-    pub fn spec(&self) -> Result<ChainSpec> {
-        let spec = self.genesis()?;
-        let (usual, spare) = self.epochs_files(&spec)?;
-        let mut added = add_saved_epochs(&usual, &spec);
-        if spare.exists() {
-            added = add_saved_epochs(&spare, &spec);
-        }
-        if let Err(error) = added {
-            note(format_args!("warning: {error:#}"));
-        }
-        Ok(spec)
-    }
-
-    fn genesis(&self) -> Result<ChainSpec> {
-        let Some(path) = &self.genesis else {
-            return self.folder().context("give --dir or --genesis")?.spec();
-        };
-        let spec = ChainSpec::new(read_json(path)?)?;
-        // Whoever names a test network's folder may have forgotten the variable, and pay real money.
-        if env::var_os(GENESIS_VARIABLE).is_some_and(|variable| variable == *path)
-            && let Some(folder) = self.folder()
-        {
-            ensure!(
-                folder.spec()?.id() == spec.id(),
-                "--dir and {GENESIS_VARIABLE} name different networks"
-            );
-        }
-        Ok(spec)
-    }
-}
-
-#[derive(Args)]
-#[command(next_help_heading = "Network")]
-pub struct Connection {
-    #[command(flatten)]
-    pub trust: Trust,
-    /// Nodes to go through, in place of those in the folder. Give several, to outlast failures.
-    #[arg(long = "node", env = "TOLLWAY_NODES", value_name = "URL", value_delimiter = ',')]
-    nodes: Vec<String>,
-    #[command(flatten)]
-    credential: CredentialOption,
-    /// How long to keep trying.
-    #[arg(long, default_value = "1m")]
-    pub timeout: humantime::Duration,
-    /// What its last client knows, and the committee that had begun by the saved epochs.
-    #[arg(skip)]
-    known: Mutex<Option<(Arc<ChainSpec>, u64)>>,
-}
-
-impl Drop for Connection {
-    /// Saves any handover that the command heard of. Its certificates then verify offline, and no later command
-    /// takes the word of the retired validators.
-    fn drop(&mut self) {
-        if let Ok(Some((spec, saved))) = self.known.get_mut().map(Option::take)
-            && spec.begun_epoch().committee() > saved
-        {
-            crate::change::save_epochs(&spec, self);
-        }
-    }
-}
-
-impl Connection {
-    pub fn client(&self) -> Result<Client> {
-        self.client_as(None)
-    }
-
-    /// `key` is the file of an owner's key, which is used in place of any credential.
-    pub fn client_as(&self, key: Option<&Path>) -> Result<Client> {
-        let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
-        let spec = Arc::new(self.trust.spec()?);
-        let known = (spec.clone(), spec.begun_epoch().committee());
-        *self.known.lock().expect("nothing panics under it") = Some(known);
-        let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
-            (false, _) => self.nodes.clone(),
-            (true, Some(folder)) => {
-                folder.cluster()?.nodes.into_iter().map(|node| node.api).collect()
-            }
-            (true, None) => bail!("give --node, or a --dir that lists the nodes"),
-        };
-        Ok(Client::new(spec, nodes)?.with_signer(signer))
     }
 }
 

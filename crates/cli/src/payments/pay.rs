@@ -20,7 +20,7 @@ use tollway_protocol::{
 };
 
 use super::{
-    Connection, control,
+    control,
     declines::telling_of_decline,
     describe::{Described, describe},
     order,
@@ -30,7 +30,8 @@ use super::{
     used_names,
 };
 use crate::{
-    audit::Dated,
+    connection::Connection,
+    dated::Dated,
     exit::Exit,
     output::{Output, note},
     setup::accounts::Accounts,

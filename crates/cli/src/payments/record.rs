@@ -19,7 +19,7 @@ use tollway_protocol::{
     api::{self, Hex},
 };
 
-use crate::{audit::Dated, exit::Exit};
+use crate::{dated::Dated, exit::Exit};
 
 /// How long to wait for another run that is writing the same file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use tollway_datadir::secret_file;
 use tollway_protocol::{AccountId, ChainSpec, SecretKey};
 
-use super::Trust;
+use crate::connection::Trust;
 
 /// From `file`, or else from a test network's seed.
 pub fn secret_key(

@@ -2,7 +2,7 @@
 
 use std::{env, path::PathBuf};
 
-use super::Trust;
+use crate::connection::Trust;
 
 /// Those with this `name` that a run may write, the best first.
 pub fn meant(trust: &Trust, name: &str) -> Vec<PathBuf> {

@@ -10,7 +10,8 @@ use tollway_protocol::{
     AccountId, Amount, Code, SignedTap, Tap, Timestamp, limits::TAP_LIFETIME_MAX,
 };
 
-use super::{Trust, fares::ReferenceOption, signing};
+use super::{fares::ReferenceOption, signing};
+use crate::connection::Trust;
 
 #[derive(Args)]
 #[group(skip)]

@@ -23,11 +23,10 @@ use tollway_host::durable::{self, Readers};
 use tollway_protocol::{ChainSpec, Hash, Transfer};
 
 use super::{
-    Trust,
     record::{self, Record},
     state_folders,
 };
-use crate::{exit::Exit, output::note};
+use crate::{connection::Trust, exit::Exit, output::note};
 
 const CLAIMS: &str = "unfinished";
 const MARKS: &str = "finished";

@@ -1,0 +1,164 @@
+//! The options that name a network and its nodes, and what a failed read of them means.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use tollway_client::{Client, Error};
+use tollway_datadir::{EPOCHS_FILE, Folder, add_saved_epochs, read_json};
+use tollway_protocol::{ChainSpec, api};
+
+use crate::{
+    credentials::{self, CredentialOption},
+    exit::Exit,
+    json_file::replace_json,
+    output::note,
+};
+
+const GENESIS_VARIABLE: &str = "TOLLWAY_GENESIS";
+
+/// Where genesis is, which is all that these commands trust.
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct Trust {
+    /// A network's folder, with genesis.json and cluster.json.
+    #[arg(long, env = "TOLLWAY_DIR", required_unless_present = "genesis")]
+    pub dir: Option<PathBuf>,
+    /// The network's genesis.json, in place of a folder.
+    #[arg(long, env = GENESIS_VARIABLE, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+}
+
+impl Trust {
+    pub fn folder(&self) -> Option<Folder> {
+        self.dir.as_ref().map(Folder::new)
+    }
+
+    /// Where to save the epochs that are known: beside genesis. A file that does not follow from this
+    /// genesis may be all that proves another network's certificates, and is left alone.
+    pub fn epochs_file(&self) -> Result<PathBuf> {
+        let spec = self.genesis()?;
+        let (usual, spare) = self.epochs_files(&spec)?;
+        let Err(error) = add_saved_epochs(&usual, &spec) else { return Ok(usual) };
+        note(format_args!("The epochs go in {}, since {error:#}", spare.display()));
+        Ok(spare)
+    }
+
+    /// The usual one, and one that is named after the network.
+    fn epochs_files(&self, spec: &ChainSpec) -> Result<(PathBuf, PathBuf)> {
+        let beside = self.genesis.as_ref().map(|genesis| genesis.with_file_name(EPOCHS_FILE));
+        let in_folder = self.dir.as_ref().map(|dir| dir.join(EPOCHS_FILE));
+        let usual = beside.or(in_folder).context("give --dir or --genesis")?;
+        let spare = usual.with_file_name(format!("epochs-{}.json", spec.id()));
+        Ok((usual, spare))
+    }
+
+    /// With any epochs that are saved beside genesis.
+    pub fn spec(&self) -> Result<ChainSpec> {
+        let spec = self.genesis()?;
+        let (usual, spare) = self.epochs_files(&spec)?;
+        let mut added = add_saved_epochs(&usual, &spec);
+        if spare.exists() {
+            added = add_saved_epochs(&spare, &spec);
+        }
+        if let Err(error) = added {
+            note(format_args!("warning: {error:#}"));
+        }
+        Ok(spec)
+    }
+
+    fn genesis(&self) -> Result<ChainSpec> {
+        let Some(path) = &self.genesis else {
+            return self.folder().context("give --dir or --genesis")?.spec();
+        };
+        let spec = ChainSpec::new(read_json(path)?)?;
+        // Whoever names a test network's folder may have forgotten the variable, and pay real money.
+        if env::var_os(GENESIS_VARIABLE).is_some_and(|variable| variable == *path)
+            && let Some(folder) = self.folder()
+        {
+            ensure!(
+                folder.spec()?.id() == spec.id(),
+                "--dir and {GENESIS_VARIABLE} name different networks"
+            );
+        }
+        Ok(spec)
+    }
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Network")]
+pub struct Connection {
+    #[command(flatten)]
+    pub trust: Trust,
+    /// Nodes to go through, in place of those in the folder. Give several, to outlast failures.
+    #[arg(long = "node", env = "TOLLWAY_NODES", value_name = "URL", value_delimiter = ',')]
+    nodes: Vec<String>,
+    #[command(flatten)]
+    credential: CredentialOption,
+    /// How long to keep trying.
+    #[arg(long, default_value = "1m")]
+    pub timeout: humantime::Duration,
+    /// What its last client knows, and the committee that had begun by the saved epochs.
+    #[arg(skip)]
+    known: Mutex<Option<(Arc<ChainSpec>, u64)>>,
+}
+
+impl Drop for Connection {
+    /// Saves any handover that the command heard of. Its certificates then verify offline, and no later command
+    /// takes the word of the retired validators.
+    fn drop(&mut self) {
+        if let Ok(Some((spec, saved))) = self.known.get_mut().map(Option::take)
+            && spec.begun_epoch().committee() > saved
+        {
+            save_epochs(&spec, self);
+        }
+    }
+}
+
+impl Connection {
+    pub fn client(&self) -> Result<Client> {
+        self.client_as(None)
+    }
+
+    /// `key` is the file of an owner's key, which is used in place of any credential.
+    pub fn client_as(&self, key: Option<&Path>) -> Result<Client> {
+        let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
+        let spec = Arc::new(self.trust.spec()?);
+        let known = (spec.clone(), spec.begun_epoch().committee());
+        *self.known.lock().expect("nothing panics under it") = Some(known);
+        let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
+            (false, _) => self.nodes.clone(),
+            (true, Some(folder)) => {
+                folder.cluster()?.nodes.into_iter().map(|node| node.api).collect()
+            }
+            (true, None) => bail!("give --node, or a --dir that lists the nodes"),
+        };
+        Ok(Client::new(spec, nodes)?.with_signer(signer))
+    }
+}
+
+pub fn save_epochs(spec: &ChainSpec, connection: &Connection) {
+    let save = || {
+        // A node that cannot read this file does not start.
+        let file = connection.trust.epochs_file()?;
+        replace_json(&file, &file.with_file_name("genesis.json"), &api::Epochs::known_to(spec))
+    };
+    if let Err(error) = save() {
+        note(format_args!("warning: the epochs are not saved: {error:#}"));
+    }
+}
+
+pub fn explain(error: Error) -> anyhow::Error {
+    match error.code() {
+        Some(code) if code.denies_access() => {
+            credentials::advise(error.into(), "--key and --credential")
+        }
+        Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
+        None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
+        None => error.into(),
+    }
+}
