@@ -620,3 +620,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | Verdict: pending |
 | `a_network_that_0_3_0_wrote_opens_whole_and_goes_on` and `backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date`, which are new | Asserted that a founder's log was pruned as soon as it was ready | Wait until it is, before any export | Pruning now needs a fresh poll, so it comes later after a start | Verdict: pending |
 | `exports_as_it_did`, which the tests of released archives call | `transfers.csv` had to equal the stored one | It may also have the rows of `named-keys.csv`, and each of those must equal a row of the stored `actions.csv` in every shared column | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Verdict: pending |
+| `a_true_payment_without_its_epochs_is_never_called_false` | Made two equal payments under one `--save` name | Makes them with no name, and copies each one's file there. The assertions are the same | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Verdict: pending |

@@ -74,9 +74,8 @@ async fn a_certificate_of_later_validators_is_called_false_only_if_it_is() {
 
 /// Pays, and leaves `paid.json` as version 0.2.0 saved it.
 fn pay_as_released(root: &Path) {
-    let _ = fs::remove_file(root.join("paid.json"));
-    succeed(root, &format!("{PAY} --save paid.json --dir network"));
-    let mut record: Value = read_json(&root.join("paid.json")).unwrap();
+    let paid = succeed(root, &format!("{PAY} --dir network"));
+    let mut record: Value = read_json(&root.join(paid["file"].as_str().unwrap())).unwrap();
     record.as_object_mut().unwrap().remove("epochs").unwrap();
     fs::write(root.join("paid.json"), record.to_string()).unwrap();
 }
