@@ -41,8 +41,9 @@ and free to place anew. `[000123]` is the same order. It needs `--ids bracketed`
 
 **Plain integers** are taken on the caller's word, up to 11 digits. Excel saves a longer number as `1.23457E+11`, and a change of format then makes `123457000000` of it.
 
-**Times and amounts.** The same happens to every `placed_at`, and another time is another order. A time that looks rounded is refused on the first row only. Refusing it on
-every row would refuse a file of whole seconds once in 2.8 hours, whereas a spreadsheet rounds the whole column. The cost is that one whole hour in 25 needs brackets.
+**Times and amounts.** The same happens to every `placed_at`, and another time is another order. A time that ends in seven zeros is taken only in brackets. That refuses a file of
+whole seconds once in 2.8 hours. To spare those, the first rule looked only at the first row, since a spreadsheet rounds a whole column. An independent test then put a new row on top,
+and the paid orders below it were called expired. An amount of up to three digits and then zeros is taken as meant. A time is not.
 Account numbers have at most 10 digits, and are never rounded.
 
 ## The trial
@@ -65,4 +66,5 @@ themselves, so the first spelling must have been paid by `--order` or a library.
 
 It guessed at totals by their labels and sums, in 110 lines, and still charged a rider's subtotal. A subtotal of one fare has the very numbers of a repeated fare. So now the caller
 declares the form of a tap's id, and a file with any other row is refused whole. Charging the sound rows was simpler to live with, but one stray quote puts the rows around it in doubt.
-Its own reader is gone: it calls the commands' through `read_csv`. The example went from 574 lines to 157.
+Its own reader is gone: it calls the commands' through `read_csv`. The example went from 574 lines to about 170. A first version paid all fares at once and stored each one's shared certificate,
+which took 1.4 GB of memory for 20,000 taps. It now pays 1,000 at a time, and cuts each certificate down.

@@ -18,8 +18,8 @@ const DIGITS_BEFORE_EXPONENT: usize = 6;
 /// The digits that it keeps of a number in any format.
 const DIGITS_KEPT: usize = 15;
 
-/// A number with no more digits than this before its last zeros was most likely meant to be round.
-const ROUND_NUMBER_DIGITS_MAX: usize = 3;
+/// An amount with no more digits than this before its last zeros was most likely meant to be round.
+const ROUND_AMOUNT_DIGITS_MAX: usize = 3;
 
 pub const LOST_DIGITS: &str = "which a spreadsheet has rounded. No format brings the lost digits back: \
     take them from their source again, and keep that column as text";
@@ -59,22 +59,26 @@ impl Cell<'_> {
         })
     }
 
-    /// Refuses a long number that has zeros for all the digits that a spreadsheet drops.
-    pub fn check_unrounded(self) -> Result<()> {
-        let digits = shown(self.bytes.trim_ascii());
-        let kept = match digits.len() {
-            length if length > DIGITS_KEPT => DIGITS_KEPT,
-            length if length > DIGITS_WITHOUT_EXPONENT_MAX => DIGITS_BEFORE_EXPONENT,
-            _ => return Ok(()),
-        };
-        let significant = digits.trim_matches('0').len();
+    /// As [`Self::number`], but not if it has zeros for all the digits that a spreadsheet drops.
+    pub fn unrounded<T: FromStr>(self) -> Result<T> {
+        let (number, digits) = (self.number()?, self.bytes.trim_ascii());
+        let kept = if digits.len() > DIGITS_KEPT { DIGITS_KEPT } else { DIGITS_BEFORE_EXPONENT };
         ensure!(
-            !is_number(self.bytes) || significant <= ROUND_NUMBER_DIGITS_MAX || significant > kept,
-            "`{}` is {digits}, which a spreadsheet may have rounded. Check it where it was made. If it \
-             is exactly so there, write [{digits}]",
-            self.column
+            digits.len() <= DIGITS_WITHOUT_EXPONENT_MAX || !has_only_zeros_after(kept, digits),
+            "`{column}` is {digits}, which a spreadsheet may have rounded. Check the whole column where \
+             it was made. If it is exactly so there, write [{digits}]",
+            column = self.column,
+            digits = shown(digits)
         );
-        Ok(())
+        Ok(number)
+    }
+
+    /// As [`Self::unrounded`], but large amounts are often meant to be round.
+    pub fn amount(self) -> Result<u64> {
+        if has_only_zeros_after(ROUND_AMOUNT_DIGITS_MAX, self.bytes.trim_ascii()) {
+            return self.number();
+        }
+        self.unrounded()
     }
 
     /// The id of an order or a tap.
@@ -92,6 +96,10 @@ pub fn has_exponent(text: &str) -> bool {
     text.contains(['e', 'E'])
         && text.contains(['.', ',', '+'])
         && text.replace(',', ".").parse::<f64>().is_ok()
+}
+
+fn has_only_zeros_after(count: usize, digits: &[u8]) -> bool {
+    digits.iter().skip(count).all(|&digit| digit == b'0')
 }
 
 pub fn in_brackets(text: &str) -> Option<&str> {

@@ -67,6 +67,8 @@ struct Header<'a> {
     named: usize,
     cells: usize,
     rows_above: usize,
+    /// Whether it has a column that is read and may be empty.
+    has_optional: bool,
 }
 
 /// Where a column is in a row, and the name that it was found under.
@@ -192,9 +194,10 @@ impl<'a> CsvFile<'a> {
     /// A stray separator would cut a number short, and so would the end of a file that is not whole.
     fn check_shape(&self) -> Result<()> {
         let (cells, named) = (&self.rows.cells, self.header.named);
-        // The rest of a number that was cut could pass for a column that is not read.
+        // The rest of a number that was cut could pass for a column that is not read, or that is empty.
         let has_unread = self.header.places.iter().flatten().count() < named;
-        let is_too_long = (has_unread && cells.len() > self.header.cells)
+        let has_room = has_unread || self.header.has_optional;
+        let is_too_long = (has_room && cells.len() > self.header.cells)
             || !cells.iter().skip(named).all(is_blank);
         ensure!(
             !is_too_long,
@@ -207,13 +210,13 @@ impl<'a> CsvFile<'a> {
             "it stops before the last column, so the file may have been cut short. If it is whole, \
              add a line break"
         );
-        for &Place { index, name: column, .. } in self.header.places.iter().flatten() {
-            let Some(bytes) = cells.get(index) else {
-                // A comma in another row's amount would fill the gap, and pass for a value of this column.
-                bail!(
-                    "`{column}` is empty, and the row ends before it. Give every row all the columns"
-                )
-            };
+        // A comma in another row's amount would fill the gap, and shift the rest into that column.
+        ensure!(
+            !self.header.has_optional || cells.len() == self.header.cells,
+            "it has fewer values than the header. Give every row all the columns, even empty ones"
+        );
+        for index in 0..self.header.places.len() {
+            let Cell { column, bytes } = self.row().cell(index);
             // After a space, quotes would be read as part of the value.
             let is_late = !bytes.starts_with(b"\"") && bytes.trim_ascii().starts_with(b"\"");
             ensure!(!is_late, "remove the space before the quote in `{column}`");
@@ -306,6 +309,9 @@ impl<'a> Header<'a> {
             named: record.len() - unnamed,
             cells: record.len(),
             rows_above,
+            has_optional: columns.iter().zip(&found).any(|(column, found)| {
+                !column.is_required && column.content != Content::Numbering && !found.is_empty()
+            }),
         }))
     }
 }

@@ -39,10 +39,8 @@ pub fn read(
                 let cell = row.cell(index);
                 values.push(match kind {
                     Kind::Id => cell.id(ids)?,
-                    Kind::Number | Kind::Money => {
-                        cell.check_unrounded()?;
-                        cell.number::<u64>()?.to_string()
-                    }
+                    Kind::Number => cell.unrounded::<u64>()?.to_string(),
+                    Kind::Money => cell.amount()?.to_string(),
                 });
             }
             rows.push((row.line, values));

@@ -20,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import tollway
-from tollway import Client, Code, Folder, Order, SignedTransfer
+from tollway import Cancelled, Certified, Client, Code, Conflict, Folder, Order, Paid, SignedTransfer
 
 #: `verdict` is 'paid' or why not, and null while the fare is open. `signed` is a transfer that
 #: version 0.1.0 saved in place of an order. That version's tables lack the `ORDER_COLUMNS`.
@@ -30,6 +30,8 @@ ORDER_COLUMNS = "placed_at INTEGER CHECK (placed_at IS NULL OR signed IS NULL)",
 
 #: How often one run places an order for a fare.
 TRIES = 3
+#: So many fares are paid at once. The next begin after so many seconds, even if one is in doubt.
+BATCH_FARES, PATIENCE = 1000, 5
 
 
 def open_database(path: Path) -> sqlite3.Connection:
@@ -89,12 +91,10 @@ async def settle(
         match outcome:
             case None:
                 print(f"{fare['tap']} is damaged or of another network", file=sys.stderr)
-            case tollway.Paid(certificate=proof) | tollway.Certified(certificate=proof):
-                return {"verdict": "paid", "certificate": proof.encode()}
-            case tollway.Conflict(certificate=proof):
-                return {"verdict": "paid on other terms", "certificate": proof.encode()}
-            case tollway.Cancelled(certificate=proof):
-                return {"verdict": "cancelled", "certificate": proof.encode()}
+            case Paid() | Certified() | Conflict() | Cancelled():
+                verdicts: dict[type, str] = {Conflict: "paid on other terms", Cancelled: "cancelled"}
+                proof = outcome.certificate.only(outcome.position).encode()
+                return {"verdict": verdicts.get(type(outcome), "paid"), "certificate": proof}
             case tollway.Refused(code):
                 return {"verdict": code}
             case tollway.Expired():
@@ -110,24 +110,35 @@ async def settle(
     return {}
 
 
-async def charge_all(database: sqlite3.Connection, options: argparse.Namespace) -> None:
-    unplaced = "verdict IS NULL AND placed_at IS NULL AND signed IS NULL"
+async def charge(
+    database: sqlite3.Connection, client: Client, rows: list[int], options: argparse.Namespace
+) -> None:
+    is_open = f"rowid BETWEEN {rows[0]} AND {rows[-1]} AND verdict IS NULL"
+    unplaced = f"{is_open} AND placed_at IS NULL AND signed IS NULL"
     # Another back end on this database may have settled a fare, or placed it anew.
     unchanged = "tap = ? AND verdict IS NULL AND signed IS ? AND placed_at IS ?"
-    async with options.dir.client() as client:
-        for _ in range(TRIES):
-            with database:
-                place = f"UPDATE fares SET placed_at = ?, network = ? WHERE {unplaced}"
-                database.execute(place, [round(time.time() * 1000), client.spec.id])
-                fares = database.execute("SELECT * FROM fares WHERE verdict IS NULL").fetchall()
-            results = await asyncio.gather(*(settle(client, fare, options) for fare in fares))
-            with database:
-                for fare, changes in zip(fares, results, strict=True):
-                    if columns := ", ".join(f"{column} = ?" for column in changes):
-                        values = [*changes.values(), fare["tap"], fare["signed"], fare["placed_at"]]
-                        database.execute(f"UPDATE fares SET {columns} WHERE {unchanged}", values)
-            if not database.execute(f"SELECT 1 FROM fares WHERE {unplaced}").fetchone():
-                break
+    for _ in range(TRIES):
+        with database:
+            place = f"UPDATE fares SET placed_at = ?, network = ? WHERE {unplaced}"
+            database.execute(place, [round(time.time() * 1000), client.spec.id])
+            fares = database.execute(f"SELECT * FROM fares WHERE {is_open}").fetchall()
+        results = await asyncio.gather(*(settle(client, fare, options) for fare in fares))
+        with database:
+            for fare, changes in zip(fares, results, strict=True):
+                if columns := ", ".join(f"{column} = ?" for column in changes):
+                    values = [*changes.values(), fare["tap"], fare["signed"], fare["placed_at"]]
+                    database.execute(f"UPDATE fares SET {columns} WHERE {unchanged}", values)
+        if not database.execute(f"SELECT 1 FROM fares WHERE {unplaced}").fetchone():
+            break
+
+
+async def charge_all(database: sqlite3.Connection, options: argparse.Namespace) -> None:
+    query = "SELECT rowid FROM fares WHERE verdict IS NULL ORDER BY rowid"
+    rows = [row for (row,) in database.execute(query)]
+    async with options.dir.client() as client, asyncio.TaskGroup() as batches:
+        for start in range(0, len(rows), BATCH_FARES):
+            batch = charge(database, client, rows[start : start + BATCH_FARES], options)
+            await asyncio.wait([batches.create_task(batch)], timeout=PATIENCE)
 
 
 if __name__ == "__main__":

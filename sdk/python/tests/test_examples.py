@@ -86,7 +86,7 @@ async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path
     assert run("fares.py", *arguments) == "paid: 1201\n"
     assert await final_balance(folder, collector) == BALANCE + 1201 * 25
     for (certificate,) in query("SELECT DISTINCT certificate FROM fares"):
-        assert Certificate.decode(certificate).verify(folder.spec)
+        assert len(Certificate.decode(certificate).verify(folder.spec)) == 1
 
 
 async def test_top_ups_outspend_the_opening_balance_until_the_treasury_is_empty(

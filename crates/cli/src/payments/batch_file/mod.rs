@@ -19,23 +19,13 @@ const COLUMNS: [Column; 6] = [
 ];
 
 /// What the commands and the API call the terms that a batch cannot set, as [`CsvFile::headings`] spells them.
-const OTHER_TERMS: [&str; 15] = [
-    "action",
-    "expiresat",
-    "feelimit",
-    "for",
-    "hold",
-    "key",
-    "kind",
-    "lastsms",
-    "leg",
-    "legs",
-    "owner",
-    "publickey",
-    "ref",
-    "reference",
-    "terms",
+const OTHER_TERMS: &[&str] = &[
+    "action", "for", "hold", "holdfor", "key", "kind", "lastsms", "leg", "legs", "owner", "ref",
+    "refid", "refno", "split", "terms",
 ];
+
+/// These name such a term anywhere in a heading.
+const OTHER_TERMS_PARTS: &[&str] = &["expir", "feelimit", "maxfee", "publickey", "reference"];
 
 /// What the caller says of the file.
 #[derive(Args, Clone, Copy, Default)]
@@ -88,13 +78,8 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
             check_no_term(&headings[place], place)?;
         }
         let name = name.id(ids)?;
-        // A spreadsheet rounds a whole column, whereas one time in a long file may well be round.
-        if orders.is_empty() {
-            placed_at.check_unrounded()?;
-        }
-        amount.check_unrounded()?;
-        let (placed_at, from) = (Timestamp(placed_at.number()?), AccountId(from.number()?));
-        let (to, amount) = (payee(to, controller)?, Amount(amount.number()?));
+        let (placed_at, from) = (Timestamp(placed_at.unrounded()?), AccountId(from.number()?));
+        let (to, amount) = (payee(to, controller)?, Amount(amount.amount()?));
         let order = Order::new(&name, placed_at, from, to, amount)?;
         ensure!(seen.insert(order.transfer_id()), "an earlier row has this order, time and payer");
         names.push((name, order.transfer_id()));
@@ -141,8 +126,8 @@ fn check_no_term(heading: &str, place: usize) -> Result<()> {
         "column {column} may name a controller. If it does, call it `controller`. If not, call it `note`"
     );
     ensure!(
-        !OTHER_TERMS.contains(&heading),
-        "column {column} gives a `{heading}`, which a batch cannot set. Pay such orders with `--order` or \
+        !OTHER_TERMS.contains(&heading) && !OTHER_TERMS_PARTS.iter().any(|it| heading.contains(it)),
+        "column {column} ({heading}) may give a term that a batch cannot set. Pay such orders with `--order` or \
          a library. If it is only a note, call it `note`"
     );
     Ok(())

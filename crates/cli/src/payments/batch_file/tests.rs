@@ -3,7 +3,7 @@ use tollway_protocol::SecretKey;
 use super::*;
 
 const HEADER: &str = "order,placed_at,from,to,amount";
-const ROW: &str = "a,1800000000000,1,2,5\n";
+const ROW: &str = "a,1800000000001,1,2,5\n";
 
 fn orders_in(file: &str) -> Result<Vec<Order>> {
     Ok(read(file.as_bytes(), Declared::default())?.1)
@@ -20,12 +20,12 @@ fn assert_refused(read: Result<impl Sized>, expected: &str) {
 }
 
 fn order(id: &str, to: impl Into<Payee>) -> Order {
-    Order::new(id, Timestamp(1_800_000_000_000), AccountId(1), to.into(), Amount(5)).unwrap()
+    Order::new(id, Timestamp(1_800_000_000_001), AccountId(1), to.into(), Amount(5)).unwrap()
 }
 
 #[test]
 fn a_file_saved_another_way_has_the_same_orders() {
-    let saved = "Monday\r\nAmount;To;From;Placed at;Order ID\r\n;;;;\r\n5; 2;1;1800000000000;a\r\n";
+    let saved = "Monday\r\nAmount;To;From;Placed at;Order ID\r\n;;;;\r\n5; 2;1;1800000000001;a\r\n";
     assert_eq!(orders_in(saved).unwrap(), orders(ROW).unwrap());
 }
 
@@ -55,7 +55,7 @@ fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
         ("order,from,to,amount", "a,1,2,AMOUNT".into()),
         ("from,to,amount,order", "1,2,AMOUNT,a".into()),
     ] {
-        let file = format!("placed_at,{columns},note\n1800000000000,{row}\n");
+        let file = format!("placed_at,{columns},note\n1800000000001,{row}\n");
         let with_amount = |amount| orders_in(&file.replace("AMOUNT", amount));
         with_amount("1020").unwrap();
         for amount in ["1,020", "12,50", "12,5"] {
@@ -66,7 +66,7 @@ fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
 
 #[test]
 fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
-    let with_end = |end| orders_in(&format!("{HEADER},note\na,1800000000000,1,2,{end}\n"));
+    let with_end = |end| orders_in(&format!("{HEADER},note\na,1800000000001,1,2,{end}\n"));
     with_end("25,100 Main Street").unwrap();
     for end in ["25,000 EUR", "12,50 €", "1250,000"] {
         assert_refused(with_end(end), "line 2: `amount` may be");
@@ -76,13 +76,13 @@ fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
 #[test]
 fn mistakes_are_named() {
     for (row, expected) in [
-        ("a,1800000000000,1,3,6\n", "line 3: an earlier row"),
+        ("a,1800000000001,1,3,6\n", "line 3: an earlier row"),
         ("b,1800000000,1,2,5\n", "line 3: an order's time"),
         ("b,1.8E+12,1,2,5\n", "line 3: `placed_at`"),
-        (",1800000000000,1,2,5\n", "line 3: `order` is empty"),
+        (",1800000000001,1,2,5\n", "line 3: `order` is empty"),
         ("Total,,,,5\n", "line 3: `order` is \"Total\""),
-        ("Summe,1800000000000,1,2,5\n", "line 3: `order` is \"Summe\""),
-        ("a Result,1800000000000,1,2,5\n", "line 3: `order` is \"a Result\""),
+        ("Summe,1800000000001,1,2,5\n", "line 3: `order` is \"Summe\""),
+        ("a Result,1800000000001,1,2,5\n", "line 3: `order` is \"a Result\""),
     ] {
         assert_refused(orders(&format!("{ROW}{row}")), expected);
     }
@@ -102,7 +102,7 @@ fn a_time_or_an_amount_that_was_rounded_is_refused_unless_it_is_in_brackets() {
     let (time, to) = (Timestamp(1_799_540_000_000), Payee::Account(AccountId(2)));
     let meant = Order::new("a", time, AccountId(1), to, Amount(123_457_000_000)).unwrap();
     assert_eq!(row("[1799540000000]", "[123457000000]").unwrap(), [meant]);
-    orders("a,1799539999000,1,2,5\nb,1799540000000,1,2,5\n").unwrap();
+    assert_refused(orders(&format!("{ROW}b,1800000000000,1,2,5\n")), "line 3: `placed_at` is");
 }
 
 #[test]
@@ -110,14 +110,14 @@ fn a_total_shows_a_file_that_was_cut_between_rows() {
     let declared = Declared { total: Some(12), ..Declared::default() };
     let cut = format!("{HEADER}\n{ROW}");
     assert_refused(read(cut.as_bytes(), declared), "add up to 5, and --total is 12");
-    read(format!("{cut}b,1800000000000,1,2,7\n").as_bytes(), declared).unwrap();
+    read(format!("{cut}b,1800000000001,1,2,7\n").as_bytes(), declared).unwrap();
 }
 
 #[test]
 fn a_controller_is_part_of_an_opening() {
     let owner = SecretKey::from_seed([1; 32]).public();
     let rows = format!(
-        "a,1800000000000,1,{owner},5,7\nb,1800000000000,1,{owner},5,\nc,1800000000000,1,2,5,\n"
+        "a,1800000000001,1,{owner},5,7\nb,1800000000001,1,{owner},5,\nc,1800000000001,1,2,5,\n"
     );
     let meant = [
         order("a", Action::Open { owner, controller: Some(AccountId(7)) }),
@@ -136,11 +136,13 @@ fn a_controller_that_may_be_cut_or_shifted_is_refused() {
         (format!("{owner},5,1"), "may have been cut short"),
         (format!("{owner},5,"), "may have been cut short"),
         (format!("{owner},5\n"), "Give every row all the columns"),
+        (format!("{owner},1,500,\n"), "more values than the header"),
+        (format!("{owner},12,50,\n"), "more values than the header"),
         (format!("{owner},1,020\n"), "the end of an amount"),
         ("2,12,50\n".into(), "opens no account"),
     ] {
         assert_refused(
-            orders_in(&format!("{HEADER},controller\na,1800000000000,1,{end}")),
+            orders_in(&format!("{HEADER},controller\na,1800000000001,1,{end}")),
             expected,
         );
     }
@@ -149,8 +151,17 @@ fn a_controller_that_may_be_cut_or_shifted_is_refused() {
 #[test]
 fn a_column_that_names_a_term_is_never_ignored() {
     let with =
-        |heading, value| orders_in(&format!("{HEADER},{heading}\na,1800000000000,1,2,5,{value}\n"));
-    for heading in ["reference", "Fee limit", "expires_at", "KIND", "owner", "Controlled by"] {
+        |heading, value| orders_in(&format!("{HEADER},{heading}\na,1800000000001,1,2,5,{value}\n"));
+    for heading in [
+        "reference",
+        "Fee limit",
+        "expires_at",
+        "KIND",
+        "Payment reference",
+        "Ref no",
+        "expiry",
+        "Controlled by",
+    ] {
         assert_refused(with(heading, "x"), "line 2: column 6");
         assert_eq!(with(heading, "").unwrap(), with("note", "x").unwrap());
     }
