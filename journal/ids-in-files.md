@@ -66,5 +66,6 @@ themselves, so the first spelling must have been paid by `--order` or a library.
 
 It guessed at totals by their labels and sums, in 110 lines, and still charged a rider's subtotal. A subtotal of one fare has the very numbers of a repeated fare. So now the caller
 declares the form of a tap's id, and a file with any other row is refused whole. Charging the sound rows was simpler to live with, but one stray quote puts the rows around it in doubt.
+It takes no plain integers, since a row of sums has one for its id.
 Its own reader is gone: it calls the commands' through `read_csv`. The example went from 574 lines to about 170. A first version paid all fares at once and stored each one's shared certificate,
 which took 1.4 GB of memory for 20,000 taps. It now pays 1,000 at a time, and cuts each certificate down.

@@ -11,7 +11,8 @@ A tester then did the same with the sync of a new folder, so the draft is now be
 
 A run that is stopped before it has begun its draft cannot be told from the next payment under that name, and no program could tell it. Stopped before its first instruction, it wakes to the same
 arguments, files and chain as a run that the till starts then for the next fare. Release 0.3.0 let both pay. Now neither does: a name serves for one payment of given terms, for good, and C14 no longer promises otherwise.
-Before a payment can have an outcome, its name and terms are marked in `.tollway-used` beside its file. A new run begins its draft and then looks for that mark. So either it finds the mark, or the other run later removes its draft.
+Before a payment can have an outcome, its name and terms are marked in `.tollway-used-UID` beside its file. A new run begins its draft and then looks for that mark. So either it finds the mark, or the other run later removes its draft.
+At first all users shared that folder, and an independent test found a private payment's terms from a mark's name in 400,000 guesses. Now each user has a closed one.
 
 | Option | Verdict |
 |---|---|

@@ -92,9 +92,9 @@ async def settle(
             case None:
                 print(f"{fare['tap']} is damaged or of another network", file=sys.stderr)
             case Paid() | Certified() | Conflict() | Cancelled():
-                verdicts: dict[type, str] = {Conflict: "paid on other terms", Cancelled: "cancelled"}
+                words: dict[type, str] = {Conflict: "paid on other terms", Cancelled: "cancelled"}
                 proof = outcome.certificate.only(outcome.position).encode()
-                return {"verdict": verdicts.get(type(outcome), "paid"), "certificate": proof}
+                return {"verdict": words.get(type(outcome), "paid"), "certificate": proof}
             case tollway.Refused(code):
                 return {"verdict": code}
             case tollway.Expired():
@@ -148,7 +148,8 @@ if __name__ == "__main__":
     parser.add_argument("--taps", type=Path, help="without it, only open fares are finished")
     form = "a regular expression for every tap's id and no other text (default: like gate-7/1)"
     parser.add_argument("--tap-form", type=re.compile, default=r"[a-z]+-[0-9]+/[0-9]+", help=form)
-    parser.add_argument("--ids", choices=["text", "integers", "bracketed"], default="text")
+    # A tap that is a bare integer could be a count or a sum.
+    parser.add_argument("--ids", choices=["text", "bracketed"], default="text")
     parser.add_argument("--collector", type=int, default=1, help="the account that is paid")
     parser.add_argument("--timeout", type=float, default=60, help="seconds to wait for a fare")
     options = parser.parse_args()

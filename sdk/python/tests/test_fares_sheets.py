@@ -66,6 +66,8 @@ def test_a_row_of_totals_is_not_a_fare(tmp_path: Path, label: str, rest: str) ->
 
 def test_a_file_with_a_subtotal_charges_nobody(folder: Folder, tmp_path: Path) -> None:
     assert charge(folder.path, tmp_path, f"{TWO_TAPS}gate-7,41,6\n", form=None) == (1, [])
+    sums = f"{HEADER}101,40,5\n102,41,6\n203,81,11\n"
+    assert charge(folder.path, tmp_path, sums, "--ids=integers", form="[0-9]+") == (2, [])
     assert charge(folder.path, tmp_path, None) == (0, [])
     assert charge(folder.path, tmp_path, TWO_TAPS, form=None) == (0, ["paid: 2"])
 

@@ -4,21 +4,32 @@
 //! Only one of them can be served, and to serve the second pays twice for the first. So a name serves for one
 //! payment of given terms, for good. An empty file in a hidden folder beside it says that it has.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tollway_host::durable;
 use tollway_protocol::{ChainSpec, Hash, Transfer};
 
 use super::{record::Record, unfinished::leave_mark};
 
-const FOLDER: &str = ".tollway-used";
+/// Guesses at a payment's terms can be checked against a mark's name. So each user has a folder, closed to others.
+const FOLDER_MODE: u32 = 0o700;
 
 /// Call it before the payment in `file` is given an outcome, after which its owner may move it.
 pub fn mark(file: &Path, spec: &ChainSpec, record: &Record) -> Result<()> {
     if record.certificate.is_some() {
         return Ok(());
     }
-    leave_mark(&path(file, spec, record))
+    let mark = path(file, spec, record);
+    let folder = durable::folder_of(&mark);
+    let made = DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(folder);
+    made.and_then(|()| durable::sync_name(folder))
+        .with_context(|| format!("cannot write {}", folder.display()))?;
+    leave_mark(&mark)
 }
 
 /// Only the terms of `record` count.
@@ -30,5 +41,6 @@ fn path(file: &Path, spec: &ChainSpec, record: &Record) -> PathBuf {
     let Transfer { from, to, amount, .. } = record.signed().transfer;
     let name = file.file_name().unwrap_or_default().as_encoded_bytes();
     let hash = Hash::tagged("tollway/used", &(spec.id(), name, from, to.with_key(None), amount));
-    file.with_file_name(FOLDER).join(hash.to_string())
+    let user = rustix::process::geteuid().as_raw();
+    file.with_file_name(format!(".tollway-used-{user}")).join(hash.to_string())
 }

@@ -1,6 +1,6 @@
 //! Ways in which one payment could be made twice: two signers of one id, and a command typed again.
 
-use std::{fs, path::Path, process::Stdio, sync::Arc, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Stdio, sync::Arc, time::Duration};
 
 use serde_json::{Value, json};
 use tollway_client::{Client, Outcome};
@@ -228,10 +228,12 @@ async fn a_run_that_begins_after_its_payments_file_was_moved_sends_nothing() {
     };
     succeed(root, &format!("{PAY} --save paid.json"));
     is_stopped("paid.json");
+    let marks = root.join(format!(".tollway-used-{}", root.metadata().unwrap().uid()));
+    assert_eq!(marks.metadata().unwrap().mode() & 0o077, 0, "others could guess the terms");
 
     let die_once_saved = |name: &str| {
         exit_with(root, &format!("{PAY} {UNSENT} --save {name}"), UNKNOWN, "resolve");
-        fs::remove_dir_all(root.join(".tollway-used")).unwrap();
+        fs::remove_dir_all(&marks).unwrap();
     };
     die_once_saved("cancelled.json");
     succeed(root, "cancel --dir network cancelled.json");
