@@ -20,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import tollway
-from tollway import Cancelled, Certified, Client, Code, Conflict, Folder, Order, Paid, SignedTransfer
+from tollway import Cancelled, Certified, Client, Code, Conflict, Folder, Order, Paid
 
 #: `verdict` is 'paid' or why not, and null while the fare is open. `signed` is a transfer that
 #: version 0.1.0 saved in place of an order. That version's tables lack the `ORDER_COLUMNS`.
@@ -81,7 +81,7 @@ async def settle(
         outcome, expires_at = await client.pay(*order, key, timeout), Order(*order).expires_at(spec)
     elif isinstance(fare["signed"], bytes):
         with suppress(tollway.MalformedError):
-            signed = SignedTransfer.decode(fare["signed"])
+            signed = tollway.SignedTransfer.decode(fare["signed"])
             if signed == signed.transfer.sign(spec, key):
                 # `Expired` comes a longest lifetime after the expiry.
                 if (expires_at := signed.transfer.expires_at) < (time.time() + timeout) * 1000:
