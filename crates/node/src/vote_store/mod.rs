@@ -44,6 +44,8 @@ struct Shared {
     has_unsent_vote: Watch<bool>,
     /// Whether a view has changed since the last save.
     is_dirty: Watch<bool>,
+    /// The highest view of which the disk has anything.
+    saved_view: Watch<u64>,
 }
 
 struct State {
@@ -69,7 +71,8 @@ impl VoteStore {
 
     fn new(disk: Option<(Box<dyn Disk>, DiskWaits)>, state: Option<State>) -> Self {
         let (has_unsent_vote, is_dirty) = (Watch::new(true), Watch::new(false));
-        Self(Arc::new(Shared { disk, state: Mutex::new(state), has_unsent_vote, is_dirty }))
+        let (state, saved_view) = (Mutex::new(state), Watch::default());
+        Self(Arc::new(Shared { disk, state, has_unsent_vote, is_dirty, saved_view }))
     }
 
     /// Call it in the engine's own task, before the vote is added to the journal.
@@ -87,6 +90,11 @@ impl VoteStore {
         &self.0.is_dirty
     }
 
+    /// The highest view of which a crash would leave anything. It is 0 until the engine has read its journal.
+    pub fn saved_view(&self) -> Watch<u64> {
+        self.0.saved_view.clone()
+    }
+
     /// Makes all that the engine has synced durable.
     pub async fn save(&self) -> Result<(), DiskError> {
         let State { views, copies } = &mut *self.state().await?;
@@ -94,6 +102,7 @@ impl VoteStore {
             && let Some(copies) = copies
         {
             copies.save(views).await?;
+            self.0.saved_view.set(highest_view(views));
         }
         self.0.is_dirty.set(false);
         Ok(())
@@ -103,10 +112,15 @@ impl VoteStore {
         let mut state = self.0.state.lock().await;
         if let (None, Some((disk, waits))) = (&*state, &self.0.disk) {
             let (copies, views) = Copies::open(&**disk, waits.clone()).await?;
+            self.0.saved_view.set(highest_view(&views));
             *state = Some(State { views, copies: Some(copies) });
         }
         Ok(MutexGuard::map(state, |state| state.as_mut().expect("it was given or read")))
     }
+}
+
+fn highest_view(views: &Views) -> u64 {
+    views.iter().rfind(|(_, file)| !file.is_empty()).map_or(0, |(&view, _)| view)
 }
 
 fn view_of(partition: &str, name: &[u8]) -> Result<u64, DiskError> {

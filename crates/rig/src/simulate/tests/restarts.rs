@@ -10,6 +10,7 @@ use crate::{
     lies::Lie,
     simulate::{
         Plan,
+        disk::Image,
         process::{Fuse, Step},
         wires::Group,
     },
@@ -60,4 +61,21 @@ fn it_does_so_beside_a_liar_that_never_votes_and_lies_about_its_view() {
         let (liars, lies) = (Group::from([3]), vec![Lie::NoVotes, Lie::FalseTestimony]);
         assert_chain_goes_on(Plan { liars, lies, ..calm_network(seed, Rules::default()) });
     }
+}
+
+#[test]
+fn a_wiped_validator_that_says_it_votes_may_crash_at_once_while_another_is_down() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [leader, _, other, wiped] = scene.by_turn();
+        let (machine, patience) = (&world.machines[wiped], Duration::from_secs(30));
+        machine.stop(world, false);
+        machine.ailments.lock().sync_delay = Duration::from_millis(50);
+        machine.start(world, Image::default());
+        let says_voting = || machine.gateway().is_some_and(|gateway| gateway.status().voting);
+        assert!(scene.within(patience, says_voting).await);
+
+        world.machines[other].stop(world, false);
+        machine.start(world, machine.stop(world, true));
+        assert!(scene.pays_within(patience, leader).await, "it counts as wiped again");
+    });
 }
