@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Stdio},
     thread,
@@ -79,6 +80,30 @@ fn each_kind_of_fault_strikes_the_leader_and_its_return_is_reported() {
             scope.spawn(move || trial(fault, false));
         }
     });
+}
+
+#[test]
+fn another_build_can_run_the_nodes_and_only_the_slow_one_hears_late() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (other_build, links) = (scratch.path().join("rig"), scratch.path().join("links"));
+    // Its arguments are `node --dir FOLDER ...`.
+    let script = format!(
+        "#!/bin/sh\ncat \"$3/disturbance.json\" >> '{}'\nexec '{}' \"$@\"\n",
+        links.display(),
+        env!("CARGO_BIN_EXE_tollway-rig"),
+    );
+    fs::write(&other_build, script).unwrap();
+    fs::set_permissions(&other_build, fs::Permissions::from_mode(0o755)).unwrap();
+
+    let arguments = format!("{SMALL} --seconds 2 --slow 1 --steal 1 --slow-delay-ms 20");
+    let (is_ok, said) =
+        run(rig(&arguments, scratch.path()).env("TOLLWAY_RIG_PROGRAM", &other_build));
+    assert!(is_ok && said.contains("audit=clean"), "{said}");
+    let links = fs::read(links).unwrap();
+    let links = serde_json::Deserializer::from_slice(&links).into_iter::<Value>();
+    let mut delays = Vec::from_iter(links.map(|link| link.unwrap()["delay_ms"].as_u64().unwrap()));
+    delays.sort_unstable();
+    assert_eq!(delays, [0, 0, 0, 20]);
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! What stands in for each node's machine: its cores, its link, and the time that is stolen from it.
 
-use std::{env, num::NonZeroU32, time::Duration};
+use std::{num::NonZeroU32, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
 
+use super::cast::Cast;
 use crate::{
-    local::{LocalNetwork, Steal, cores},
+    local::{LocalNetwork, Steal, cores, rig},
     tap::Disturbance,
 };
 
@@ -39,6 +40,11 @@ pub struct Machines {
     /// The mean length of one such stop.
     #[arg(long, value_name = "MS", default_value_t = 25, value_parser = value_parser!(u64).range(1..=1000))]
     stall_ms: u64,
+    /// Each message to a slow validator waits up to this much longer, and at least half as much.
+    ///
+    /// It stands for the messages of a larger network, which queue on a slow machine.
+    #[arg(long, value_name = "MS", default_value_t = 0, value_parser = value_parser!(u64).range(..=1000))]
+    slow_delay_ms: u64,
 }
 
 /// The cores of a run.
@@ -75,15 +81,28 @@ impl Machines {
         Steal { percent: self.steal, stall: Duration::from_millis(self.stall_ms) }
     }
 
-    /// Every node's link while no fault is in force.
-    pub fn link(&self) -> Disturbance {
-        let latency_us = self.round_trip_ms.saturating_mul(500);
-        Disturbance { latency_us, link_mbit_s: self.link_mbit_s, ..Disturbance::default() }
+    /// A node's link while no fault is in force.
+    pub fn link(&self, node: usize, cast: &Cast) -> Disturbance {
+        Disturbance {
+            latency_us: self.round_trip_ms.saturating_mul(500),
+            delay_ms: if cast.slow.contains(&node) { self.slow_delay_ms } else { 0 },
+            link_mbit_s: self.link_mbit_s,
+            ..Disturbance::default()
+        }
+    }
+
+    /// Whether only `tollway-rig node` can have such links.
+    pub fn needs_tap(&self) -> bool {
+        self.round_trip_ms > 0 || self.slow_delay_ms > 0 || self.link_mbit_s.is_some()
     }
 
     /// From their next start, all nodes run as `tollway-rig node`, behind [`Self::link`].
-    pub fn tap(&self, network: &mut LocalNetwork) -> Result<()> {
-        network.tap_all(&env::current_exe()?, &self.link())
+    pub fn tap(&self, network: &mut LocalNetwork, cast: &Cast) -> Result<()> {
+        for node in 0..network.folder().nodes() {
+            network.set_command(node, rig()?, &["node"]);
+            self.link(node, cast).write(&network.folder().node_path(node))?;
+        }
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ mod machines;
 mod outages;
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -33,7 +34,6 @@ use crate::{
     local::{Liars, LocalNetwork, Setup, cores},
     probe::Probe,
     report::{Causes, RECORD_FILE, REPORT_FILE, Record, Report, Role, Wait, Window},
-    tap::Disturbance,
     trace::{Trace, Traffic},
 };
 
@@ -114,6 +114,8 @@ pub struct Outcome {
     pub record: Record,
     pub report: Report,
     pub absences: Vec<Absence>,
+    /// By node, of those that lied, were slow or failed.
+    pub roles: BTreeMap<usize, Role>,
 }
 
 impl Bench {
@@ -198,7 +200,7 @@ impl Bench {
             for node in 0..network.folder().nodes() {
                 fs::write(out.join(format!("node-{node}.log")), network.log(node))?;
             }
-            if let Ok(Outcome { record, report, absences }) = &result {
+            if let Ok(Outcome { record, report, absences, .. }) = &result {
                 write_json(&out.join(REPORT_FILE), report)?;
                 write_json(&out.join(RECORD_FILE), record)?;
                 write_json(&out.join(ABSENCES_FILE), absences)?;
@@ -217,7 +219,7 @@ impl Bench {
         let leaders =
             Vec::from_iter(first_leaders(&Leaders::new(&spec)).take(self.setup.validators));
         let cast = Cast::new(&leaders, self.liars.among(network)?, self.machines.slow);
-        let launch_seconds = self.launch(network, cast.witness).await?.as_secs_f64();
+        let launch_seconds = self.launch(network, &cast).await?.as_secs_f64();
         let signature_us = time_signature_check(&spec);
         for &node in &cast.slow {
             network.set_steal(node, Some(self.machines.steal()))?;
@@ -229,8 +231,10 @@ impl Bench {
             loaded = self.load(network, &cast, traffic, out) => loaded?,
             Err(error) = keep_copying(&witness, &mut ledger) => return Err(error),
         };
-        let outcome = Outcome { report: Report::of(&record, self.window), record, absences };
-        self.print_tables(&outcome, &cast);
+        let mut roles = cast.roles();
+        roles.extend(absences.iter().map(|absence| (absence.node, Role::Victim)));
+        let outcome = Outcome { report: Report::of(&record, self.window), record, absences, roles };
+        self.print_tables(&outcome);
 
         network.ensure_alive()?;
         // The audit would wait for one that is still paused.
@@ -301,14 +305,12 @@ impl Bench {
         tokio::try_join!(load::load(&folder, &trace, &options), faults)
     }
 
-    fn print_tables(&self, Outcome { record, report, absences }: &Outcome, cast: &Cast) {
+    fn print_tables(&self, Outcome { record, report, absences, roles }: &Outcome) {
         if self.timeline {
             println!("{}", report.timeline_text());
         }
         if self.explain {
-            let mut roles = cast.roles();
-            roles.extend(absences.iter().map(|absence| (absence.node, Role::Victim)));
-            println!("{}", Causes { record, report, roles });
+            println!("{}", Causes { record, report, roles: roles.clone() });
         }
         print!("{}", report.tables_text());
         absences.iter().for_each(|absence| println!("{absence}"));
@@ -316,16 +318,16 @@ impl Bench {
 
     /// Returns how long it took. While the nodes start, a leader can lose its term through no fault of
     /// its own. If that was a liar's that is to lead, the network begins again from genesis.
-    async fn launch(&self, network: &mut LocalNetwork, witness: usize) -> Result<Duration> {
-        if self.machines.link() != Disturbance::default() || self.schedule.needs_tap() {
-            self.machines.tap(network)?;
+    async fn launch(&self, network: &mut LocalNetwork, cast: &Cast) -> Result<Duration> {
+        if self.machines.needs_tap() || self.schedule.needs_tap() {
+            self.machines.tap(network, cast)?;
         }
         self.liars.plant(network)?;
         for _ in 0..LAUNCHES_MAX {
             let launched = Instant::now();
             network.start_all()?;
             network.wait_until_committing().await?;
-            if self.liars.are_in_place(network, witness).await? {
+            if self.liars.are_in_place(network, cast.witness).await? {
                 return Ok(launched.elapsed());
             }
             for node in 0..network.folder().nodes() {

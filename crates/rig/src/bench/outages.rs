@@ -144,7 +144,7 @@ impl Outages<'_> {
                 |peer: &usize| state.cut_off.contains(&node) || state.cut_off.contains(peer);
             let deaf_to = (0..folder.nodes()).filter(is_unheard).map(|peer| peer as u16).collect();
             let divergences = state.divergences.get(&node).copied().unwrap_or(0);
-            Disturbance { deaf_to, divergences, ..self.machines.link() }
+            Disturbance { deaf_to, divergences, ..self.machines.link(node, self.cast) }
                 .write(&folder.node_path(node))?;
         }
         Ok(())

@@ -1,12 +1,10 @@
 //! Which validators of a local network lie.
 
-use std::env;
-
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use tollway_node::Leaders;
 
-use super::{LocalNetwork, POLL_INTERVAL};
+use super::{LocalNetwork, POLL_INTERVAL, rig};
 use crate::lies::{Lie, first_leaders};
 
 /// With `--liars-lead`, the leader and the next two.
@@ -48,7 +46,7 @@ impl Liars {
     /// Has them lie from their next start.
     pub fn plant(&self, network: &mut LocalNetwork) -> Result<()> {
         let Some(lie) = &self.lie else { return Ok(()) };
-        let (liars, rig) = (self.among(network)?, env::current_exe()?);
+        let (liars, rig) = (self.among(network)?, rig()?);
         let allies = liars.iter().map(|liar| liar.to_string()).collect::<Vec<_>>().join(",");
         for liar in &liars {
             let lie = self.last_lie.as_ref().filter(|_| liars.last() == Some(liar)).unwrap_or(lie);

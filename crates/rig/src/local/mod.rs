@@ -25,7 +25,7 @@ pub use self::{
     liars::Liars,
     ports::Ports,
     process::{Process, Usage},
-    program::tollway,
+    program::{rig, tollway},
     steal::Steal,
 };
 use crate::{

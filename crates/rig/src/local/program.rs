@@ -15,6 +15,14 @@ pub fn tollway() -> Result<&'static Path> {
     FOUND.as_deref().map_err(|error| anyhow!("finding the `tollway` program: {error:#}"))
 }
 
+/// The program that runs liars and disturbed nodes: this one, or the one that `TOLLWAY_RIG_PROGRAM` names.
+pub fn rig() -> Result<PathBuf> {
+    match env::var_os("TOLLWAY_RIG_PROGRAM") {
+        Some(path) => Ok(path.into()),
+        None => Ok(env::current_exe()?),
+    }
+}
+
 /// Runs a command to its end, and fails with what it said unless it succeeds.
 pub fn run(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("starting {command:?}"))?;

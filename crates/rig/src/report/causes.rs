@@ -49,6 +49,18 @@ struct Stretch<'a> {
     steps: Vec<(&'a Gauges, &'a Gauges)>,
 }
 
+/// How the usual node and the slowest fared, of those that neither lied nor failed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Speeds {
+    /// The means of the median node: from a block's time to its commit, and to have a first vote synced.
+    pub commit_ms: f64,
+    pub vote_sync_ms: f64,
+    /// The share of the time in which the median node was executing.
+    pub executing: f64,
+    pub median_derive_ms: f64,
+    pub slowest_derive_ms: f64,
+}
+
 /// The mean time to execute a block, at the node that took longest.
 pub fn slowest_execution_ms(record: &Record, seconds: &Range<usize>) -> u64 {
     stretches(record, seconds).iter().map(|it| it.stage_ms(EXECUTE) as u64).max().unwrap_or(0)
@@ -76,6 +88,19 @@ fn stretches<'a>(record: &'a Record, seconds: &Range<usize>) -> Vec<Stretch<'a>>
 }
 
 impl Causes<'_> {
+    pub fn speeds(&self) -> Speeds {
+        let mut sound = stretches(self.record, &self.report.seconds);
+        sound.retain(|it| matches!(self.roles.get(&it.node), None | Some(Role::Slow)));
+        let means_ms = |stage| sound.iter().map(move |stretch| stretch.stage_ms(stage));
+        Speeds {
+            commit_ms: median(means_ms(COMMIT)),
+            vote_sync_ms: median(means_ms("step_4_notarize_vote")),
+            executing: median(sound.iter().map(Stretch::executing)),
+            median_derive_ms: median(means_ms("derive")),
+            slowest_derive_ms: means_ms("derive").fold(0.0, f64::max),
+        }
+    }
+
     fn write_nodes(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let mut stretches = stretches(self.record, &self.report.seconds);
         stretches.sort_by(|one, other| other.executing().total_cmp(&one.executing()));
@@ -247,5 +272,28 @@ mod tests {
         assert_eq!(lines[1], "0 0 2 0 0 0 0 14 0 0 250 (1) complained:2");
         assert_eq!(lines[2], "1 0 1 0 0 0 0 7 0 0 250 (1) complained:1");
         assert_eq!(lines[6], "1 slow 100 50 0 0 0 0 0 0 0 250");
+    }
+
+    #[test]
+    fn speeds_are_those_of_the_median_and_the_slowest_that_neither_lied_nor_failed() {
+        let mut record = Record { scrape_seconds: 1, ..Record::new(1_999_999, 5) };
+        for (node, ms) in [125.0, 250.0, 500.0, 1000.0, 2000.0].into_iter().enumerate() {
+            let mut samples = vec![sample(0, 5, ms), sample(1, 6, ms)];
+            for gauges in samples.iter_mut().flat_map(|sample| &mut sample.gauges) {
+                let stage = gauges.stages[EXECUTE].clone();
+                gauges.stages.extend(["derive", COMMIT].map(|name| (name.into(), stage.clone())));
+            }
+            record.nodes.insert(node, samples);
+        }
+        let report = Report::of(&record, Window::default());
+        let roles = [(2, Role::Slow), (3, Role::Liar), (4, Role::Victim)].into();
+        let expected = Speeds {
+            commit_ms: 250.0,
+            vote_sync_ms: 0.0,
+            executing: 0.5,
+            median_derive_ms: 250.0,
+            slowest_derive_ms: 500.0,
+        };
+        assert_eq!(Causes { record: &record, report: &report, roles }.speeds(), expected);
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tollway_datadir::read_json;
 
 pub use self::{
-    causes::{Causes, Role, slowest_execution_ms},
+    causes::{Causes, Role, Speeds, slowest_execution_ms},
     nodes::{NodeCost, StageTime},
     record::{Class, Gauges, Group, Record, Sample, Stage},
     waits::{Wait, Waits},

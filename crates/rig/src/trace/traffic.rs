@@ -25,7 +25,7 @@ const TOP_UP: Range<u64> = 1000..5000;
 const FEE_LIMIT: Range<u64> = 1..4;
 
 /// 4,000 debits in a block of 500 ms.
-const TOP_UPS_A_SECOND: f64 = 8000.0;
+const TOP_UPS_A_SECOND: u32 = 8000;
 const TOP_UP_SHARE_MAX: f64 = 0.3;
 /// Of top-ups, those to a rider who has nothing, and travels once the money has surely arrived.
 const FIRST_TOP_UP_SHARE: f64 = 0.1;
@@ -58,6 +58,10 @@ pub struct Traffic {
     /// Ramps and plateaus instead of one rate, such as 10:0-90000,60:90000,5:270000.
     #[arg(long, conflicts_with_all = ["rate", "seconds"])]
     pub plan: Option<Plan>,
+    /// How many of those each second are the top-up service's, up to 30% of the rate.
+    #[arg(long, default_value_t = TOP_UPS_A_SECOND)]
+    #[serde(default = "usual_top_ups")]
+    pub top_ups: u32,
     /// Junk transfers a second.
     #[arg(long, default_value_t = 0)]
     pub junk: u32,
@@ -85,11 +89,16 @@ pub enum JunkKind {
     Overspends,
 }
 
+fn usual_top_ups() -> u32 {
+    TOP_UPS_A_SECOND
+}
+
 impl Traffic {
     pub fn steady(accounts: u32, rate: u32, seconds: u32) -> Self {
         let junk_kinds = vec![JunkKind::Replayed, JunkKind::Unfunded, JunkKind::Forged];
         let race_gateways = RACE_GATEWAYS;
-        Self { accounts, rate, seconds, plan: None, junk: 0, junk_kinds, race_gateways, seed: 1 }
+        let (plan, top_ups) = (None, TOP_UPS_A_SECOND);
+        Self { accounts, rate, seconds, plan, top_ups, junk: 0, junk_kinds, race_gateways, seed: 1 }
     }
 
     /// Depends on the number of accounts alone, so one network serves any traffic of its size.
@@ -108,6 +117,7 @@ impl Traffic {
     pub fn rows(&self) -> impl Iterator<Item = Row> + use<> {
         Generator {
             plan: self.plan.clone().unwrap_or_else(|| Plan::steady(self.seconds, self.rate)),
+            top_up_rate: self.top_ups.into(),
             junk_rate: self.junk.into(),
             junk_kinds: self.junk_kinds.clone(),
             race_gateways: self.race_gateways,
@@ -159,6 +169,7 @@ enum Arrival {
 
 struct Generator {
     plan: Plan,
+    top_up_rate: f64,
     junk_rate: f64,
     junk_kinds: Vec<JunkKind>,
     race_gateways: u32,
@@ -200,7 +211,7 @@ impl Generator {
     fn next_arrival(&mut self) -> Option<Arrival> {
         loop {
             let rate = self.plan.rate_at(self.now_us as u64)?;
-            let top_ups = TOP_UPS_A_SECOND.min(rate * TOP_UP_SHARE_MAX);
+            let top_ups = self.top_up_rate.min(rate * TOP_UP_SHARE_MAX);
             let rates = [
                 (Arrival::Single, (rate - top_ups) * (1.0 - BULK_SHARE)),
                 (Arrival::TopUp, top_ups),
@@ -349,6 +360,13 @@ mod tests {
         assert!(count(|terms| terms.to.0 == COLLECTOR) > rows.len() / 3);
         assert!((39_000..41_000).contains(&count(|terms| terms.from.0 == SERVICE)));
         assert!((rows.len() * 3 / 4..rows.len() * 9 / 10).contains(&senders.len()));
+    }
+
+    #[test]
+    fn a_smaller_network_can_have_fewer_top_ups() {
+        let traffic = Traffic { top_ups: 1000, ..Traffic::steady(100_000, 12_000, 5) };
+        let top_ups = traffic.rows().filter(|row| row.terms.from.0 == SERVICE).count();
+        assert!((4700..5300).contains(&top_ups), "{top_ups}");
     }
 
     #[test]

@@ -3,31 +3,37 @@
 //! Each scenario is a `bench` command, and a list of figures with their targets. `journal/runs/small-model.md`
 //! says how the numbers here were chosen, and where the model misleads.
 
+mod figures;
+
 use std::{fmt, path::PathBuf};
 
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 
-use crate::{
-    bench::{Bench, Cores, Outcome, returns_ms},
-    report::{Report, Wait, Window, slowest_execution_ms},
-};
+use crate::bench::{Bench, Cores};
 
 /// One core for eight, and an eighth of the accounts, the blocks and the link. The rate fills the honest
 /// lanes' equal parts as far as 90,000/s does among 100, and with this round trip a calm commit takes as long.
 const NETWORK: &str = "--validators 10 --threads 1 --pin 1 --pin-load --accounts 1500000 --rate 11760 \
-    --sign-ahead 30000 --round-trip-ms 50 --link-mbit-s 125 \
+    --top-ups 1000 --sign-ahead 30000 --round-trip-ms 50 --link-mbit-s 125 \
     --init-arg=--block-transfers-floor=9375 --init-arg=--lanes-transfers-max=60000";
+
+/// The machines of the full network at its peak. The median one has little to spare. The slow one stalls so
+/// briefly and so often that its work takes longer, where long stalls would mostly delay its messages.
+const BUSY: &str = "--slow 1 --stall-ms 4 --slow-delay-ms 30 --round-trip-ms 24 --burn-us 35";
+
+/// The lies that hurt the full network most.
+const FLOOD: &str = "--liars 3 --liars-lead --lie paid-flood,no-capacity,deny-holdings,no-votes";
 
 const OUTAGE: &str = "--slow 2 --stall-ms 60 --slow-victims 1";
 const ATTACK: &str = "--seconds 70 --from-second 10 --liars 3 --liars-lead --lie scatter,no-votes";
 
-/// By this second, blocks have their usual size. A too slow validator executes few after the first.
-const WARM_AT: usize = 1;
-
 /// An outage's first second, and its victims' return.
 const FAILS_AT: usize = 10;
 const RETURNS_AT: usize = 40;
+
+/// The first second of an outage on busy machines, which lasts to the end.
+const BUSY_FAILS_AT: usize = 5;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Model {
@@ -43,6 +49,12 @@ pub struct Model {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Scenario {
+    /// No fault, on machines as busy as the full network's, of which one is four times slower.
+    Busy,
+    /// T3: a third of those are killed.
+    BusyCrash,
+    /// T4: a third of those fill their lanes with paid transfers and cast no votes.
+    BusyFlood,
     /// No fault, but a slow validator. It should execute a block in about 450 ms.
     Calm,
     /// T3 and T5: a third are killed for 30 s.
@@ -82,21 +94,14 @@ struct Run {
     cores: Cores,
 }
 
-struct Figure {
-    target: &'static str,
-    what: &'static str,
-    measured: Wait,
-    /// A figure without one only helps to read the others.
-    limit: Option<u64>,
-}
-
 impl Model {
     /// Must come before any thread is started, as [`Cores::confine_load`] must.
     pub fn prepare(&self) -> Result<Runs> {
         let all = Scenario::value_variants();
         let scenarios = if self.scenarios.is_empty() { all } else { &self.scenarios };
         let run = |&scenario: &Scenario| {
-            let own = format!("{NETWORK} --steal {} {}", steal_percent(scenario), scenario.flags());
+            let own =
+                format!("{NETWORK} --steal {} {}", scenario.steal_percent(), scenario.flags());
             let mut flags = Vec::from_iter(own.split_whitespace().map(String::from));
             if let Some(out) = &self.out {
                 flags.push(format!("--out={}", out.join(scenario.to_string()).display()));
@@ -110,20 +115,6 @@ impl Model {
         runs[0].cores.confine_load()?;
         Ok(Runs(runs))
     }
-}
-
-/// What has a slow validator execute a calm block in about 450 ms, or a too slow one in 700 ms, as the slowest
-/// of the full network did at different times.
-///
-/// Without IFMA, signatures take more of its core. It goes by the processor and not by a trial of the node,
-/// or a faster node would be given a harder test.
-fn steal_percent(scenario: Scenario) -> u32 {
-    let is_too_slow = matches!(scenario, Scenario::CrashTooSlow | Scenario::ScatterTooSlow);
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512ifma") {
-        return if is_too_slow { 64 } else { 42 };
-    }
-    if is_too_slow { 57 } else { 30 }
 }
 
 impl Runs {
@@ -149,10 +140,30 @@ impl Runs {
 }
 
 impl Scenario {
+    /// What has a slow validator execute a calm block in about 450 ms, or a too slow one in 700 ms, as the slowest
+    /// of the full network did at different times. Beside busy machines it derives four times as slowly as they do.
+    ///
+    /// Without IFMA, signatures take more of its core. It goes by the processor and not by a trial of the node,
+    /// or a faster node would be given a harder test.
+    fn steal_percent(self) -> u32 {
+        match (self, has_ifma()) {
+            (Self::Busy | Self::BusyCrash | Self::BusyFlood, _) => 75,
+            (Self::CrashTooSlow | Self::ScatterTooSlow, true) => 64,
+            (Self::CrashTooSlow | Self::ScatterTooSlow, false) => 57,
+            (_, true) => 42,
+            (_, false) => 30,
+        }
+    }
+
     fn flags(self) -> String {
         let outage =
             |kind| format!("{OUTAGE} --seconds 120 --fault {kind}:{FAILS_AT}-{RETURNS_AT}");
         match self {
+            Self::Busy => format!("{BUSY} --seconds 15 --from-second 5"),
+            Self::BusyCrash => {
+                format!("{BUSY} --seconds 20 --from-second 10 --fault kill:{BUSY_FAILS_AT}")
+            }
+            Self::BusyFlood => format!("{BUSY} {FLOOD} --seconds 30 --from-second 10"),
             Self::Calm => "--slow 1 --seconds 20".into(),
             Self::Crash => outage("kill"),
             Self::CrashTooSlow => {
@@ -168,97 +179,19 @@ impl Scenario {
             }
         }
     }
+}
 
-    fn figures(self, Outcome { record, report, absences }: &Outcome) -> Vec<Figure> {
-        let over =
-            |from_second, until_second| Report::of(record, Window { from_second, until_second });
-        let figure = |target, what, measured, limit| Figure { target, what, measured, limit };
-        let whole = over(0, None);
-        let gap = |target, limit| {
-            figure(target, "longest commit gap, ms", Wait::Ms(whole.longest_gap_ms), Some(limit))
-        };
-        let execution = |until_second| {
-            let slowest_ms = slowest_execution_ms(record, &(WARM_AT..until_second));
-            figure("", "the slowest executes a calm block in, ms", Wait::Ms(slowest_ms), None)
-        };
-        let returns = |limit| {
-            let waits = returns_ms(absences);
-            let nth = |index: usize| waits.get(index).copied().unwrap_or(Wait::Endless);
-            [
-                figure(
-                    "T5",
-                    "the last votes again after, ms",
-                    nth(waits.len().saturating_sub(1)),
-                    Some(limit),
-                ),
-                figure("", "the median one, ms", nth(waits.len() / 2), None),
-            ]
-        };
-        match self {
-            Self::Calm => {
-                vec![figure("", "p99, ms", report.p99_ms, None), execution(record.seconds)]
-            }
-            Self::Crash | Self::CrashTooSlow | Self::Pause | Self::CutOff => {
-                let mut figures = vec![
-                    figure("T3", "p99 of the whole run, ms", whole.p99_ms, Some(1000)),
-                    figure(
-                        "T3",
-                        "p99 from 3 s after the failure, ms",
-                        over(FAILS_AT + 3, None).p99_ms,
-                        Some(750),
-                    ),
-                    figure(
-                        "",
-                        "p99 while they are down, ms",
-                        over(FAILS_AT, Some(RETURNS_AT)).p99_ms,
-                        None,
-                    ),
-                    gap("T3", 1500),
-                ];
-                figures.extend(returns(15_000));
-                figures.push(execution(FAILS_AT));
-                figures
-            }
-            Self::Wipe | Self::Diverge => returns(30_000).into(),
-            Self::Scatter | Self::ScatterTooSlow | Self::ScatterAndVote => {
-                let committed = (100.0 * report.rate / report.offered.max(1.0)).round() as u64;
-                vec![
-                    figure(
-                        "T4",
-                        "p99 from 10 s after the lies begin, ms",
-                        report.p99_ms,
-                        Some(1000),
-                    ),
-                    gap("T4", 3000),
-                    figure("T4", "longest wait, ms", whole.worst_ms(), Some(5000)),
-                    figure(
-                        "T4",
-                        "funded transfers that expired",
-                        Wait::Ms(report.expired),
-                        Some(0),
-                    ),
-                    figure("", "committed, % of the load", Wait::Ms(committed), None),
-                ]
-            }
-        }
+fn has_ifma() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512ifma") {
+        return true;
     }
+    false
 }
 
 impl fmt::Display for Scenario {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(self.to_possible_value().expect("none is hidden").get_name())
-    }
-}
-
-impl fmt::Display for Figure {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { target, what, measured, limit } = *self;
-        write!(out, "{target:3}{what:43}{measured:>9}")?;
-        match limit {
-            Some(limit) if measured <= Wait::Ms(limit) => write!(out, "{limit:9}  met"),
-            Some(limit) => write!(out, "{limit:9}  MISSED"),
-            None => Ok(()),
-        }
     }
 }
 
@@ -273,17 +206,5 @@ mod tests {
             let Flags { bench } = Flags::try_parse_from(flags.split_whitespace()).unwrap();
             assert_eq!(bench.traffic.rate, 7);
         }
-    }
-
-    #[test]
-    fn a_figure_that_never_came_misses_its_target() {
-        let verdicts = [Wait::Ms(15), Wait::Ms(16), Wait::Endless].map(|measured| {
-            let figure = Figure { target: "T5", what: "return", measured, limit: Some(15) };
-            Vec::from_iter(figure.to_string().split_whitespace()).join(" ")
-        });
-        assert_eq!(
-            verdicts,
-            ["T5 return 15 15 met", "T5 return 16 15 MISSED", "T5 return inf 15 MISSED"]
-        );
     }
 }
