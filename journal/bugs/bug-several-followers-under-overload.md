@@ -34,7 +34,8 @@ block of what it was lately served (`Backlog::sure_part`).
 | That, by the last block alone and with no more room in an overfull queue | Not run | Up to 4.3 |
 | **The fix:** one block, and a whole turn | At most 3 | 1.1 to 3.0 for the client that had failed, and all 8 seeds pass |
 
-**What is left.** Light clients' waits grow with the number of followers, and more than four were not tried.
+**What is left.** `a_backlog_drains_oldest_first_with_four_followers` still fails for a few seeds in a hundred, and any change of timing draws them anew. In traces of its slowest fares, a follower had accepted them a second into the overload and forwarded them four seconds later.
+Light clients' waits grow with the number of followers, and more than four were not tried.
 
 **Cost.** While blocks are full, a follower says `overloaded` sooner. A quiet one takes as little as an eighth of the burst that it did. Not measured on real processes.
 
