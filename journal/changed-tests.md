@@ -589,7 +589,7 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `an_id_is_taken_as_written_or_refused` | Took `007`, `a b`, `1.5`, `4E-12` and `café` | The tests of `crates/csv/src/id` refuse those, and all that it refused. `an_id_names_the_order_that_it_names_elsewhere_in_whichever_form` compares the orders | [Ids must have a safe form](ids-in-files.md) | Accepted, as a changed rule. Each kind that it refused still is |
 | `mistakes_are_named`, of a batch | An empty id and a row of totals failed with other words | Both name `order`, and two more totals are refused. It moved to `batch_file`, and the reader's tests to `crates/csv`, with their cases unchanged | [Ids must have a safe form](ids-in-files.md) | Accepted as stricter |
 | `a_batch_pays_each_row_once_however_often_it_is_run`, `a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number`, the batch of `learning/errands.rs`, `test_a_charge_is_found_in_its_accounts_history_and_by_its_order` | Ids such as `new`, `card` and `first` | Ids with a digit. The dashboard's id with markup is paid by `--order`. The assertions are the same | [Ids must have a safe form](ids-in-files.md) | Accepted. Only the ids changed |
-| `test_no_subtotal_is_a_fare`, `test_nor_is_the_subtotal_of_one_fare`, `test_the_subtotal_of_one_fare_is_known_in_any_language`, `test_a_total_is_known_though_it_counts_a_row_that_is_not_charged`, `test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat`, `test_a_row_of_totals_is_not_a_fare` | Totals were guessed and left out, and the fares stored | The last alone: a file with any such row stores nothing, whatever its numbers | `fares.py` guesses nothing | **Accepted in part.** It is stricter for taps in text. No case has integer taps, with which the example then charged a row of sums that 0.3.0 left out |
+| `test_no_subtotal_is_a_fare`, `test_nor_is_the_subtotal_of_one_fare`, `test_the_subtotal_of_one_fare_is_known_in_any_language`, `test_a_total_is_known_though_it_counts_a_row_that_is_not_charged`, `test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat`, `test_a_row_of_totals_is_not_a_fare` | Totals were guessed and left out, and the fares stored | The last alone: a file with any such row stores nothing, whatever its numbers | `fares.py` guesses nothing | Accepted. It first had no case with integer taps, with which the example charged a row of sums. Those are now refused, and `test_a_file_with_a_subtotal_charges_nobody` has that case |
 | `test_a_tap_that_a_sheet_changed_is_not_another`, `test_nor_is_one_with_an_unseen_character`, `test_a_file_that_has_both_spellings_has_two_fares` | The first spelling was stored, and the second refused unless both were present | The first test has the second's cases. A numeric tap is stored only in brackets, and its other spelling is always refused. The third is deleted | [Ids must have a safe form](ids-in-files.md) | Accepted. Every old case is there. The deleted test guarded a guess that is gone |
 | `test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare`, `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`, `test_nor_is_one_whose_field_opens_in_an_odd_place`, `test_a_file_without_fares_is_refused_with_its_cause`, `test_the_rest_of_an_amount_is_not_taken_for_another_column`, `test_a_faulty_line_is_charged_only_once_it_is_mended` | The faulty lines were left out, and the others stored | The whole file is refused. The first four are cases of `test_a_faulty_file_is_refused_with_its_cause` | `fares.py` has the commands' reader | Accepted, as a changed rule. Each asserts that nothing is stored. A header alone is now refused too |
 | `test_taps_that_are_saved_another_way_are_the_same_taps`, `test_a_rider_may_pay_the_same_fare_again` | A space before a tap was trimmed, and taps such as `gate 1` were taken | Taps like `gate-7/1`, with no space | [Ids must have a safe form](ids-in-files.md) | Accepted, as a changed rule. A padded tap is refused with its cause |
@@ -615,8 +615,11 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `every_node_tells_every_fate_truly_or_not_yet_on_seed_0` and `_1` | Asked in public or anonymously, and demanded every fate | Also asks with the card's present key, and demands every fate. Anonymously, the card's own unpaid transfers may get `wrong_key` | The same | Accepted. It is looser for an anonymous asker, only for that account's unpaid transfers, and each fate must still be told another way |
 | `a_private_node_shows_a_replaced_key_nothing_that_a_later_key_paid`, `a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are` | The old key was shown a later cancel, and heard `duplicate` of a later payment's id | Only the present key or a credential is. The old key hears what it would of a free id | The same | Accepted. It still forbids an absence for a taken id, and shows the old key less |
 | `known_bug_a_first_key_is_not_named_because_a_listed_node_hangs` | Expected to fail: the key was named | Replaced by `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key`. The key is still named | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Accepted. It asserts the harm, which was the wrong file, and replays the export |
-| Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | The wording is accepted: it excuses only damage to memory that is not yet noticed. **When this was checked the row lacked the sentence,** and is not kept without it |
+| Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | The wording is accepted: it excuses only damage to memory that is not yet noticed |
 | `a_network_that_0_3_0_wrote_opens_whole_and_goes_on` and `backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date`, which are new | Asserted that a founder's log was pruned as soon as it was ready | Wait until it is, before any export | Pruning now needs a fresh poll, so it comes later after a start | Accepted. The same bound must hold before any export |
 | Promise C8 | "…and makes no other." | Adds "A run that has printed its outcome has finished, even if it is then killed." | No order of steps closes that gap | Accepted. It gives up only the moment between the result and the exit. Of 30 commands that were killed twice and typed again, none paid more than that allows |
-| Promise C14 | A `--save` name could be used again | Only for other terms | [A stalled run paid twice](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Of 30 payments, each with three runs that were stopped at random and woke after the file had moved, none was made twice. It holds only while `.tollway-used` stays, and not for a name that only 0.3.0 has used |
-| The conditions of every promise | At most f faults | Also programs of 0.3.0 or later, protocol version 4 or later, and the three rules for keys and disks | [They are said once](manual.md) | **Accepted in part.** The protocol version narrows A4 and A12, which a first key that is put back still breaks below version 4. The known issues list that |
+| Promise C14 | A `--save` name could be used again | Only for other terms | [A stalled run paid twice](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Of 30 payments, each with three runs that were stopped at random and woke after the file had moved, none was made twice. It holds only while the folder of marks stays, among one user's runs, and not for a name that only 0.3.0 has used |
+| The conditions of every promise | At most f faults | Also programs of 0.3.0 or later, and the three rules for keys and disks | [They are said once](manual.md) | Accepted. A condition on the protocol version narrowed A4 and A12, and was taken out |
+| `exports_as_it_did`, which the tests of released archives call | `transfers.csv` had to equal the stored one | It may also have the rows of `named-keys.csv`, and each of those must equal a row of the stored `actions.csv` in every shared column | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Accepted. Every other row must still be the same, and each moved one is compared with its old row |
+| `a_true_payment_without_its_epochs_is_never_called_false` | Made two equal payments under one `--save` name | Makes them with no name, and copies each one's file there. The assertions are the same | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Only the setting up changed |
+| The tests of `batch_file`, and `told_status` in `crates/rig/tests/check` | The time 1800000000000, and a round time was taken below the first row. A sample status without five fields | A time that is not round, and a round one is refused in any row. The status has those fields | A rounded time had a paid order called expired. Every node sends the fields | Accepted. The first is stricter, and no assertion of the second changed |
