@@ -536,47 +536,6 @@ It found no test that had gone, and no assertion that had been eased, without an
 |---|---|---|---|---|
 | `scripts/test-known-bugs` and `known-bugs/` | Ran a list of scripts, which was empty | Deleted | It tested nothing. Open bugs have `known_bug_` tests | Accepted. Its list was `run = []` |
 | `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
-| `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be the program's version | Its first section other than "Unreleased" has to be | Changes are listed before the version is raised | Verdict: pending |
-| `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`, now `an_id_stays_taken_though_a_bit_of_its_expiry_flips` | Expected to fail, for one bit | Must pass, for each of the 64 bits | [The expiry has check bits](bugs/bug-damaged-live-id.md) | Verdict: pending |
-| Every drawn seed, as in `the_first_seeds_keep_every_promise_and_reach_every_rare_path` | Four seeds in five ran protocol version 2, and the fifth the newest | Four in five run the newest. The fifth draws one of all the older ones, from 1 up. Seeds, faults and verdicts are the same, but a version is part of genesis, so most seeds have another order of leaders and another schedule | No new network has version 2 | Verdict: pending |
-| Every scene of `crates/rig/src/simulate` that names no version, and `f_liars_hold_up_no_commit_and_no_payment_for_five_seconds` | Version 2 | The newest. `known_bug_below_version_4_a_first_key_that_is_put_back_need_not_be_named` now names version 2 | The same | Verdict: pending |
-| The 51 stored plans | Version 2, by default | Version 2, in a field that every plan must have | They must repeat. Two were compared with 0.3.0, and give its digests | Verdict: pending |
-| `a_leader_that_censors_is_replaced_though_every_disk_is_slow` | At version 2, an honest run showed who leads once the disks are slow. That validator then lied, and had to be the leader again | At version 2 and at the newest, each of the four validators is the liar in turn. At least one must lead, and each that does meets the old assertions. The seed and the times are the same | At version 4 it failed before any lie, at "the liar has to lead". A run with a liar has another schedule than an honest one, so the old form held only by chance | Verdict: pending |
-| `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be this version's | The first after "Unreleased" | That section exists between releases | Verdict: pending |
-| `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | Verdict: pending |
-| `a_batch_is_refused_once_a_spreadsheet_has_changed_an_id_that_it_paid`, `a_batch_is_refused_though_the_unchanged_id_was_paid_elsewhere`, `a_whole_long_id_does_not_excuse_a_cut_one_beside_it`, `known_bug_a_batch_that_may_not_read_the_ledger_knows_an_id_that_was_paid_elsewhere` | Paid numeric ids, and demanded that their other spellings be refused | `an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_finished_in_brackets`: on a private network, every such id is refused | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `known_bug_long_ids_that_follow_one_another_are_paid_in_several_batches`, now without `known_bug_` | Expected to fail | Must pass, with its ids in brackets | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `an_id_is_taken_as_written_or_refused` | Took `007`, `a b`, `1.5`, `4E-12` and `café` | The tests of `crates/csv/src/id` refuse those, and all that it refused. `an_id_names_the_order_that_it_names_elsewhere_in_whichever_form` compares the orders | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `mistakes_are_named`, of a batch | An empty id and a row of totals failed with other words | Both name `order`, and two more totals are refused. It moved to `batch_file`, and the reader's tests to `crates/csv`, with their cases unchanged | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `a_batch_pays_each_row_once_however_often_it_is_run`, `a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_accounts_number`, the batch of `learning/errands.rs`, `test_a_charge_is_found_in_its_accounts_history_and_by_its_order` | Ids such as `new`, `card` and `first` | Ids with a digit. The dashboard's id with markup is paid by `--order`. The assertions are the same | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `test_no_subtotal_is_a_fare`, `test_nor_is_the_subtotal_of_one_fare`, `test_the_subtotal_of_one_fare_is_known_in_any_language`, `test_a_total_is_known_though_it_counts_a_row_that_is_not_charged`, `test_the_other_rows_tell_the_subtotal_of_one_fare_from_a_repeat`, `test_a_row_of_totals_is_not_a_fare` | Totals were guessed and left out, and the fares stored | The last alone: a file with any such row stores nothing, whatever its numbers | `fares.py` guesses nothing | Verdict: pending |
-| `test_a_tap_that_a_sheet_changed_is_not_another`, `test_nor_is_one_with_an_unseen_character`, `test_a_file_that_has_both_spellings_has_two_fares` | The first spelling was stored, and the second refused unless both were present | The first test has the second's cases. A numeric tap is stored only in brackets, and its other spelling is always refused. The third is deleted | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `test_the_rest_of_a_half_written_line_is_not_taken_for_a_fare`, `test_a_line_within_a_quoted_field_is_not_taken_for_a_fare`, `test_nor_is_one_whose_field_opens_in_an_odd_place`, `test_a_file_without_fares_is_refused_with_its_cause`, `test_the_rest_of_an_amount_is_not_taken_for_another_column`, `test_a_faulty_line_is_charged_only_once_it_is_mended` | The faulty lines were left out, and the others stored | The whole file is refused. The first four are cases of `test_a_faulty_file_is_refused_with_its_cause` | `fares.py` has the commands' reader | Verdict: pending |
-| `test_taps_that_are_saved_another_way_are_the_same_taps`, `test_a_rider_may_pay_the_same_fare_again` | A space before a tap was trimmed, and taps such as `gate 1` were taken | Taps like `gate-7/1`, with no space | [Ids must have a safe form](ids-in-files.md) | Verdict: pending |
-| `test_each_fare_is_charged_once_across_crashes`, and the other tests that run `fares.py` | A stale transfer was put in the last fare, which was not yet placed. A header alone finished open fares | It is put in one more fare, since all are now placed at once. They leave out `--taps` for that, and declare their ids | The example is shorter | Verdict: pending |
-| `a_client_that_hears_only_a_liar_learns_no_fee_and_one_honest_node_is_enough` | Below protocol version 4, nodes that gave no proof of their epochs had to be believed | At every version they must not be. An honest node beside a broken one, or beside such a liar, must be | Only nodes of 0.2.0 gave none, and a rolling upgrade starts from 0.3.0 | Verdict: pending |
-| `known_bug_a_liar_that_poses_as_0_2_0_gives_no_old_fee_on_a_network_that_began_below_version_4` | Expected to fail | Deleted. Its case is `bare_liar` in the test above, at versions 3 and 4 | The bug is fixed | Verdict: pending |
-| `nodes_beside_shares_can_prune_as_they_start_on_a_full_disk_without_peers`, now `nodes_whose_disks_are_all_full_prune_as_they_start_together` | Three nodes each pruned alone | All five start at once on full disks, and prune as far | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
-| `a_follower_on_a_full_disk_asks_the_validators_if_its_note_is_out_of_date`, now `a_node_on_a_full_disk_prunes_only_while_a_quorum_says_that_it_keeps_the_blocks` | A follower pruned with no note or an old one | It and a validator prune as far beside a quorum, and nothing without one | The notes are gone | Verdict: pending |
-| `a_validator_without_marks_prunes_on_a_full_disk_as_far_as_it_has_dropped_its_second_shares` | Its peers were stopped | Two run. The bounds are the same | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
-| `restored_blocks_end_the_notes_by_which_a_follower_would_prune_them_unasked` | `restore` removed the notes | Deleted | The notes are gone. The second row here covers the loss | Verdict: pending |
-| `blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_backup` | They left a stopped follower's backup | They stay while the validator is down, and leave once it answers | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
-| `a_restored_share_joins_the_generation_that_the_node_reads_and_replaces_no_file` | A damaged second share was left out | It is restored, and any damaged one gets a mark | [That was the bug](bugs/bug-restore-drops-a-damaged-share.md) | Verdict: pending |
-| `only_a_share_that_the_node_has_replaced_by_a_sound_one_is_spent`, `a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_it`, `a_share_stands_for_an_expired_block_of_which_only_the_commit_is_left` | Needed no headers, and the first no answer | The same cases with those given, and six more | [A deletion needs a fresh answer](deleting.md) | Verdict: pending |
-| `headers_that_fill_several_parts_are_mended_across_the_parts_ends` | Made up headers from the file's end | First runs the node until that file ends where the log does | It failed once because the log was a commit ahead of that file, so its made-up header was rightly taken for another chain's | Verdict: pending |
-| `a_hash_that_has_rotted_in_an_index_without_a_copy_loses_no_part` | Removed `tollway-backup-copy.json` | Removes `tollway-indexes` | A folder's copy is numbered | Verdict: pending |
-| `a_name_that_has_rotted_in_an_index_without_a_checksum_fails_a_restore`, now `a_name_that_has_rotted_in_an_index_without_a_checksum_loses_no_file` | `restore` had to fail and name the file | For the same flips, it must give back every file unchanged | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
-| `a_wrong_name_in_the_index_fails_a_restore_and_the_next_backup_mends_it`, now `a_wrong_name_in_the_index_costs_a_restore_nothing_and_the_next_backup_mends_it` | `restore` had to fail, and give back other files | For the same damage, it must give back all files of blocks | [Files are known by their bytes](bugs/bug-old-index-restores-nothing.md) | Verdict: pending |
-| Reservations in `.config/nextest.toml` | `operating`, `recovery`, `refusal` and most of `load` reserved 4 cores, `lies` 6, and `simulation` 12 | 2, 3 for the tests of `lies` with four validators outside `joint` and `slow_peers`, and 6. Simulations run at idle priority beside the real networks, and Python's files on four workers | [Cores were reserved and idle](test-schedule.md). No test is changed, and each has less of the machine | Verdict: pending |
-| `a_run_that_wakes_late_spares_the_next_payment_under_the_same_name` | The next payment had the same amount | It has another. `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` demands that the same one is not sent | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Verdict: pending |
-| `known_bug_a_replaced_key_cannot_tell_whether_a_guessed_id_is_taken`, now without its prefix | Expected to fail, for one look-up | Must pass, for every way of asking at four times | [A replaced key no longer learns what rests on later blocks](replaced-keys.md) | Verdict: pending |
-| `known_bug_a_replaced_key_gets_an_outcome_for_what_expires_long_after_the_change`, now `known_bug_a_replaced_key_gets_an_outcome_for_what_was_unpaid_at_the_change` | A late expiry gets no outcome | Nor does a transfer that was in flight. `the_present_key_or_a_credential_learns_every_fate_of_a_replaced_keys_transfers` has both | The same. **This known issue has grown** | Verdict: pending |
-| `a_forgotten_key_learns_its_transfers_fates_even_from_a_node_that_has_only_peers_shares`, `a_saved_index_of_keys_gives_the_same_answers_whether_it_is_sound_or_damaged` | A private node gave anyone the absence of a fare that was in flight at the change | It gives that to a credential for the account, and `wrong_key` to others | The same | Verdict: pending |
-| `every_node_tells_every_fate_truly_or_not_yet_on_seed_0` and `_1` | Asked in public or anonymously, and demanded every fate | Also asks with the card's present key, and demands every fate. Anonymously, the card's own unpaid transfers may get `wrong_key` | The same | Verdict: pending |
-| `a_private_node_shows_a_replaced_key_nothing_that_a_later_key_paid`, `a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are` | The old key was shown a later cancel, and heard `duplicate` of a later payment's id | Only the present key or a credential is. The old key hears what it would of a free id | The same | Verdict: pending |
-| `known_bug_a_first_key_is_not_named_because_a_listed_node_hangs` | Expected to fail: the key was named | Replaced by `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key`. The key is still named | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Verdict: pending |
-| Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | Verdict: pending |
-| `a_network_that_0_3_0_wrote_opens_whole_and_goes_on` and `backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date`, which are new | Asserted that a founder's log was pruned as soon as it was ready | Wait until it is, before any export | Pruning now needs a fresh poll, so it comes later after a start | Verdict: pending |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be the program's version | Its first section other than "Unreleased" has to be | Changes are listed before the version is raised | Accepted. It passes over only that heading |
 | `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`, now `an_id_stays_taken_though_a_bit_of_its_expiry_flips` | Expected to fail, for one bit | Must pass, for each of the 64 bits | [The expiry has check bits](bugs/bug-damaged-live-id.md) | Accepted as stricter |
 | Every drawn seed, as in `the_first_seeds_keep_every_promise_and_reach_every_rare_path` | Four seeds in five ran protocol version 2, and the fifth the newest | Four in five run the newest. The fifth draws one of all the older ones, from 1 up. Seeds, faults and verdicts are the same, but a version is part of genesis, so most seeds have another order of leaders and another schedule | No new network has version 2 | Accepted. The assertions are the same, and seeds 219 and 299, which once failed, keep their version. Most others are new schedules, so they no longer repeat an old failure |
@@ -623,3 +582,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `exports_as_it_did`, which the tests of released archives call | `transfers.csv` had to equal the stored one | It may also have the rows of `named-keys.csv`, and each of those must equal a row of the stored `actions.csv` in every shared column | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Accepted. Every other row must still be the same, and each moved one is compared with its old row |
 | `a_true_payment_without_its_epochs_is_never_called_false` | Made two equal payments under one `--save` name | Makes them with no name, and copies each one's file there. The assertions are the same | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Only the setting up changed |
 | The tests of `batch_file`, and `told_status` in `crates/rig/tests/check` | The time 1800000000000, and a round time was taken below the first row. A sample status without five fields | A time that is not round, and a round one is refused in any row. The status has those fields | A rounded time had a paid order called expired. Every node sends the fields | Accepted. The first is stricter, and no assertion of the second changed |
+| `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | As strict. It still demands exact values, and adds a case that the old rule fails. A block that damage removed can count one lower than before, but that validator is one of the f |

@@ -100,6 +100,7 @@ that one true share. A cure needs a commitment to each share, which [doubles the
 
 ## What it costs
 
+- Resting, leaving the signature duty and the wait before applying a write set were not measured with following, so they stay. The trial has switches for them.
 - A notarization shows that 18 honest validators derived the block, and a finalization that 18 honest disks hold it. Both were 34.
 - A lying leader can show its cut to only 18 honest validators (`bare-majority`). The other 49 follow, and must each fetch the block before they can serve it. They are too few to evict that leader. Before, it could do so to 33.
 - Each view has one more message from each validator to each other.
