@@ -7,8 +7,8 @@ Found by a trial of a fare scheme.
 **Fix.** Both take a controller. A batch refuses a value under the name of any other term, or under any other name with "control" in it.
 
 A last column that may be empty is a new way to misread a file. `1,020` in `amount` would be 1 with the controller 20, and a file that is cut after the last comma would drop the controller.
-So every row must be just as long as the header, a controller has no leading zero, and a payment that opens nothing has none. An opening with two faults, an unquoted `1,500` and its last column left out,
-still has the very bytes of a sound row, and only `--total` shows it. A `reference` is still refused, since `12,50` would be 12 with the reference 50.
+So every row must be just as long as the header, a controller has no leading zero, and a payment that opens nothing has none. An opening with two faults, a comma in its amount and its last column left out,
+has the very bytes of a sound row. `1,500` is refused all the same, unless 500 is the payer. `12,50` is taken, since to refuse it would refuse most sound rows with a controller under 100. A `reference` is still refused, since `12,50` would be 12 with the reference 50.
 
 The first fix still let a row end in a spare comma, as files without that column may. An independent test then opened a card with 1 and the controller 500 from `1,500,`.
 

@@ -122,6 +122,13 @@ impl<'a> CsvFile<'a> {
         self.header.places[index].map(|place| place.name)
     }
 
+    /// Whether only a comma parts the columns at these indexes, so that one number could run through both.
+    pub fn has_comma_between(&self, first: usize, second: usize) -> bool {
+        let places = self.header.places[first].zip(self.header.places[second]);
+        self.separator == b','
+            && places.is_some_and(|(first, second)| first.index + 1 == second.index)
+    }
+
     /// The header's names, by their place in a row. Each has only its letters and digits, in lower case.
     pub fn headings(&self) -> &[String] {
         &self.header.headings

@@ -132,12 +132,16 @@ fn a_controller_is_part_of_an_opening() {
 #[test]
 fn a_controller_that_may_be_cut_or_shifted_is_refused() {
     let owner = SecretKey::from_seed([1; 32]).public();
+    for (from, end) in [(1, "1,[500]"), (500, "1,500"), (1, "1000,500")] {
+        orders_in(&format!("{HEADER},controller\na,1800000000001,{from},{owner},{end}\n")).unwrap();
+    }
     for (end, expected) in [
         (format!("{owner},5,1"), "may have been cut short"),
         (format!("{owner},5,"), "may have been cut short"),
         (format!("{owner},5\n"), "Give every row all the columns"),
         (format!("{owner},1,500,\n"), "more values than the header"),
         (format!("{owner},12,50,\n"), "more values than the header"),
+        (format!("{owner},1,500\n"), "`amount` may be 1 or 1,500"),
         (format!("{owner},1,020\n"), "the end of an amount"),
         ("2,12,50\n".into(), "opens no account"),
     ] {
