@@ -582,3 +582,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `exports_as_it_did`, which the tests of released archives call | `transfers.csv` had to equal the stored one | It may also have the rows of `named-keys.csv`, and each of those must equal a row of the stored `actions.csv` in every shared column | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Accepted. Every other row must still be the same, and each moved one is compared with its old row |
 | `a_true_payment_without_its_epochs_is_never_called_false` | Made two equal payments under one `--save` name | Makes them with no name, and copies each one's file there. The assertions are the same | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Only the setting up changed |
 | The tests of `batch_file`, and `told_status` in `crates/rig/tests/check` | The time 1800000000000, and a round time was taken below the first row. A sample status without five fields | A time that is not round, and a round one is refused in any row. The status has those fields | A rounded time had a paid order called expired. Every node sends the fields | Accepted. The first is stricter, and no assertion of the second changed |
+| `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | As strict. It still demands exact values, and adds a case that the old rule fails. A block that damage removed can count one lower than before, but that validator is one of the f |

@@ -26,7 +26,7 @@ impl Signed {
     pub const GENESIS: Self = Self { view: 0, kind: Kind::Finalize, is_certificate: true };
 
     /// The view that this certificate takes a validator into. A notarization takes it nowhere until
-    /// it has saved the block.
+    /// it or a majority has saved the block.
     pub fn leads_to(self, term_length: TermLength) -> Option<u64> {
         match (self.is_certificate, self.kind) {
             (true, Kind::Finalize) => Some(self.view.saturating_add(1)),

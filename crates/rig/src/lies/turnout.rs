@@ -3,13 +3,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{Viewable, simplex::types::Notarize};
+use tollway_core::voter::Saved;
 use tollway_host::Watch;
 use tollway_p2p::{Channel, PeerId, To};
 use tollway_protocol::decode;
@@ -17,7 +21,7 @@ use tollway_protocol::decode;
 use super::{
     Liar, Lie,
     bad_votes::forge,
-    collusion::Vote,
+    collusion::{Vote, claim_saved, helps_to_commit},
     layer::{Layer, Tactic},
 };
 
@@ -30,10 +34,11 @@ const INTERVALS_BEFORE_DESERTING: u32 = 40;
 
 const VIEWS_KEPT: u64 = 16;
 
-/// The three things that a commit needs from a quorum.
+/// The three things that a commit needs from a quorum, and the word that lets a slow validator follow.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
     Notarize,
+    Save,
     EnterNext,
     Finalize,
 }
@@ -46,14 +51,14 @@ pub struct Turnout {
     /// The honest validators that have voted.
     heard: Watch<BTreeMap<Round, BTreeSet<PeerId>>>,
     began_at: OnceLock<SystemTime>,
+    /// The latest view whose block anyone has said that it has saved.
+    claimed_view: AtomicU64,
 }
 
 impl Tactic for Turnout {
     fn send(layer: &Arc<Layer<Self>>, mut to: To, channel: Channel, bytes: Bytes) {
         let Layer { liar, tactic, outbox } = &**layer;
-        let is_voting =
-            matches!(channel, Channel::Votes | Channel::Entered | Channel::Certificates);
-        if !is_voting || !has_begun(liar) {
+        if !helps_to_commit(channel, &bytes) || !has_begun(liar) {
             return outbox.send(to, channel, bytes);
         }
         let began_at = *tactic.began_at.get_or_init(|| liar.host.clock());
@@ -83,6 +88,14 @@ impl Tactic for Turnout {
 
     fn hear(layer: &Arc<Layer<Self>>, peer: PeerId, channel: Channel, bytes: &Bytes) -> bool {
         let Layer { liar, tactic, .. } = &**layer;
+        if channel == Channel::Cuts
+            && let Some(Saved(header)) = Saved::from_bytes(bytes)
+            && tactic.claimed_view.fetch_max(header.view, Relaxed) < header.view
+            && has_begun(liar)
+            && liar.tells(Lie::EarlyVotes)
+        {
+            claim_saved(liar, header, To::All);
+        }
         let Some(round) = round_of(channel, bytes).filter(|_| liar.honest.contains(&peer)) else {
             return true;
         };
@@ -125,6 +138,7 @@ fn favoured(liar: &Liar) -> Option<Vec<PeerId>> {
 fn round_of(channel: Channel, bytes: &Bytes) -> Option<Round> {
     match channel {
         Channel::Entered => Some((decode::<u64>(bytes).ok()?.checked_sub(1)?, Step::EnterNext)),
+        Channel::Cuts => Some((Saved::from_bytes(bytes)?.0.view, Step::Save)),
         Channel::Votes => match Vote::decode(bytes.clone()).ok()? {
             Vote::Notarize(vote) => Some((vote.view().get(), Step::Notarize)),
             Vote::Finalize(vote) => Some((vote.view().get(), Step::Finalize)),

@@ -2,11 +2,12 @@
 //! a restart. `docs/design/vote-safety.md` has the rule and its proof, and says what the model leaves out.
 //!
 //! This file's searches are of the fence alone, which acts only on a loss that it has noticed. Those
-//! in `guard` are of the rule that covers the rest.
+//! in `guard` are of the rule that covers the rest, and those in `following` of what a certificate proves.
 //!
 //! `--no-capture` shows the size of each search, and the steps of each counterexample.
 
 mod engine;
+mod following;
 mod guard;
 mod network;
 mod properties;
