@@ -22,6 +22,8 @@ It broke D3, D9 and R12. With all four emptied, a payment was certified 30 s lat
 **Cost.** Two `stat` calls for each synced write. One took 3.3 µs, measured from Python. The effect on a commit was not measured.
 An emptied or absent `shares/` used to be made again in place, and now costs a restart. In return, shares are no longer rebuilt onto the disk below a volume that has gone. Losing only some shares stops nothing, as before.
 
+**The first form** counted any file, so `touch shares/x; rm shares/x` stopped a validator that had no share yet. In `shares` and `progress` only the node's own names now count. See `a_file_that_is_not_the_nodes_comes_and_goes_and_stops_nothing`.
+
 **Not noticed.** The removal of closed files alone, such as old blocks or snapshots. That is damage, which the node finds when it reads.
 
 **Tests.** `operating/own_folders.rs`. Real mounts were tried by hand: `umount -l`, and a mount on top, of each of the three folders. With blocks of 500 ms the node noticed after 74 to 253 ms, and wrote nothing into the wrong folder.

@@ -4,9 +4,11 @@ It broke S7.
 
 **Cause.** Blocks, shares, statements, exports and the first balances took their modes from the umask.
 
-**Fix.** The node, `export`, `export-state`, `backup` and `restore` add 077 to the umask, which covers the files that libraries make too. `genesis` and `init --private` close the two files of accounts. At each start a private node closes `data`, `shares`, those two files and what a migration kept. Of a folder that it does not own, or that has the sticky bit, it closes its own entries.
+**Fix.** The node, `export`, `export-state`, `backup` and `restore` add 077 to the umask, which covers the files that libraries make too. `genesis` and `init --private` close the two files of accounts. At each start a private node closes `data`, `shares`, the first balances and what a migration kept. Of a folder that it does not own, or that has the sticky bit, it closes its own entries.
 
 **Not chosen.** One umask for the whole program would also close genesis, cards and changes, which are made to be passed on. `progress` tells nothing of the ledger, and may link to a folder that is shared.
+
+**The first form** closed `accounts.keys` at a start too. That locked out another user's node which shared the network's folder. The file has only public keys, so it is now left as it is found. A node can start without the balances, from a snapshot. See `a_private_node_leaves_the_accounts_public_keys_to_their_readers`.
 
 **Cost.** A job of another user's that read these files needs a change.
 

@@ -21,7 +21,10 @@ use tollway_datadir::{
     },
     read_json, secret_file,
 };
-use tollway_host::durable::{self, NewFile, Readers};
+use tollway_host::{
+    durable::{self, NewFile, Readers},
+    owner,
+};
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, ChainSpec, Genesis, Hash, Height, Payee, PublicKey, ValidatorSecret,
@@ -61,9 +64,11 @@ pub enum Migrated {
 }
 
 pub fn run(options: &Options) -> Result<Migrated> {
+    owner::keep_nodes(&options.dir);
     spell_out_minutes(&Config::path(&options.dir))?;
     let (dir, config) = (&options.dir, Config::read(&options.dir)?);
     let (folder, data) = (Folder::new(dir.join(&config.network)), dir.join("data"));
+    owner::keep(folder.path(), None);
     let genesis: Genesis = read_json(&folder.path().join("genesis.json"))?;
     if genesis.version == 1 || format_of(&data)? == Some(1) || dir.join(DRAFTS).try_exists()? {
         let spec = renew_network(&folder, genesis.version == 1, options)?;

@@ -20,7 +20,6 @@ mod refusals;
 mod reloads;
 mod retention;
 pub mod revoked;
-mod service_user;
 mod silences;
 mod sockets;
 mod transport;
@@ -113,7 +112,7 @@ fn run_until_stopped(
 ) -> Result<()> {
     os::allow_open_files();
     closed::close_new_files();
-    service_user::become_owner_of(&options.dir)?;
+    own_folders::warn_if_root_among_a_users_files(&options.dir);
     let mut reloads = Reloads::new()?;
     let dir = &options.dir;
     let config = Config::read(dir)?;

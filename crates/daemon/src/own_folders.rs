@@ -1,13 +1,15 @@
 //! The folders that a running node writes to. It stops once any of them is not what it was.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{ffi::OsStr, fs::File, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use rustix::process::geteuid;
 use tokio::task::spawn_blocking;
 use tollway_datadir::{Folder, OLD_DATA, backup::Section, share_folder};
 use tollway_host::{
     closed,
     in_place::{DataFolder, Place},
+    owner::User,
     watched_folder::WatchedFolder,
 };
 use tollway_node::Node;
@@ -17,7 +19,19 @@ use super::{Config, progress::Progress};
 pub struct OwnFolders {
     pub data: Arc<DataFolder>,
     pub shares: WatchedFolder,
-    progress: WatchedFolder,
+    progress: Progress,
+}
+
+/// A node runs as whoever starts it, since root may be needed for a port or a TLS key.
+pub fn warn_if_root_among_a_users_files(dir: &Path) {
+    if let Some(User { uid, .. }) = User::owning(&dir.join("data")).filter(|_| geteuid().is_root())
+    {
+        tracing::warn!(
+            "running as root, though `data` belongs to user {uid}. Before that user starts this node, \
+             run: chown -R {uid} {}",
+            dir.display()
+        );
+    }
 }
 
 /// For a private node, whose folders may be from a release that left them open, or from a copy.
@@ -35,20 +49,28 @@ impl OwnFolders {
     pub fn new(data: &Path, lock: &File, progress: &Progress) -> Result<Self> {
         let note = progress.clone();
         let data = DataFolder::new(Place::of(data, lock)?, move || note.ensure_writable());
-        Ok(Self { data, shares: WatchedFolder::default(), progress: progress.folder.clone() })
+        Ok(Self { data, shares: WatchedFolder::default(), progress: progress.clone() })
     }
 
     /// A node that commits finds a loss with its next write. This finds it while the chain stands still too, and
     /// in the folders that no commit writes to.
     pub fn watch(&self, node: &Node) -> Result<()> {
-        let mut folders = vec![self.shares.clone(), self.progress.clone()];
+        let mut folders = vec![self.shares.clone(), self.progress.folder.clone()];
         for path in [self.data.path().into(), self.data.path().join(Section::Blocks.name())] {
             let folder = WatchedFolder::default();
-            folder.watch(&path).with_context(|| format!("cannot open {}", path.display()))?;
+            // `rm *` leaves hidden files.
+            let is_visible = |name: &OsStr| !name.as_encoded_bytes().starts_with(b".");
+            folder
+                .watch(&path, is_visible)
+                .with_context(|| format!("cannot open {}", path.display()))?;
             folders.push(folder);
         }
         let (host, data) = (node.host.clone(), self.data.clone());
         let pause = node.epoch().rules().block_interval() / 2;
+        node.host.spawn(
+            "watch_progress",
+            report_if_read_only(node.clone(), self.progress.clone(), pause),
+        );
         node.host.spawn("watch_folders", async move {
             loop {
                 let folders = folders.clone();
@@ -61,4 +83,22 @@ impl OwnFolders {
         });
         Ok(())
     }
+}
+
+/// So that `change submit` does not make a validator of a follower that would then stop.
+async fn report_if_read_only(node: Node, progress: Progress, pause: Duration) {
+    let reported = node.host.cannot_note_votes();
+    while node.validator().is_none() {
+        let progress = progress.clone();
+        let is_read_only =
+            spawn_blocking(move || progress.is_read_only()).await.unwrap_or_default();
+        if is_read_only && !reported.get() {
+            tracing::info!(
+                "this follower cannot write in `progress`, so it could not be a validator"
+            );
+        }
+        reported.replace(is_read_only);
+        node.host.sleep(pause).await;
+    }
+    reported.replace(false);
 }

@@ -101,9 +101,18 @@ impl Progress {
         Ok(())
     }
 
+    /// Whether a follower would be refused by [`Self::ensure_writable`] if it became a validator. It makes nothing.
+    pub(super) fn is_read_only(&self) -> bool {
+        let folder = durable::folder_of(&self.path);
+        let nearest = if folder.exists() { folder } else { durable::folder_of(folder) };
+        access(nearest, Access::WRITE_OK).is_err_and(|error| is_forbidden(&error.into()))
+    }
+
     fn prepare_folder(&self) -> io::Result<()> {
         let folder = durable::folder_of(&self.path);
-        fs::create_dir_all(folder).and_then(|()| self.folder.watch(folder))
+        let note = self.path.clone();
+        fs::create_dir_all(folder)?;
+        self.folder.watch(folder, move |name| note.file_name() == Some(name))
     }
 
     /// A file that is damaged or unreadable says nothing. Stopping for it would make one bad sector

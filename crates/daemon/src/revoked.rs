@@ -11,7 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tollway_host::durable::{self, NewFile, Readers};
+use tollway_host::{
+    durable::{self, NewFile, Readers},
+    owner,
+};
 use tollway_protocol::Hash;
 
 use super::{Config, begin::is_locked};
@@ -70,6 +73,7 @@ pub fn revoke(dir: &Path, id: Hash, note: &str) -> Result<bool> {
     fs::metadata(&config).with_context(|| {
         format!("--dir must be a node's folder: cannot read {}", config.display())
     })?;
+    owner::keep_nodes(dir);
     let path = dir.join(REVOKED_FILE);
     let (path, _lock) =
         lock_list(&path).with_context(|| format!("cannot open {}", path.display()))?;

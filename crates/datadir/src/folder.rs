@@ -109,9 +109,14 @@ impl Folder {
         Ok(bytes)
     }
 
-    /// The files that tell of accounts. One is what a migration has kept of an earlier chain.
-    pub fn ledger_files(&self) -> [PathBuf; 3] {
-        [KEYS, BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
+    pub fn has_accounts(&self) -> bool {
+        self.0.join(KEYS).exists()
+    }
+
+    /// The files that tell of balances, and that a node can start without. One is what a migration has kept of
+    /// an earlier chain. The public keys are not among them, since another user's node may need the same file.
+    pub fn ledger_files(&self) -> [PathBuf; 2] {
+        [BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
     }
 
     /// `readers` are those of the keys and the balances.

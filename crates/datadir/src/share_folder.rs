@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::{sync::OnceCell, task::spawn_blocking};
+use tollway_history::ShareName;
 use tollway_host::{
     data_files,
     disk::{self, Cache, Disk, DiskError, Io},
@@ -42,7 +43,7 @@ pub fn open(dir: &Path, watched: WatchedFolder) -> Result<Box<dyn Disk>> {
     }
     // A link that leads nowhere fails here. Its volume may only be late, and a rebuild is dear.
     durable::create_folder(&path)
-        .and_then(|()| watched.watch(&path))
+        .and_then(|()| watched.watch(&path, |name| ShareName::parse(name.as_bytes()).is_some()))
         .with_context(|| format!("cannot use {}", path.display()))?;
     Ok(Box::new(Folder(path, watched)))
 }

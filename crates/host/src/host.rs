@@ -80,6 +80,7 @@ struct Shared {
     collected: Mutex<Registry>,
     failure: Watch<Option<String>>,
     data_folder: Watch<Option<PathBuf>>,
+    cannot_note_votes: Watch<bool>,
 }
 
 impl Host {
@@ -118,6 +119,7 @@ impl Host {
                 collected: Mutex::default(),
                 failure: Watch::default(),
                 data_folder: Watch::default(),
+                cannot_note_votes: Watch::default(),
             }),
             None,
         )
@@ -126,6 +128,11 @@ impl Host {
     /// Where the runtime keeps its files, if they are real. The runtime itself cannot rename one.
     pub fn data_folder(&self) -> &Watch<Option<PathBuf>> {
         &self.0.data_folder
+    }
+
+    /// Whether this is a follower that may not write its note of the last vote, as a validator must.
+    pub fn cannot_note_votes(&self) -> &Watch<bool> {
+        &self.0.cannot_note_votes
     }
 
     /// The same machine, but what is spawned through it stops at [`Self::end`].

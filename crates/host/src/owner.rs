@@ -1,25 +1,25 @@
-//! What root writes in a node's or a network's folder belongs to that folder's user, or the node could not use it.
+//! What a command of root's writes in a user's folder belongs to that user, or the node could not use it.
 //!
-//! [`durable`](super::durable) calls this for each file and folder that it makes, so no command has to. Anywhere
-//! else a new file stays root's: a backup or a key is not for whoever owns the folder around it.
+//! The command names the folder, and [`durable`](super::durable) hands over each file and folder that it makes
+//! there. Anywhere else a new file stays root's: a key or an export is not for whoever owns the folder around it.
 
 use std::{
     fs::{self, File, Metadata},
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, fchown},
-    path::Path,
+    path::{Component, Path, PathBuf, absolute},
 };
 
+use parking_lot::Mutex;
 use rustix::{
     fs::{Mode, OFlags},
     process::geteuid,
 };
 
-/// A node's folder has one of the first two, and a network's the third. Each is the first file that goes there.
-const MARKS: [&str; 3] = ["node.key", "node.toml", "accounts.keys"];
+/// The folders that this process has named, each with its user if that is known.
+static KEPT: Mutex<Vec<(PathBuf, Option<User>)>> = Mutex::new(Vec::new());
 
 const OTHERS_READ: u32 = 0o004;
-const NON_OWNERS_WRITE: u32 = 0o022;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct User {
@@ -38,19 +38,18 @@ impl User {
     }
 
     /// Whose a new file at `path` should be, if this process is root and the file should not be root's.
-    pub fn due_at(path: &Path) -> Option<Self> {
+    fn due_at(path: &Path) -> Option<Self> {
         if !geteuid().is_root() {
             return None;
         }
-        let path = std::path::absolute(path).ok()?;
-        let is_marked = |folder: &&Path| {
-            MARKS.iter().map(|mark| folder.join(mark)).any(|mark| mark == path || mark.exists())
+        let path = absolute(path).ok()?;
+        let parent = path.parent()?;
+        let is_around = |folder: &Path| {
+            let below = parent.strip_prefix(folder);
+            below.is_ok_and(|below| below.components().all(|part| part != Component::ParentDir))
         };
-        let home = path.ancestors().skip(1).find(is_marked)?;
-        // A node's own folder may be root's, so that the node can write only below it.
-        let is_guarded = fs::metadata(home).is_ok_and(|it| it.mode() & NON_OWNERS_WRITE == 0);
-        let data = is_guarded.then(|| home.join("data"));
-        Self::owning(path.parent()?).or_else(|| Self::owning(&data?))
+        let user = KEPT.lock().iter().find(|(folder, _)| is_around(folder))?.1;
+        user.or_else(|| Self::owning(parent))
     }
 
     /// Only root can give a file away, and in some containers not even root.
@@ -60,6 +59,17 @@ impl User {
             given => given,
         }
     }
+}
+
+/// From now on, what root makes in `folder` goes to `user`, or else to the owner of the folder that lists it.
+pub fn keep(folder: &Path, user: Option<User>) {
+    let spellings = [absolute(folder), fs::canonicalize(folder)].into_iter().flatten();
+    KEPT.lock().extend(spellings.map(|folder| (folder, user)));
+}
+
+/// The same for a node's folder. That may be root's, so that the node can write only in `data`.
+pub fn keep_nodes(dir: &Path) {
+    keep(dir, User::owning(&dir.join("data")));
 }
 
 /// For a file that has just been made, and has the name `path` or is about to.

@@ -1,6 +1,7 @@
 //! Notices that a folder has been emptied, replaced or unmounted, even if the node writes nothing there.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -15,21 +16,31 @@ use super::in_place::{Displaced, Place, is_absence};
 #[derive(Clone, Default)]
 pub struct WatchedFolder(Arc<Mutex<Option<Watched>>>);
 
+/// Whether a name is one that the node gives its files. Other files may come and go, and hide no loss.
+type IsOwn = Box<dyn Fn(&OsStr) -> bool + Send>;
+
 struct Watched {
     place: Place,
     _open: File,
-    /// Any file that the folder was last seen to have. While that is there, no listing is needed.
+    is_own: IsOwn,
+    /// Any of the node's files that the folder was last seen to have. While that is there, no listing is needed.
     sample: Option<PathBuf>,
 }
 
 impl WatchedFolder {
     /// Only the first call that succeeds has any effect.
-    pub fn watch(&self, path: &Path) -> io::Result<()> {
+    pub fn watch(
+        &self,
+        path: &Path,
+        is_own: impl Fn(&OsStr) -> bool + Send + 'static,
+    ) -> io::Result<()> {
         let mut watched = self.0.lock();
         if watched.is_none() {
             let open = File::open(path)?;
-            let sample = any_file(path).unwrap_or_default();
-            *watched = Some(Watched { place: Place::of(path, &open)?, _open: open, sample });
+            let sample = any_file(path, &is_own).unwrap_or_default();
+            let is_own = Box::new(is_own);
+            *watched =
+                Some(Watched { place: Place::of(path, &open)?, _open: open, is_own, sample });
         }
         Ok(())
     }
@@ -65,7 +76,7 @@ impl Watched {
         let is_gone =
             |file: &PathBuf| file.symlink_metadata().is_err_and(|error| is_absence(&error));
         if self.sample.as_ref().is_none_or(is_gone) {
-            match any_file(self.place.path()) {
+            match any_file(self.place.path(), &self.is_own) {
                 Ok(None) if self.sample.is_some() => {
                     return Err(Displaced(self.place.path().into()));
                 }
@@ -78,11 +89,11 @@ impl Watched {
     }
 }
 
-/// Folders and hidden files do not count, since `rm *` leaves them.
-fn any_file(folder: &Path) -> io::Result<Option<PathBuf>> {
+/// Folders do not count, since `rm *` leaves them.
+fn any_file(folder: &Path, is_own: &dyn Fn(&OsStr) -> bool) -> io::Result<Option<PathBuf>> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
-        if !entry.file_type()?.is_dir() && !entry.file_name().as_encoded_bytes().starts_with(b".") {
+        if !entry.file_type()?.is_dir() && is_own(&entry.file_name()) {
             return Ok(Some(entry.path()));
         }
     }
@@ -96,11 +107,9 @@ mod tests {
     #[test]
     fn a_folder_is_emptied_only_once_someone_else_has_removed_its_last_file() {
         let (root, folder) = (tempfile::tempdir().unwrap(), WatchedFolder::default());
-        let [first, second, hidden] = ["1", "2", ".3"].map(|name| root.path().join(name));
-        fs::create_dir(root.path().join("lost+found"))
-            .and_then(|()| fs::write(hidden, ""))
-            .unwrap();
-        folder.watch(root.path()).unwrap();
+        let [first, second, stray] = ["1", "2", "stray"].map(|name| root.path().join(name));
+        fs::create_dir(root.path().join("lost+found")).and_then(|()| fs::write(stray, "")).unwrap();
+        folder.watch(root.path(), |name| name != "stray").unwrap();
         folder.create(&first).and_then(|_| folder.remove(&first)).unwrap();
         folder.check().expect("the node itself has emptied it");
 

@@ -201,7 +201,8 @@ pub enum Response {
     WriteSet(Bytes),
     Links {
         committee: u64,
-        /// By place in that committee.
+        /// By place in that committee. Empty from a follower that could not note its votes, to which 0.3.0
+        /// gives no meaning.
         answering: Vec<bool>,
         /// Whether the peer's clock keeps it from voting, or would if it were a validator.
         is_clock_behind: bool,

@@ -16,7 +16,10 @@ use tokio::task::spawn_blocking;
 use tollway_datadir::backup::{
     Contents, Entry, HeaderFile, Inventory, Loss, Merger, OwnFile, Section, ShareListing, TwoChains,
 };
-use tollway_host::durable::{self, NewFile, Readers};
+use tollway_host::{
+    durable::{self, NewFile, Readers},
+    owner,
+};
 use tollway_protocol::Height;
 
 use super::{
@@ -71,6 +74,7 @@ struct Tally {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn restore(options: Options) -> Result<Restored> {
+    owner::keep_nodes(&options.dir);
     let (node, store) = (Node::open(&options)?, Store::at(&options)?);
     let text = store.get_index().await?.unwrap_or_default();
     let (mut index, doubts) = salvage::open(&node, &store, &text).await?;

@@ -11,7 +11,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use tokio::{fs, task::spawn_blocking};
-use tollway_host::durable::{self, NewFile, Readers};
+use tollway_host::{
+    durable::{self, NewFile, Readers},
+    owner::{self, User},
+};
 use tollway_protocol::Hash;
 
 use super::{Options, bucket::Bucket, versions};
@@ -52,14 +55,24 @@ impl Store {
 
     /// Makes a folder if need be, for its owner alone, and keeps other runs from writing there. A bucket has
     /// conditional writes instead.
-    pub fn lock(&self) -> Result<Option<File>> {
+    ///
+    /// A backup that the user of the node in `dir` has made stays that user's. Nobody else is given the ledger.
+    pub fn lock(&self, dir: &Path) -> Result<Option<File>> {
         let Self::Folder(folder) = self else { return Ok(None) };
+        let nodes_uid = User::owning(&dir.join("data")).map(|user| user.uid);
+        if let Some(user) = User::owning(&folder.join(PARTS)).filter(|it| Some(it.uid) == nodes_uid)
+        {
+            owner::keep(folder, Some(user));
+        }
         let create = || {
             for inner in [PARTS, versions::FOLDER].map(|name| folder.join(name)) {
-                DirBuilder::new().recursive(true).mode(0o700).create(&inner)?;
+                if !inner.is_dir() {
+                    DirBuilder::new().recursive(true).mode(0o700).create(&inner)?;
+                    owner::hand_over_folder(&inner)?;
+                }
                 durable::sync_folder_names(&inner.join(INDEX))?;
             }
-            File::create(folder.join(LOCK))
+            durable::open_or_create(&folder.join(LOCK))
         };
         let lock = create().with_context(|| format!("cannot create {}", folder.display()))?;
         // Where a volume has no locks, there is still the comparison before the index is replaced.

@@ -2,6 +2,9 @@
 
 use std::{env, path::PathBuf};
 
+use tollway_datadir::Folder;
+use tollway_host::{durable, owner};
+
 use crate::connection::Trust;
 
 /// Those with this `name` that a run may write, the best first.
@@ -22,4 +25,14 @@ pub fn users(name: &str) -> Option<PathBuf> {
 pub fn beside_genesis(trust: &Trust, name: &str) -> Option<PathBuf> {
     let genesis = trust.genesis.as_ref().filter(|_| trust.dir.is_none())?;
     Some(genesis.with_file_name("payments").join(name))
+}
+
+/// Root's notes in a network's folder go to its user, who could otherwise leave none there. A folder that has
+/// only a copy of genesis is given nothing.
+pub fn keep_owner(trust: &Trust) {
+    let beside_genesis = || trust.genesis.as_deref().map(durable::folder_of);
+    let folder = trust.dir.as_deref().or_else(beside_genesis);
+    if let Some(folder) = folder.filter(|folder| Folder::new(folder).has_accounts()) {
+        owner::keep(folder, None);
+    }
 }

@@ -38,6 +38,7 @@ pub struct Turn(Vec<(PathBuf, File)>);
 impl Turn {
     /// Only the terms of `record` count. A folder that cannot be written is left to [`Claim::take`].
     pub fn take(trust: &Trust, spec: &ChainSpec, record: &Record) -> Result<Self> {
+        state_folders::keep_owner(trust);
         let (mut turn, mut seen) = (Self(Vec::new()), HashSet::new());
         for folder in state_folders::meant(trust, TURNS) {
             let path = folder.join(name(spec, record)).with_extension("lock");

@@ -13,7 +13,7 @@ use tollway_daemon::{
     Address, BeginOutcome, Config, KeyHistory, Peer, consent_to_begin, progress::Progress,
 };
 use tollway_datadir::{Folder, data_folder, read_json, secret_file};
-use tollway_host::durable::Readers;
+use tollway_host::{durable::Readers, owner};
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
@@ -147,6 +147,7 @@ pub struct Agreement {
 }
 
 pub fn keygen(options: KeygenOptions) -> Result<Card> {
+    owner::keep_nodes(&options.dir);
     let seed = rand::random();
     node_folder::create(&options.dir, &seed)?;
     let card = Card { address: options.address, keys: ValidatorSecret::from_seed(seed).public() };
@@ -157,6 +158,7 @@ pub fn keygen(options: KeygenOptions) -> Result<Card> {
 
 pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     ensure!(is_vacant(&options.dir)?, "{} is not empty", options.dir.display());
+    owner::keep(&options.dir, None);
     let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
     let given = &options.rules;
     ensure!(!given.has_rounds_without_time(), "--burn-rounds needs --burn-us");
@@ -184,6 +186,7 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
 }
 
 pub fn join(options: &JoinOptions) -> Result<Agreement> {
+    owner::keep_nodes(&options.dir);
     let folder = Folder::new(
         fs::canonicalize(&options.network)
             .with_context(|| format!("cannot open {}", options.network.display()))?,

@@ -15,7 +15,7 @@ use tollway_daemon::{
     Access, Address, Api, Config, Follower, History, Peer, Retention, limits::FOLLOWERS_MAX,
 };
 use tollway_datadir::{Cluster, ClusterNode, Folder, data_folder};
-use tollway_host::durable::Readers;
+use tollway_host::{durable::Readers, owner};
 use tollway_node::UnusedKey;
 use tollway_protocol::{
     AccountId, Amount, Hash, Height, Rules, ValidatorSecret,
@@ -90,6 +90,7 @@ pub struct Made {
 
 pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     ensure!(is_vacant(dir)?, "{} is not empty", dir.display());
+    owner::keep(dir, None);
     let addresses = options.addresses()?;
     let balances = options.balances()?;
     // Refused now, before the long wait for the keys.

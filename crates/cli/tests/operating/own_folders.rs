@@ -3,11 +3,13 @@
 use std::{fs, path::Path};
 
 use tempfile::tempdir;
-use tollway_protocol::Height;
+use tollway_daemon::progress::Progress;
+use tollway_datadir::secret_file;
+use tollway_protocol::{Height, ValidatorSecret};
 use tollway_rig::local::LocalNetwork;
 
 use crate::{
-    program::{eventually, exit_of, network, running_network, shell, succeed, tollway},
+    program::{eventually, exit_of, fail, network, running_network, shell, succeed, tollway},
     users::{as_service, give_to_service},
 };
 
@@ -65,13 +67,29 @@ async fn a_validator_stops_for_an_emptied_folder_while_the_chain_stands_still() 
     let root = tempdir().unwrap();
     let mut network = network(root.path(), "");
     let dir = network.folder().node_path(0);
+    let key = ValidatorSecret::from_seed(secret_file::read(&dir.join("node.key")).unwrap());
+    let note = Progress::of(&dir, &network.folder().spec().unwrap(), key.identity.public());
+    let share = format!("shares/000000000001-000000001024-{:064}-0.share-1", 0);
     for folder in ["shares", "progress", "data/blocks", "data"] {
-        shell(&dir, "mkdir -p shares progress; touch shares/theirs progress/theirs");
+        shell(&dir, &format!("mkdir -p shares progress; touch {share} {}", note.path().display()));
         network.start(0).unwrap();
         network.wait_for(0, |_| true).await.unwrap();
         harm(&network, 0, &format!("rm -r {folder}/*"));
         stops_for(&mut network, 0, &format!("{folder} {DISPLACED}")).await;
     }
+}
+
+#[tokio::test]
+async fn a_file_that_is_not_the_nodes_comes_and_goes_and_stops_nothing() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    let dir = network.folder().node_path(0);
+    shell(&dir, "mkdir -p shares progress; touch shares/probe progress/probe");
+    network.start(0).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    shell(&dir, "rm shares/probe progress/probe");
+    network.start_all().unwrap();
+    network.wait_for(0, |status| status.voting && status.ordered_height > Height(3)).await.unwrap();
 }
 
 /// The folders still have files, so only the check of each write can notice.
@@ -136,6 +154,7 @@ async fn a_follower_that_cannot_write_its_progress_runs_and_stops_before_its_fir
     network.start_all().unwrap();
     network.wait_for(JOINER, |status| status.executed_height > Height(3)).await.unwrap();
 
+    fail(root, "change --dir network --add-node 4", "cannot write in its `progress`");
     succeed(root, "change --dir network --add-node 4 --notice 1s --force");
     stops_for(&mut network, JOINER, NO_NOTE).await;
     let journal = fs::read_dir(network.data_path(JOINER).join("votes-1")).into_iter().flatten();

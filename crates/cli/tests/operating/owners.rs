@@ -138,24 +138,15 @@ async fn what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_else
         until_ready(network).await;
     };
     start(&mut network).await;
-    sudo(&format!(
-        "credential issue --dir {NODE} --name left --scope ledger --out {NODE}/left.json"
-    ));
-    sudo(&format!("credential revoke --dir {NODE} {NODE}/left.json"));
+    sudo(&format!("credential issue --dir {NODE} --name left --scope ledger --out left.json"));
+    sudo(&format!("credential revoke --dir {NODE} left.json"));
+    sudo("pay --dir network --from 1 --to 2 --amount 5");
     sudo("change --dir network --fee 2");
     network.terminate(0).await.unwrap();
     sudo(&format!("backup theirs/backup --dir {NODE}"));
     sudo(&format!("export-state --dir {NODE} --out last"));
     assert_eq!(root.join("theirs/backup").metadata().unwrap().uid(), 0);
 
-    network.start(0).unwrap();
-    until_ready(&network).await;
-    network.terminate(0).await.unwrap();
-    assert_the_services(&root.join("network"));
-    network.erase(0).unwrap();
-    network.start(0).unwrap();
-    network.wait_for(0, |_| true).await.unwrap();
-    network.kill(0);
     assert_the_services(&root.join("network"));
 
     network.erase(0).unwrap();
@@ -170,6 +161,86 @@ async fn what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_else
     sudo("genesis --dir new --name new --accounts last/accounts.csv real/card.json");
     sudo("join --dir real --network new --accounts last/accounts.csv real/card.json");
     assert_the_services(&root.join("real"));
+}
+
+#[tokio::test]
+async fn a_node_that_root_starts_in_a_users_folder_stays_root_with_or_without_its_data() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    give_to_service(root, "network");
+    for _ in 0..2 {
+        network.start(0).unwrap();
+        network.wait_for(0, |_| true).await.unwrap();
+        assert_eq!(network.data_path(0).join("blocks").metadata().unwrap().uid(), 0);
+        network.kill(0);
+        network.erase(0).unwrap();
+    }
+}
+
+#[test]
+fn roots_keys_stay_roots_in_a_nodes_folder_and_in_one_that_looks_like_it() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempdir().unwrap();
+    let root = root.path();
+    shell(root, "mkdir -p node/data theirs; touch node/node.toml theirs/node.toml");
+    give_to_service(root, "node/data theirs");
+    for key in ["node/operator.key", "theirs/issuer.key"] {
+        succeed(root, &format!("new-key --out {key}"));
+        assert_eq!(root.join(key).metadata().unwrap().uid(), 0, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn the_nodes_user_goes_on_after_roots_revoke_and_backup_in_a_folder_of_its_group() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    shell(root, "mkdir backup");
+    give_to_service(root, "network backup");
+    shell(
+        root,
+        &format!("chown 0 {NODE}; chmod 770 {NODE}; mkdir -p trap/tollway-parts; chown -R 1 trap"),
+    );
+    let start = async |network: &mut LocalNetwork| {
+        network.start_as(0, as_service(root, &format!("node --dir {NODE}"))).unwrap();
+        until_ready(network).await;
+    };
+    let back_up = format!("backup backup --dir {NODE}");
+    let back_up_as_service = || assert!(as_service(root, &back_up).status().unwrap().success());
+    start(&mut network).await;
+    back_up_as_service();
+    let height = network.probe(0).status().await.unwrap().ordered_height;
+    network.wait_for(0, |status| status.executed_height > height.next()).await.unwrap();
+    network.terminate(0).await.unwrap();
+    // As in a backup of 0.3.0's.
+    shell(root, "rm -r backup/tollway-indexes");
+    succeed(root, &back_up);
+    assert_the_services(&root.join("backup"));
+    back_up_as_service();
+    succeed(root, &format!("backup trap --dir {NODE}"));
+    assert_eq!(root.join("trap/tollway-backup.json").metadata().unwrap().uid(), 0);
+
+    succeed_with_umask(root, "027", &format!("credential revoke --dir {NODE} {:064}", 1));
+    start(&mut network).await;
+}
+
+/// They may be the only copy that another user's node has, and it cannot start without them.
+#[tokio::test]
+async fn a_private_node_leaves_the_accounts_public_keys_to_their_readers() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    shell(root, "chmod 644 network/accounts.*");
+    network.start(0).unwrap();
+    until_ready(&network).await;
+    assert_closed(root, &["network/accounts.balances"]);
+    assert_eq!(root.join("network/accounts.keys").metadata().unwrap().mode() & 0o777, 0o644);
 }
 
 #[tokio::test]

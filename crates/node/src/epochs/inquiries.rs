@@ -24,4 +24,5 @@ pub struct RollCall {
     pub began: SystemTime,
     pub answers: BTreeMap<PublicKey, Answer>,
     pub links: BrokenLinks,
+    pub cannot_note_votes: Vec<PublicKey>,
 }

@@ -12,13 +12,15 @@ use crate::limits::COMPARISON_INTERVAL;
 pub(super) struct Reports {
     pub broken_links: BrokenLinks,
     pub slow_clocks: Vec<PublicKey>,
+    pub cannot_note_votes: Vec<PublicKey>,
 }
 
 impl Seat {
     pub(crate) fn describe_links(&self) -> Response {
+        let cannot_note_votes = self.host.cannot_note_votes().get();
         Response::Links {
             committee: self.epoch().committee(),
-            answering: self.freshness.answering(),
+            answering: if cannot_note_votes { Vec::new() } else { self.freshness.answering() },
             is_clock_behind: self.standing.clock_behind().is_some(),
         }
     }
@@ -40,18 +42,22 @@ impl Node {
             self.peers.ask(peer, Request::Links, COMPARISON_INTERVAL).await
         };
         let (mut broken, mut slow_clocks) = (Vec::new(), Vec::new());
+        let mut cannot_note_votes = Vec::new();
         for (&peer, response) in peers.iter().zip(join_all(peers.iter().map(ask)).await) {
             if let Some(Response::Links { committee, answering, is_clock_behind }) = response
                 && committee == seat.epoch().committee()
             {
                 let identity = self.peers.directory().identity_of(peer);
+                if answering.is_empty() {
+                    cannot_note_votes.push(identity);
+                }
                 let validators = seat.epoch().validators().iter().zip(answering);
                 let silent = validators.filter(|&(_, answers)| !answers);
                 broken.extend(silent.map(|(validator, _)| (identity, validator.identity)));
                 slow_clocks.extend(is_clock_behind.then_some(identity));
             }
         }
-        Reports { broken_links: broken.into_iter().collect(), slow_clocks }
+        Reports { broken_links: broken.into_iter().collect(), slow_clocks, cannot_note_votes }
     }
 
     /// How many of [those that are voting](Self::validators_voting) all reach one another.

@@ -130,6 +130,12 @@ impl Node {
         let missing = loop {
             let edits = [edits, &self.unnoticed_moves()].concat();
             let call = self.call_roll(inquiries).await;
+            let after = validators_after(sitting, &edits);
+            let is_joining = |it: &&PublicKey| after.contains(it) && !sitting.contains(it);
+            if let Some(joiner) = call.cannot_note_votes.iter().find(is_joining) {
+                let name = self.name(joiner);
+                return Some(format!("{name} would stop, since it cannot write in its `progress`"));
+            }
             let missing = missing_voters(sitting, &edits, &call.answers, &call.links);
             if missing.is_empty() {
                 return None;
@@ -184,7 +190,13 @@ impl Node {
         let (answers, reports) = join(calls, self.ask_for_reports(directory.peers())).await;
         let mut answers = BTreeMap::from_iter(answers.into_iter().flatten());
         answers.extend(reports.slow_clocks.into_iter().map(|it| (it, Answer::ClockBehind)));
-        last.insert(Arc::new(RollCall { began, answers, links: reports.broken_links })).clone()
+        last.insert(Arc::new(RollCall {
+            began,
+            answers,
+            links: reports.broken_links,
+            cannot_note_votes: reports.cannot_note_votes,
+        }))
+        .clone()
     }
 
     /// Whether a validator is voting, or a follower has the block at `top`. `None` if it does not answer.

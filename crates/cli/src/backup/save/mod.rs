@@ -60,7 +60,7 @@ struct Run {
 #[tokio::main(flavor = "current_thread")]
 pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) -> Result<BackedUp> {
     let (node, store) = (Node::open(&options)?, Store::at(&options)?);
-    let _lock = store.lock()?;
+    let _lock = store.lock(&options.dir)?;
     let trust = if no_read_back { Trust::ByLength } else { Trust::ReadBack };
     let mut run = Run::begin(node, store, trust).await?;
     let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
