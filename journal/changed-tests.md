@@ -585,3 +585,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | As strict. It still demands exact values, and adds a case that the old rule fails. A block that damage removed can count one lower than before, but that validator is one of the f |
 | `what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_elsewhere_is_not` | A node that root started, and an `--out` in the node's folder, had to write as the node's user | Those steps are gone. `a_node_that_root_starts_in_a_users_folder_stays_root_with_or_without_its_data` and `roots_keys_stay_roots_in_a_nodes_folder_and_in_one_that_looks_like_it` demand that both stay root's | [Both guesses did harm](bugs/bug-root-breaks-the-nodes-folder.md) | Verdict: pending |
 | `a_validator_stops_for_an_emptied_folder_while_the_chain_stands_still`, `a_folder_is_emptied_only_once_someone_else_has_removed_its_last_file` | The removed files had any names, and a hidden file was left | They have a share's and a note's names, and a visible stray file is left in the second | [Only the node's own names count](bugs/bug-emptied-folder-goes-unnoticed.md) | Verdict: pending |
+| `a_new_private_node_listens_on_loopback_until_it_has_tls_or_a_listed_proxy` | A proxy on loopback had to open every interface | It must not, and one at another address must | [That was a leak](bugs/bug-plain-http-by-default.md) | Verdict: pending |

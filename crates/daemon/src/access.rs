@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::Path,
     sync::Arc,
 };
@@ -68,10 +68,11 @@ impl Config {
 
     /// Whether `api.listen` would let a private ledger cross a network in the clear.
     pub fn would_serve_in_the_clear(&self) -> bool {
-        let is_secured = self.api.tls.is_some()
-            || self.api.proxies.as_ref().is_some_and(|it| !it.addresses.is_empty());
-        let is_local = self.api.listen.ip().to_canonical().is_loopback();
-        self.privacy() == Privacy::Private && !is_secured && !is_local
+        let is_local = |address: IpAddr| address.to_canonical().is_loopback();
+        // A proxy on loopback needs no other interface.
+        let mut proxies = self.api.proxies.iter().flat_map(|proxies| &proxies.addresses);
+        let is_secured = self.api.tls.is_some() || proxies.any(|&proxy| !is_local(proxy));
+        self.privacy() == Privacy::Private && !is_secured && !is_local(self.api.listen.ip())
     }
 
     /// These settings, with the address that the API really listens on.
@@ -82,7 +83,7 @@ impl Config {
             );
         } else if self.would_serve_in_the_clear() {
             tracing::warn!(
-                "the API listens only on 127.0.0.1 until `api.tls` or `api.proxies` is set"
+                "the API listens only on 127.0.0.1 until it has `api.tls`, or another machine in `api.proxies`"
             );
             self.api.listen.set_ip(Ipv4Addr::LOCALHOST.into());
         }

@@ -13,8 +13,8 @@ use crate::output::note;
 
 #[derive(Args)]
 pub struct ApiOptions {
-    /// Where to listen for clients. Without --tls-certificate, --proxy or --plain-http, only its port counts, and
-    /// the node listens on 127.0.0.1.
+    /// Where to listen for clients. Without --tls-certificate, --plain-http or a --proxy on another machine, only
+    /// its port counts, and the node listens on 127.0.0.1.
     #[arg(long, default_value = "127.0.0.1:9001", value_parser = tollway_daemon::listen_address)]
     api: SocketAddr,
     /// The API's chain of certificates, as PEM. The node reads it again when it is renewed.
@@ -53,7 +53,7 @@ impl ApiOptions {
 pub fn note_if_local(config: &Config) {
     if config.would_serve_in_the_clear() && !config.api.plain_http {
         note(format_args!(
-            "The API will listen only on 127.0.0.1:{} until node.toml has `api.tls` or `api.proxies`.",
+            "The API will listen only on 127.0.0.1:{} until node.toml has `api.tls`, or another machine in `api.proxies`.",
             config.api.listen.port()
         ));
     }

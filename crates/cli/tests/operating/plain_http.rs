@@ -36,9 +36,10 @@ async fn a_new_private_node_listens_on_loopback_until_it_has_tls_or_a_listed_pro
     for script in ["", no_proxy] {
         assert!(!listens_everywhere("", script).await, "{script}");
     }
+    assert!(!listens_everywhere("--proxy 127.0.0.3", "").await);
     for (options, script) in [
         ("--tls-certificate chain.pem --tls-key key.pem", ""),
-        ("--proxy 127.0.0.3", ""),
+        ("--proxy 127.0.0.3 --proxy 192.0.2.1", ""),
         ("--plain-http", ""),
         (
             "",
