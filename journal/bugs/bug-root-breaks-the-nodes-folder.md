@@ -20,6 +20,8 @@ A node writes a hash of the list that it goes by to `data/revoked-in-use`, and `
 - It knew a node's folder by a file such as `node.toml` in any ancestor. Any user can make one, even in `/tmp`, and was then given root's new keys and exports. It also skipped a folder that the node's group may write, where `revoke` still broke the start, and left root's files in a user's backup.
 - A node that root started became its folder's user, unless `data/.hold` was root's. After a wipe it could not open root's `shares`, and it could never read root's TLS key. Both worked in 0.3.0. Refusing such a start instead would stop nodes that root runs on purpose.
 
+A draft asked each file's own folder for the user after a wipe. `restore` then left one file root's in 1 run of 12, in a folder that another thread had made and not yet handed over.
+
 **Cost.** As in 0.3.0, a user cannot start a node that root has run until its files are given back. `revoke` takes up to 2 s, and exits with 1 beside a paused node or one of 0.3.0.
 
 **Tests.** `operating/owners.rs`. The tests of owners need root, and check nothing without it.

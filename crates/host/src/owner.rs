@@ -68,8 +68,11 @@ pub fn keep(folder: &Path, user: Option<User>) {
 }
 
 /// The same for a node's folder. That may be root's, so that the node can write only in `data`.
+///
+/// The user is settled now, since a folder that another thread has just made is still root's for a moment.
 pub fn keep_nodes(dir: &Path) {
-    keep(dir, User::owning(&dir.join("data")));
+    let data = dir.join("data");
+    keep(dir, User::owning(if data.exists() { &data } else { dir }));
 }
 
 /// For a file that has just been made, and has the name `path` or is about to.
