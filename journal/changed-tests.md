@@ -583,6 +583,8 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_true_payment_without_its_epochs_is_never_called_false` | Made two equal payments under one `--save` name | Makes them with no name, and copies each one's file there. The assertions are the same | [C14 no longer lets equal payments share a name](bugs/bug-stalled-pay-pays-twice.md) | Accepted. Only the setting up changed |
 | The tests of `batch_file`, and `told_status` in `crates/rig/tests/check` | The time 1800000000000, and a round time was taken below the first row. A sample status without five fields | A time that is not round, and a round one is refused in any row. The status has those fields | A rounded time had a paid order called expired. Every node sends the fields | Accepted. The first is stricter, and no assertion of the second changed |
 | `a_vote_for_a_lost_block_counts_as_high_as_it_could_be` | A vote whose block is not stored counted as the committed height plus the number of open votes: 12 in its last case | It counts as one above the highest before it: 11 there. A new case, which the old rule put too low, needs 17 | [Following](following.md) makes such votes ordinary | As strict. It still demands exact values, and adds a case that the old rule fails. A block that damage removed can count one lower than before, but that validator is one of the f |
-| `what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_elsewhere_is_not` | A node that root started, and an `--out` in the node's folder, had to write as the node's user | Those steps are gone. `a_node_that_root_starts_in_a_users_folder_stays_root_with_or_without_its_data` and `roots_keys_stay_roots_in_a_nodes_folder_and_in_one_that_looks_like_it` demand that both stay root's | [Both guesses did harm](bugs/bug-root-breaks-the-nodes-folder.md) | Verdict: pending |
-| `a_validator_stops_for_an_emptied_folder_while_the_chain_stands_still`, `a_folder_is_emptied_only_once_someone_else_has_removed_its_last_file` | The removed files had any names, and a hidden file was left | They have a share's and a note's names, and a visible stray file is left in the second | [Only the node's own names count](bugs/bug-emptied-folder-goes-unnoticed.md) | Verdict: pending |
-| `a_new_private_node_listens_on_loopback_until_it_has_tls_or_a_listed_proxy` | A proxy on loopback had to open every interface | It must not, and one at another address must | [That was a leak](bugs/bug-plain-http-by-default.md) | Verdict: pending |
+| `what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_elsewhere_is_not` | A node that root started, and an `--out` in the node's folder, had to write as the node's user | Those steps are gone. `a_node_that_root_starts_in_a_users_folder_stays_root_with_or_without_its_data` and `roots_keys_stay_roots_in_a_nodes_folder_and_in_one_that_looks_like_it` demand that both stay root's | [Both guesses did harm](bugs/bug-root-breaks-the-nodes-folder.md) | Accepted, as a changed rule. Each step that went has a test of the opposite, the same check of owners follows the remaining commands, and `pay` is now among them. What is given up is in the guide: a user cannot start a node that root has run until its files are given back |
+| `a_validator_stops_for_an_emptied_folder_while_the_chain_stands_still`, `a_folder_is_emptied_only_once_someone_else_has_removed_its_last_file` | The removed files had any names, and a hidden file was left | They have a share's and a note's names, and a visible stray file is left in the second | [Only the node's own names count](bugs/bug-emptied-folder-goes-unnoticed.md) | As strict for the node's own files. The folders, the harm and the message are the same, and a visible stray file is the harder case |
+| `a_new_private_node_listens_on_loopback_until_it_has_tls_or_a_listed_proxy` | A proxy on loopback had to open every interface | It must not, and one at another address must | [That was a leak](bugs/bug-plain-http-by-default.md) | Accepted as stricter. The old case demanded the leak, and both directions are now checked |
+| The timed tests, in `scripts/test` | Simulations ran beside them, at idle priority | Nothing does | [A stall failed one of them](test-schedule.md) | Found without a row. **Accepted in part.** No limit, load, seed or assertion changed, and 0.3.0 too ran its simulations first. But the change followed a failure of `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` whose stall was not traced, so a pass does not show that the machine was the cause |
+| The liars that ration or withhold votes, and `garbage-flood` in the simulation | Sent no word that a block is saved, since there was none. Garbage on the channel of cuts always imitated a cut | They ration or withhold that word with their votes. Among five or more, about half of that garbage imitates the word | [Following](following.md) | Found without a row. Accepted. The liars help no more than before. Damaged cuts are fewer only among five or more, and the test of garbage with real processes has four validators |
