@@ -1,0 +1,122 @@
+# Blaming a leader only for what it controls
+
+**This is not in the product.** [The patch](trials/blaming-leaders.patch) has the code, its tests and the manual's changes. It needs an independent tester, verdicts on its changed tests, and a whole run of CI.
+
+**Problem.** A leader was judged by its commit. With f validators out, a commit needs the slowest of the rest. On 100 machines that cost honest leaders their terms, and left a gap of 2.4 s long after the failure.
+And each bad leader got a whole commit's time, the first of a row twice. Three in a row left gaps of 2 to 3.5 s.
+
+## The two goals pull against each other
+
+A lying leader can show its block to all but two honest validators while its allies withhold their votes. To everyone else that is just what an honest leader beside a slow voter looks like.
+So any time that is granted for a slow voter is granted to each liar in a row, and to one that stays for its whole term. Judging by a majority's votes does not change that, since the liar has them.
+
+One thing does differ. A validator that is left out knows it, and a slow one has no reason to complain. So the patch has these rules, with no new message, constant or protocol version:
+
+| Rule | |
+|---|---|
+| **Backing** | The leader has two thirds of the bound to get a majority's votes for a block that this validator accepts |
+| **No grace** | A majority's complaints evict at once. The grace, and its three exceptions, are deleted |
+| **Patience** | A backed block's commit may take until the engine's timeout, while nobody complains and this validator holds the block. That time does not count against the next block. Otherwise it has the rest of the bound, as before |
+| **Stalls** | A validator that wakes late takes as long again, or a bound, before it complains |
+| **Inheritance** | A new leader's time does not run while this validator fetches the last leader's block |
+| **Silence** | A heartbeat and two thirds of the bound, where it was all of it |
+| **No strike** for a leader that was never heard in its term | Dead leaders raised the bound until the rest of their row no longer seemed silent |
+
+That is four rules deleted and five added, so it is no simpler than before.
+
+## Results
+
+All are simulated: 31 validators, of which 10 are faulty, with round trips of 20 ms, a bound of 215 ms and a light load. Times are in ms. A gap is the longest between two commits at any honest node, and is about 510 in calm.
+Each cell has the median and the worst of so many seeds. "Before" is the program with switches, all at their old settings, and its liars aim at the old deadlines.
+
+| Scene | Seeds | Gap before | After | Honest evictions before | After |
+|---|---|---|---|---|---|
+| Three dead leaders | 8 | 705; 1,030 | 630; 910 | 0 | 0 |
+| Ten dead | 2 | 3,140; 3,320 | **935; 1,110** | 0 | 0 |
+| Three `stall` | 3 | 1,550; 1,550 | 1,120; 1,130 | 0 | 0 |
+| Three `leave-out-for-good` | 2 | 1,550; 1,550 | 1,340; 1,340 | 0 | 0 |
+| Three `postpone` | 3 | 2,680; 2,680 | **2,250; 2,260** | 0 | 0 |
+| Ten dead, and one voter's syncs take 200 ms | 3 | 880; 890 | 880; 890 | 15 | **0** |
+| Ten dead, and one voter stalls three times for 600 ms | 3 | 1,100; 1,120 | 1,080; 1,080 | 9 | **0** |
+| The same stalls, with `no-votes,false-complaints` | 3 | 1,000; 1,110 | 1,050; 1,100 | 6 | **9** |
+
+- **Dead or stalling leaders in a row now cost under a second** beyond the usual interval. So do those that leave validators out.
+- **Those that leave an empty block do not.** `postpone` spends a block's place, and the next block must be an interval later. See below.
+- **One false complaint ends the patience,** so liars that also withhold their votes still have an honest leader evicted at each long stall.
+- **A slow voter's gaps are no shorter.** The commit waits for it either way. The gain is the terms, and the strikes that a later liar would have had.
+
+### Each rule by itself
+
+| Scene | Before | Only this rule | Gap, or honest evictions |
+|---|---|---|---|
+| Three stall, 2 or 3 seeds | 1,550 | Backing | 1,340 |
+| | | No grace | 1,340 |
+| Three `postpone` | 2,680 | Backing | 2,470 |
+| | | No grace | 2,470 |
+| Ten dead, 2 seeds | 3,140 | No strike | 1,015 |
+| | | All but that | 2,275 |
+| Syncs of 200 ms, among 16, 3 seeds | 15 evictions | Backing; no grace | 15; 15 |
+| | | Patience | **0** |
+| Stalls of 600 ms, among 16, 3 seeds | 9 evictions | Backing; no grace; patience | 9; 8; 9 |
+| | | All but stalls | 9 |
+
+Patience is no use against stalls without the rule for them: the stalled validator's timer fires before it has read anything, and its complaint ends everyone's patience.
+
+## Tried and not kept
+
+[The switches](trials/blaming-leaders-switches.patch) apply to a204557d, and have these and `scripts/leader-scenes`, which made every figure here.
+
+| Option | Result | Verdict |
+|---|---|---|
+| Patience whoever complains | Three `leave-out-for-good` left 4,080 where it is 1,340, and three `postpone` 6,080 where it is 2,250. One seed | No |
+| A grace for a backed block | Three `leave-out-for-good` left 1,980, more than the 1,550 before. One seed | No |
+| Heartbeats every 60 ms, and half a bound | Three dead: 540; 720, against 630; 910. Eight seeds | It is a real gain. But 0.3.0 beats every 250 ms, so an idle leader of that release would be evicted. It needs a protocol version, and quadruples idle frames unless only the next few leaders do it |
+| A complaint covers silent successors | Ten dead: 835; 1,010, against 935; 1,110. That is one message's delay for each. Three dead, among 16: 10 to 20 ms | No. 0.3.0 counts a complaint only for the term that it names, so in a mixed quorum it would see no majority. The gain that this was meant for came from the strikes |
+| A heartbeat and a third of the bound | Three dead, among 16: 540; 870, against 620; 910. Three seeds | No. A heartbeat may itself be 40 ms late, which leaves 30 |
+| Half of the bound for backing | Three that send frames and no block, among 16: 1,020, against 1,120 | No. A loaded majority needs the time |
+| A quorum's complaints for a late commit, with each validator excusing its own disk | Not built | A slow machine's own commits are late, so it would always be complaining |
+| Patience until more than f complain | Not built | It would outlast false complaints. But a liar could then leave f honest validators out, and hold every commit for seconds |
+
+## What failed, and wrong guesses
+
+- **The chain has a commit a moment before the lanes do.** The block then stopped being backed while its work still seemed owed, and `just-in-time` and `leave-out` lost their terms by it. An honest leader could have too. The watchdog now goes by the commit that the lanes have settled.
+- **A leader proposes its next block before the engine reports the new view.** For that moment nothing seemed backed, and the leader complained of itself. That ended the others' patience, and it was evicted in one seed of 12.
+- **Followers were patient without the block.** `bare-majority` then kept its term among 31, where it had been evicted, with gaps of 1,250. So patience needs the block.
+- **The tighter deadline then cost an honest successor its term,** in one seed of seven, while those followers fetched the liar's last block. That is the rule for inheritance.
+- We expected silence to be what made a row of dead leaders slow. It was the strikes.
+- We expected the scenes of slow disks to break, as they had for earlier tries. They passed unchanged, since the backoff is as it was.
+
+**The risk.** Patience lasts only while no validator at all complains. Among 67 real machines one may nearly always be complaining, from a stall that its timers did not see. Then the patch is the old rule with no grace, and a
+tighter deadline. The simulation has no cost for CPU, and cannot show that. Count `complained` on each node, with 33 of 100 down at the peak, before relying on it.
+
+## What would close the rest
+
+Both are reasoned.
+
+**False complaints.** Take the liar's lever away, and patience needs no condition. A validator that hears f + 1 votes for a block would ask a voter for the leader's signed vote and its cut, and so could not be left out.
+A leader's *nullify*, or its second proposal, would have to draw a complaint and not a vote.
+
+**Empty blocks.** Voters would give no vote to a term's first block that leaves out overdue work. And a new leader would repeat an uncommitted parent at once, which voters of 0.3.0 accept from height 32.
+Each liar would then either commit payments or cost two thirds of a bound. The repeat alone would shorten the gaps between commits, and no payment's wait.
+
+## An order that an attacker cannot know
+
+It was worked out, and not built. Today genesis fixes the order of each committee. These are from 20,000 shuffles of 33 liars among 100:
+
+| The attacker | The order | Its longest row |
+|---|---|---|
+| Picks its validators by their places | Fixed | 33 |
+| Has whichever it could get | Fixed | 4, for ever. It is 6 or more in 6% of orders |
+| Either | Drawn afresh for each round of 100 terms, which is 14 hours | 4 in a round. By waiting for the best: 6 in a week, 7 in a month and 9 in a year |
+
+So it helps only against an attacker that can choose whom to corrupt, and there it cuts two minutes to a few seconds. Against any other it is a little worse. It does nothing for the targets, which give the attacker the next three leaders.
+Nor does it stop one that floods each leader as its turn comes: only a secret leader would, and gateways and cuts rely on knowing it.
+
+The cost is a seed on which all agree just when nothing commits. The engine's random elector needs threshold signatures, and so a shared key that is dealt again at each handover. Our certificates differ from node to node, so they are no seed.
+A block's hash is the leader's to choose. The workable way is for each leader to sign its term's number, which has one valid BLS signature, and for a block to record the sum as an epoch's seed. That needs a protocol version,
+an elector that follows epochs, and the seed in snapshots. A node that is behind would not know who leads. **We would not build it before the two above.**
+
+## What was and was not run
+
+The figures are from the program with switches, which lacks the rule for inheritance. On it the simulated tests of leaders, slowness and slow validators passed, apart from three whose measured times fell.
+The patch itself has passed only the unit tests of `core/leaders`, before that module was split and merged with later work. It has not been compiled since. No real process, and no mixed quorum, has run it.
