@@ -393,3 +393,4 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-old-index-restores-nothing.md](bug-old-index-restores-nothing.md) | One flipped bit in an index without a copy could cost the whole backup |
 | [bug-backup-misses-lost-newest-blocks.md](bug-backup-misses-lost-newest-blocks.md) | `backup` could exit with 0 for a node that had lost its newest blocks |
 | [bug-voting-before-its-journal.md](bug-voting-before-its-journal.md) | A wiped validator said `voting` before its new journal was on disk |
+| [bug-progress-names-no-disk.md](bug-progress-names-no-disk.md) | A node that could not note its vote did not name the disk |

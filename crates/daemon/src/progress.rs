@@ -21,7 +21,7 @@ use tollway_core::{
     term::TermLength,
     voter::DISK_WAIT_MAX,
 };
-use tollway_host::{Watch, durable, in_place::Place, watched_folder::WatchedFolder};
+use tollway_host::{Watch, disk, durable, in_place::Place, watched_folder::WatchedFolder};
 use tollway_node::Node;
 use tollway_protocol::{ChainSpec, Hash, PublicKey};
 
@@ -153,7 +153,7 @@ impl Progress {
             tokio::try_join!(writing, self.sync(&node, &file, &is_dirty))
         };
         if let Err(error) = kept.await {
-            node.host.fail(format_args!("could not write {}: {error}", self.path.display()));
+            disk::stop(&node.host, &format!("write {}", self.path.display()), error).await
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A node does without data that it cannot read, and stops for a disk that it cannot write.
 
-use std::{io, sync::Arc};
+use std::{fmt::Display, io, sync::Arc};
 
 use bytes::Bytes;
 pub use commonware_runtime::Error as DiskError;
@@ -157,7 +157,7 @@ pub fn is_damage(error: &DiskError) -> bool {
 }
 
 /// Never returns, so that nothing relies on what could not be done.
-pub async fn stop<T>(host: &Host, attempt: &str, error: DiskError) -> T {
+pub async fn stop<T>(host: &Host, attempt: &str, error: impl Display) -> T {
     host.fail(format_args!("could not {attempt}: {error}. Is the disk full or failing?"));
     std::future::pending().await
 }
