@@ -65,7 +65,7 @@ Seven validators with a core each, 12,000 transfers a second, round trips of 24 
 | Blind, unsynced | 90, 86, 96 | 117, 112, 134 | 656, 656, 638 | 813, 703, 798 |
 
 - **The first vote alone gains nothing that shows,** since the second then waits for the same work.
-- **Both together take 19 ms off a commit under the flood, and 3 with two killed,** which is within the noise. Following saves the slow validator's work less one message delay, and that work was only 19 to 46 ms here. Among 100 it was 82 ms. **It has not been run there.**
+- **Both together take 19 ms off a commit under the flood, and 3 with two killed,** which is within the noise. Following saves the slow validator's work less one message delay, and that work was only 19 to 46 ms here. Among 100 it was 82 ms. [Run there](runs/following-among-100.md), a commit was a third shorter with 33 killed, and the p99 under lies did not improve.
 - **The word is as quick as the blind way,** and needs no version.
 - The gaps at the onset did not change: 0.6 to 1.2 s after the kill, and 1.4 to 2.3 s under the flood.
 

@@ -22,6 +22,19 @@ there an idle step would starve until nextest took it for hung, and four builds 
 | Simulations beside the timed tests, at idle priority | In the first whole run, an honest leader lost its term to one stall in `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term`. Other builds shared that machine, and the stall was not traced. Those tests now have the machine to themselves |
 | A fixed half of the cores for each kind | Nodes size their pools by the cores that they see, and each half would be idle for part of the run |
 
+**Measured** from cold on 32 cores, with one more release build beside its first five minutes: 20:08. `--merge` and two cores were not timed.
+
+| Step | Began | Took |
+|---|---|---|
+| The tests' build | 0:00 | 3:49 |
+| Clippy; installing | 0:00 | 7:43; 9:57 |
+| 1,611 tests; Python; the packages | 3:49 | 7:38; 3:19; 4:03 |
+| 272 simulations | 3:49 | 9:22 |
+| 68 timed tests | 13:11 | 4:15 |
+| Six large networks | 17:26 | 2:42 |
+
+`--merge` leaves out only the last row and the installing, so it will take about 16 minutes, and not the 12 that were hoped for.
+
 **What went wrong on the way.**
 
 - `not group(*)` selects nothing, since the tests of no group are in one called `@global`. The filter now names the three groups, so every test is in exactly one step.
