@@ -1,6 +1,6 @@
 # Blaming a leader only for what it controls
 
-**This is not in the product.** [The patch](trials/blaming-leaders.patch) has the code, its tests and the manual's changes. It needs an independent tester, verdicts on its changed tests, and a whole run of CI.
+**This is not in the product.** [The patch](trials/blaming-leaders.patch) has the code, its tests and the manual's changes. It has [open faults](#what-was-and-was-not-run), and needs an independent tester, verdicts on its changed tests, and a whole run of CI.
 
 **Problem.** A leader was judged by its commit. With f validators out, a commit needs the slowest of the rest. On 100 machines that cost honest leaders their terms, and left a gap of 2.4 s long after the failure.
 And each bad leader got a whole commit's time, the first of a row twice. Three in a row left gaps of 2 to 3.5 s.
@@ -26,7 +26,7 @@ That is four rules deleted and five added, so it is no simpler than before.
 
 ## Results
 
-All are simulated: 31 validators, of which 10 are faulty, with round trips of 20 ms, a bound of 215 ms and a light load. Times are in ms. A gap is the longest between two commits at any honest node, and is about 510 in calm.
+All are simulated: 31 validators, of which 10 are faulty, with round trips of 20 ms, a bound of 215 ms and a light load. Times are in ms. A few seeds were run for each, not many. A gap is the longest between two commits at any honest node, and is about 510 in calm.
 Each cell has the median and the worst of so many seeds. "Before" is the program with switches, all at their old settings, and its liars aim at the old deadlines.
 
 | Scene | Seeds | Gap before | After | Honest evictions before | After |
@@ -39,6 +39,9 @@ Each cell has the median and the worst of so many seeds. "Before" is the program
 | Ten dead, and one voter's syncs take 200 ms | 3 | 880; 890 | 880; 890 | 15 | **0** |
 | Ten dead, and one voter stalls three times for 600 ms | 3 | 1,100; 1,120 | 1,080; 1,080 | 9 | **0** |
 | The same stalls, with `no-votes,false-complaints` | 3 | 1,000; 1,110 | 1,050; 1,100 | 6 | **9** |
+| `bare-majority,slow-answers,no-votes` | 6 before, 7 after | 1,335; 1,410 | 1,280; 1,350 | 0 | **1** |
+
+Liars that keep their terms gain nothing. The p99 under `just-in-time` went from 954 to 893, and under the new `leave-out` from 817 to 828. Syncs of 80 ms evicted nobody before or after.
 
 - **Dead or stalling leaders in a row now cost under a second** beyond the usual interval. So do those that leave validators out.
 - **Those that leave an empty block do not.** `postpone` spends a block's place, and the next block must be an interval later. See below.
@@ -82,7 +85,8 @@ Patience is no use against stalls without the rule for them: the stalled validat
 - **The chain has a commit a moment before the lanes do.** The block then stopped being backed while its work still seemed owed, and `just-in-time` and `leave-out` lost their terms by it. An honest leader could have too. The watchdog now goes by the commit that the lanes have settled.
 - **A leader proposes its next block before the engine reports the new view.** For that moment nothing seemed backed, and the leader complained of itself. That ended the others' patience, and it was evicted in one seed of 12.
 - **Followers were patient without the block.** `bare-majority` then kept its term among 31, where it had been evicted, with gaps of 1,250. So patience needs the block.
-- **The tighter deadline then cost an honest successor its term,** in one seed of seven, while those followers fetched the liar's last block. That is the rule for inheritance.
+- **The tighter deadline then cost an honest successor its term,** in one seed of seven, under `bare-majority,slow-answers,no-votes`. We took it that the voters were fetching the liar's last block, and added the rule for inheritance. **That did not cure it.**
+  The log suggests that the successor itself was fetching: it proposed 143 ms into its term, just as the others complained. So that rule has no measured gain, and could go.
 - We expected silence to be what made a row of dead leaders slow. It was the strikes.
 - We expected the scenes of slow disks to break, as they had for earlier tries. They passed unchanged, since the backoff is as it was.
 
@@ -118,5 +122,23 @@ an elector that follows epochs, and the seed in snapshots. A node that is behind
 
 ## What was and was not run
 
-The figures are from the program with switches, which lacks the rule for inheritance. On it the simulated tests of leaders, slowness and slow validators passed, apart from three whose measured times fell.
-The patch itself has passed only the unit tests of `core/leaders`, before that module was split and merged with later work. It has not been compiled since. No real process, and no mixed quorum, has run it.
+The figures are from the program with switches, as it was mended. The patch itself gave the row for `bare-majority`, and within 30 ms the same for one seed of `stall`, `postpone`, `just-in-time` and `leave-out`.
+
+**Open faults of the patch:**
+
+1. **An honest leader is evicted** after three `bare-majority,slow-answers,no-votes` among 31, with seed 0. The old rules did that in none of six seeds. Either give a term's first block the whole bound, which costs about 70 ms for each liar in a row,
+   or fetch a block first from those that said that they have saved it.
+2. **`blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none` fails** for `slow-quorum`, with a gap of 750 ms where it demands 1,630. Its payments wait as long as under `postpone`, so its blocks seem now to commit. The liar has to be aimed anew.
+3. **`each_paused_leader_is_evicted_with_a_reason_and_the_one_named_next_leads` fails** on real processes, since a node has no strike. Probably the leader was paused before it had sent a frame in its term. A block that it has committed should count as being heard.
+
+One seed of three dead leaders also failed the verdict that a transfer which expires in the calm gets an outcome, and none of eight did before. There the dead validators' gateways still took clients, and no term ended near that time. It was not traced.
+
+| Run on the patch | Result |
+|---|---|
+| Unit tests of `core/leaders` | 44 passed |
+| Simulated `leaders`, `blame`, `slowness`, `slow_validators`, `nullifying`, `one_fault` and `uncommitted` | 47 of 48 passed, `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` among them |
+| Clippy of `core`, `node` and `rig` | Clean |
+| Seven idle processes rolled from 0.3.0, one at a time. At each of the eight mixes the leader and the next were paused | Each time exactly two terms ended, and none in calm. A payment took 0.4 to 2.0 s, on crowded cores and with bounds of 0.15 to 1.8 s. One run |
+
+**Not run:** the rest of the simulated tests, any drawn schedule of faults, the suites `lies`, `faults`, `recovery` and `load`, handovers, private networks, slices, more than 31 validators, and any real load.
+The new tests of a slow disk and of stalls were seen to fail with the old rules. Those of crashed leaders and of `leave-out-for-good` pass with either, and the new unit tests were never run against the old rules.
