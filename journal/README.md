@@ -92,6 +92,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [quickest-gateways.md](quickest-gateways.md) | How the Rust client finds its near gateways, and leaves those that delay it |
 | [client-windows.md](client-windows.md) | The Rust client's one queue, a window for each gateway, and why requests and not a socket carry them |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
+| [oldest-first.md](oldest-first.md) | Where the oldest fares of a backlog wait under lies, and a trial that moves them sooner |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |

@@ -81,3 +81,50 @@ The later build's p99 in `crash` is above that of the two quiet runs of `b5fae94
 - **Links and disks are kind.** Every round trip is the same, nothing is lost, clients have no delay and no cap, and all ten share one disk. The cap is above the transport, so it does not
   exercise the transport's own queues and timeouts. We did not measure what the cap changes.
 - **The steal of 40% with IFMA is the earlier script's.** This command has not been timed on such a processor.
+
+## Busy machines
+
+**Problem.** On a quiet machine the model passed what 100 failed. Under the flood it gave 0.3.0 a p99 under 0.8 s, where they gave 17. Its median machine had a third to spare, so no backlog lasted.
+
+**Decision.** `model busy busy-crash busy-flood` add what was missing. The sections above are of the other scenarios.
+
+| Among 100 | In the model | Not chosen |
+|---|---|---|
+| The median machine executes 86% of the time under the flood | A burn of 35 µs | With 30 µs, one run of following had no backlog. A cap on blocks would hide gains in capacity, and was not tried |
+| The slowest derives four or five times as slowly | A steal of 75%, in stalls of 4 ms | Long stalls mostly delay messages |
+| Messages queue there, and its word that it holds a batch comes late, so cuts are missed | `--slow-delay-ms 30`, with round trips of 24 ms | Among ten a leader may cut ten times as far ahead, and scaling that would change the product |
+| A sync takes 2 to 5 ms | The real disk, which took 2 to 5 | A sync that only sleeps |
+| The top-up service sends 9% of the load | `--top-ups 1000`. It sent 30% | |
+
+### How well it tells 0.3.0 from following
+
+**With its defaults it does not.** It does show the disorder of the backlog, which it did not before. These are `dev` builds under one load tool, on 12 cores with IFMA while other cores were busy. Each cell has one figure for each run, in ms.
+The p99 is from second 5 in calm, from 3 s after the kill, and from second 10 of the flood. The 100 are [one pair of runs](following-among-100.md), with the p99 from second 13.
+
+| | Code | p99 | A commit | Longest gap | Worst wait | First in, first out | Among 100: p99; commit; worst; first in, first out |
+|---|---|---|---|---|---|---|---|
+| Calm | 0.3.0 | 580 | 59 | 504 | 678 | 603 | 651; 77 to 135; 1,192; 1,026 |
+| | Following | 584 | 62 | 506 | 718 | 604 | 642; 103 to 123; 1,302; 680 |
+| Killed | 0.3.0 | 734; 712 | 134; 132 | 1,175; 919 | 1,278; 1,616 | 1,274; 1,002 | 1,187; 320 to 421; 3,545; 2,677 |
+| | Following | 767; 778 | 137; 149 | 1,153; 929 | 1,263; 1,143 | 1,231; 912 | 957; 253 to 283; 3,037; 1,902 |
+| Killed, `--steal 85 --slow-delay-ms 10` | 0.3.0 | **1,801** | **532** | 1,322 | 2,029 | 1,848 | |
+| | Following | **648** | **110** | 1,244 | 2,343 | 1,469 | |
+| Flood | 0.3.0 | 10,935; 1,587; 7,691 | 272; 211; 306 | 1,999; 1,586; 1,610 | 13,639; 2,755; 9,983 | lost; 1,586; 1,895 | 15,055; 620 to 867; 24,575; 8,837 |
+| | Following | 7,475; 11,503; 13,351; 1,206 | 325; 422; 449; 299 | 1,944; 1,840; 1,784; 1,914 | 12,015; 14,079; 15,039; 3,375 | 2,703; 4,352; 4,083; 1,914 | 15,567; 452 to 768; 23,295; 9,149 |
+| Flood, `--burn-us 30` | 0.3.0 | 9,079 | 348 | 1,541 | 13,343 | 3,066 | |
+| | Following | 1,017 | 268 | 1,717 | 2,063 | 1,717 | |
+
+The audit of 0.3.0's first flood timed out as it read the balances, just as other work took the cores, and that was not traced. The same work was there as following's first flood began. The other audits were clean.
+Two more runs with a kill shared their cores throughout, and are left out. A first flood of 24 s, with an earlier build of following, gave a p99 of 8,223 and a worst wait of 10,311 against 2,381.
+
+### Where it still differs
+
+- **The flood has two outcomes.** In five of the seven runs at 35 µs a backlog lasted, and the worst wait was three to five times that of first in, first out. In two it drained within seconds. The pair at 30 µs looks like a ninefold gain,
+  and is probably that chance. **Never judge by one pair.** [The simulation](../oldest-first.md) shows the disorder in every seed, and needs no quiet cores.
+- **Under the flood, following commits more slowly here, and more quickly among 100.** Its slowest validator derived in 40 to 83 ms, against 22 to 31 with 0.3.0, and the median in 6 to 10. That was not traced.
+  The late messages may be the cause, since following costs a slow validator one more message.
+- **With a third killed the defaults are too kind.** A commit takes 135 ms where the 100 take 250 to 420, and following gains nothing. The harsher row overstates the gain, in its one pair, and there 0.3.0 evicted four honest leaders,
+  as the 100 evict them. A steal of about 80% with a delay of 10 ms is the next thing to try as the default.
+- **Missed cuts are not counted.** Less an interval and a commit, the p99 leaves 20 ms in calm and about 100 after a kill. Among 100 it leaves about 40 and 190 to 320.
+- **The backlog is half as deep,** since the lies begin with the load and their onset is shorter. Liars' gateways also drain more quickly among ten, so they hold fares for less long.
+- Calm commits take half as long as among 100. One core still stands for eight, and nothing that grows with the number of validators shows.
