@@ -43,7 +43,7 @@ Only 8% of all fares were queued at a liar. With following only the client was t
 2. **The liar does nothing clever.** Its flood takes its lane, and its gateway is the honest code. That queues two equal parts, as if it had a lane. But it can only forward into the places that full lanes keep for validators without one,
    which come to one lane's worth for all of them. So the larger the network, the slower such a queue drains.
 3. **Its oldest fares go round in a loop.** They are forwarded, find no place, are recalled 0.7 s later, and are forwarded again, since they are the oldest. Among 31 the slowest were forwarded 4.6 times each.
-4. **The client excuses it for half of the fares' life.** In a full network a request is never late while its gateway certifies anything older at a tenth of the usual pace. The five slow fares that we read step by step left after 12.0 to 14.4 s.
+4. **The client excuses it for half of the fares' life.** In a full network a request is never late while its gateway certifies anything older at a tenth of the usual pace. The five slow fares that we read step by step left after 12.0 to 12.6 s.
    [That cost was known](bugs/bug-dripping-gateway.md), and was taken to need a liar that aims at it.
 5. **A late fare may then go to another liar,** which counts as sound again after any certificate. The worst one did.
 
