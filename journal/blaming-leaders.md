@@ -129,7 +129,6 @@ The figures are from the program with switches, as it was mended. The patch itse
 1. **An honest leader is evicted** after three `bare-majority,slow-answers,no-votes` among 31, with seed 0. The old rules did that in none of six seeds. Either give a term's first block the whole bound, which costs about 70 ms for each liar in a row,
    or fetch a block first from those that said that they have saved it.
 2. **`blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none` fails** for `slow-quorum`, with a gap of 750 ms where it demands 1,630. Its payments wait as long as under `postpone`, so its blocks seem now to commit. The liar has to be aimed anew.
-3. **`each_paused_leader_is_evicted_with_a_reason_and_the_one_named_next_leads` fails** on real processes, since a node has no strike. Probably the leader was paused before it had sent a frame in its term. A block that it has committed should count as being heard.
 
 One seed of three dead leaders also failed the verdict that a transfer which expires in the calm gets an outcome, and none of eight did before. There the dead validators' gateways still took clients, and no term ended near that time. It was not traced.
 
@@ -137,6 +136,7 @@ One seed of three dead leaders also failed the verdict that a transfer which exp
 |---|---|
 | Unit tests of `core/leaders` | 44 passed |
 | Simulated `leaders`, `blame`, `slowness`, `slow_validators`, `nullifying`, `one_fault` and `uncommitted` | 47 of 48 passed, `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` among them |
+| The two tests of `operating/leaders` | One failed at first, since a leader that had committed a block but sent no frame was no strike. With that mended, both passed in 5 runs of 5. Only they and the unit tests were run after that change |
 | Clippy of `core`, `node` and `rig` | Clean |
 | Seven idle processes rolled from 0.3.0, one at a time. At each of the eight mixes the leader and the next were paused | Each time exactly two terms ended, and none in calm. A payment took 0.4 to 2.0 s, on crowded cores and with bounds of 0.15 to 1.8 s. One run |
 
