@@ -42,6 +42,9 @@ impl Version {
     /// key that is put back need not be named.
     pub const GUARDED_KEYS: Self = Self(4);
 
+    /// An account may let a payee draw from it, up to a cap in each period.
+    pub const MANDATES: Self = Self(5);
+
     /// The last that this program has. New networks begin with it.
     pub const NEWEST: Self = Self::GUARDED_KEYS;
 
