@@ -140,7 +140,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<(), Error> {
         let (spec, finality) = (self.spec().clone(), finality.clone());
-        let are_known = move || finality.verify(&spec) != Err(ProofError::Finalization);
+        let are_known = move || finality.verify_prefix(&spec) != Err(ProofError::Finalization);
         if are_known() {
             return Ok(());
         }

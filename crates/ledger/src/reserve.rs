@@ -21,7 +21,7 @@ pub struct Reserve {
     rules: Rules,
     height: Height,
     base: State,
-    /// The parent first, with no gap. Ids of blocks below the last are in `live`.
+    /// The block's own slices and then its parent come first, with no gap. Ids of blocks below the last are in `live`.
     ancestors: Arc<[Arc<Summary>]>,
     live: Arc<LiveIds>,
 }
@@ -80,6 +80,12 @@ impl Reserve {
         });
         assert!(lowest <= base.height().next(), "an ancestor above the base is missing");
         Self { rules, height, base, ancestors: ancestors.into(), live }
+    }
+
+    /// For the rest of a block that begins with slices. Each summary is of what one of them added.
+    pub fn after(self, slices: &[Arc<Summary>]) -> Self {
+        assert!(slices.iter().all(|it| it.height() == self.height), "a slice of another block");
+        Self { ancestors: slices.iter().chain(&*self.ancestors).cloned().collect(), ..self }
     }
 
     /// The height of the block that this judges.

@@ -1,12 +1,12 @@
 //! A block: a header, entries that name its batches, and the lanes' tips.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, Finality, Hash, Height, Inclusion, LaneTip, Malformed, SignedTransfer, StateSummary,
-    Timestamp, encode, merkle::Tree,
+    Timestamp, encode, merkle::Tree, slice::open_root,
 };
 
 /// What validators vote on.
@@ -17,6 +17,7 @@ pub struct Header {
     pub view: u64,
     pub parent: Hash,
     pub time: Timestamp,
+    /// In a [slice](crate::Slice), the top byte is the slice's number.
     pub transfers: u32,
     pub entries: u32,
     pub entries_root: Hash,
@@ -78,8 +79,13 @@ pub struct CompactBlock {
 }
 
 impl CompactBlock {
-    /// Whether the entries and the lanes are the ones that the header commits to.
+    /// Whether it is [sound](Self::is_sound), and no slice.
     pub fn is_whole(&self) -> bool {
+        !self.header.is_slice() && self.is_sound()
+    }
+
+    /// Whether the entries and the lanes are the ones that the header commits to.
+    pub fn is_sound(&self) -> bool {
         self.matches(&Entry::tree(&self.entries))
     }
 
@@ -88,38 +94,26 @@ impl CompactBlock {
     }
 
     fn matches(&self, entries: &Tree) -> bool {
+        let root = LaneTip::root(&self.lanes);
+        let lanes_root = if self.header.is_slice() { open_root(root) } else { root };
         self.entries.len() == self.header.entries as usize
             && entries.root() == self.header.entries_root
             && self.lanes.len() == self.header.lanes as usize
-            && LaneTip::root(&self.lanes) == self.header.lanes_root
+            && lanes_root == self.header.lanes_root
     }
 }
 
-/// A compact block with the batches that it names.
+/// A whole block, and never a [slice](crate::Slice).
 #[derive(Debug)]
-pub struct Block {
-    hash: Hash,
-    compact: CompactBlock,
-    batches: Vec<Arc<Batch>>,
-    weight: u64,
-    tree: Tree,
-}
+pub struct Block(pub(crate) Prefix);
 
 impl Block {
     /// Joins a compact block to its batches, checking that the header commits to every byte.
     pub fn new(compact: CompactBlock, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
-        let tree = Entry::tree(&compact.entries);
-        let names = |(entry, batch): (&Entry, &Arc<Batch>)| {
-            entry.batch == batch.digest() && usize::from(entry.length) == batch.transfers().len()
-        };
-        let is_whole = compact.matches(&tree)
-            && compact.entries.len() == batches.len()
-            && compact.entries.iter().zip(&batches).all(names);
-        if !is_whole {
+        if compact.header.is_slice() {
             return Err(Malformed("block"));
         }
-        let weight = batches.iter().map(|batch| batch.weight()).sum();
-        Ok(Self { hash: compact.header.hash(), compact, batches, weight, tree })
+        Prefix::new(compact, batches).map(Self)
     }
 
     /// The child of `parent` that holds `batches`, each with its lane, and leaves the lanes at `lanes`.
@@ -147,13 +141,54 @@ impl Block {
         };
         let weight = batches.iter().map(|(_, batch)| batch.weight()).sum();
         let batches = batches.into_iter().map(|(_, batch)| batch).collect();
-        Self {
+        Self(Prefix {
             hash: header.hash(),
             compact: CompactBlock { header, entries, lanes },
             batches,
             weight,
             tree,
+        })
+    }
+}
+
+impl Deref for Block {
+    type Target = Prefix;
+
+    fn deref(&self) -> &Prefix {
+        &self.0
+    }
+}
+
+/// A compact block with the batches that it names: the whole of a [`Block`], or as much as one of its
+/// [slices](crate::Slice) holds.
+#[derive(Debug)]
+pub struct Prefix {
+    hash: Hash,
+    compact: CompactBlock,
+    batches: Vec<Arc<Batch>>,
+    weight: u64,
+    tree: Tree,
+}
+
+impl Prefix {
+    pub(crate) fn new(compact: CompactBlock, batches: Vec<Arc<Batch>>) -> Result<Self, Malformed> {
+        let tree = Entry::tree(&compact.entries);
+        let names = |(entry, batch): (&Entry, &Arc<Batch>)| {
+            entry.batch == batch.digest() && usize::from(entry.length) == batch.transfers().len()
+        };
+        let is_sound = compact.matches(&tree)
+            && compact.entries.len() == batches.len()
+            && compact.entries.iter().zip(&batches).all(names);
+        if !is_sound {
+            return Err(Malformed("block"));
         }
+        let weight = batches.iter().map(|batch| batch.weight()).sum();
+        Ok(Self { hash: compact.header.hash(), compact, batches, weight, tree })
+    }
+
+    pub(crate) fn relabelled(mut self, edit: impl FnOnce(&mut Header)) -> Self {
+        edit(&mut self.compact.header);
+        Self { hash: self.compact.header.hash(), ..self }
     }
 
     pub fn hash(&self) -> Hash {

@@ -26,6 +26,8 @@ pub enum ProofError {
     NoConflict,
     #[error("no quorum says that the chain has gone no further")]
     Stale,
+    #[error("the header is that of a slice, where a whole block's is needed")]
+    Slice,
 }
 
 /// A quorum's *finalize* votes for one block, in the consensus engine's encoding.
@@ -48,14 +50,36 @@ impl Finality {
         self.descendants.last().unwrap_or(&self.header)
     }
 
+    /// The header, if it is that of a committed block. A [slice](crate::Slice) is refused.
     pub fn verify(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
-        self.verify_by(spec.epoch_at(self.finalized_header().height))?;
+        if self.header.is_slice() {
+            return Err(ProofError::Slice);
+        }
+        self.verify_prefix(spec)
+    }
+
+    /// The header, if it is that of a committed block or of a final slice.
+    pub fn verify_prefix(&self, spec: &ChainSpec) -> Result<&Header, ProofError> {
+        self.verify_prefix_by(spec.epoch_at(self.finalized_header().height))?;
         spec.note_proved(self);
         Ok(&self.header)
     }
 
     /// Whether this epoch's validators signed it. Only [`Self::verify`] shows that it was theirs to sign.
     pub fn verify_by(&self, epoch: &Epoch) -> Result<(), ProofError> {
+        if self.header.is_slice() {
+            return Err(ProofError::Slice);
+        }
+        self.verify_prefix_by(epoch)
+    }
+
+    /// The same for a block or a slice.
+    pub fn verify_prefix_by(&self, epoch: &Epoch) -> Result<(), ProofError> {
+        // A slice is proved only by its own finalization, and proves no other header.
+        let mut headers = std::iter::once(&self.header).chain(&*self.descendants);
+        if !self.descendants.is_empty() && headers.any(Header::is_slice) {
+            return Err(ProofError::Slice);
+        }
         // Otherwise retired validators could prove any block, by a child that claims one of their heights.
         if self.finalized_header().height < self.header.height {
             return Err(ProofError::Headers);
@@ -74,7 +98,7 @@ impl Finality {
     }
 }
 
-/// Proof that some transfers of one batch are in a committed block.
+/// Proof that some transfers of one batch are in a committed block, or in a final slice of one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inclusion {
     pub finality: Finality,
@@ -93,7 +117,7 @@ impl Inclusion {
         spec: &ChainSpec,
         transfers: &[SignedTransfer],
     ) -> Result<Vec<Position>, ProofError> {
-        let header = self.finality.verify(spec)?;
+        let header = self.finality.verify_prefix(spec)?;
         let entry = vec![(self.entry_number as usize, Hash::of(&[&encode(&self.entry)]))];
         let leaves = self.leaves(transfers);
         let is_sound = transfers.len() == self.slots.len()

@@ -64,6 +64,9 @@ pub const LANES_TRANSFERS_MAX: u32 = 5 * BLOCK_TRANSFERS_MAX;
 pub const BATCH_LIFETIME_INTERVALS: u32 = 8;
 pub const BATCH_LIFETIME_MIN: Duration = Duration::from_secs(4);
 
+/// The most views that commit one block: its slices, and its close.
+pub const SLICES: u8 = 8;
+
 /// The ceiling on [`Rules::k`](crate::Rules::k).
 pub const K_MAX: u64 = 32;
 

@@ -140,6 +140,23 @@ impl Rules {
         Duration::from_millis(self.block_interval_ms)
     }
 
+    /// The most views that commit one block, its close included. With k = 0 a header carries the state after
+    /// its own block, which no slice could know.
+    pub fn slices(&self) -> u8 {
+        if self.version >= Version::SLICES && self.k > 0 { limits::SLICES } else { 1 }
+    }
+
+    /// The time between two slices.
+    pub fn slice_spacing(&self) -> Duration {
+        self.block_interval() / self.slices().into()
+    }
+
+    /// When a slice of the block of this `time` is due. A block is dated by its close, which is `None`.
+    pub fn slice_time(&self, time: Timestamp, slice: Option<u8>) -> Timestamp {
+        let before_close = slice.map_or(0, |number| self.slices().saturating_sub(number));
+        time.minus(self.slice_spacing() * before_close.into())
+    }
+
     pub fn batch_lifetime(&self) -> Duration {
         (self.block_interval() * BATCH_LIFETIME_INTERVALS).max(BATCH_LIFETIME_MIN)
     }

@@ -5,10 +5,10 @@
 use serde_json::{Value, json};
 use tollway_client::{Client, Signer};
 use tollway_protocol::{
-    AccountId, Action, Amount, Attestation, BalanceProof, Batch, BatchHeader, Certificate, Code,
-    Finalization, ForkProof, FreshnessProof, Height, HoldId, Leg, Legs, Nonce, Order, Payee,
-    Position, PublicKey, ReceiptProof, Reference, SignedTransfer, Tap, Timestamp, Transfer,
-    TransferId, ValidatorSecret,
+    AccountId, Action, Amount, Attestation, BalanceProof, Batch, BatchHeader, Block, Certificate,
+    Code, Finality, Finalization, ForkProof, FreshnessProof, Header, Height, HoldId, Leg, Legs,
+    Nonce, Order, Payee, Position, PublicKey, ReceiptProof, Reference, SignedTransfer, Slice, Tap,
+    Timestamp, Transfer, TransferId, ValidatorSecret,
     access::{Credential, Grant},
     api::{self, Hex},
     encode,
@@ -257,6 +257,17 @@ fn certificates(chain: &Chain, rows: &[SignedTransfer]) -> Value {
         (inclusion.slots, inclusion.siblings) = (vec![3], carried.tree().prove([3]));
         (inclusion.entry.batch, inclusion.entry.length) = (carried.digest(), 7);
     };
+    let in_slice = {
+        let whole = &chain.block(Height(1)).0;
+        let first_two = whole.parts().take(2).map(|(entry, batch)| (entry.lane, batch.clone()));
+        let (parent, lanes) = (chain.spec.genesis_header(), whole.compact().lanes.clone());
+        let Header { view, time, carried, .. } = *header;
+        let slice =
+            Slice::of(Block::seal(&parent, view, time, carried, first_two.collect(), lanes), 3);
+        let (header, finalization) = (slice.header().clone(), chain.finalize(slice.header(), 0));
+        let finality = Finality { header, descendants: [].into(), finalization };
+        Certificate { inclusion: slice.prove(finality, 1, vec![0, 2]), ..of(1, &[0, 2]) }
+    };
     let signers = |bytes: &[u8]| bytes.len() - 48 - 2;
     let cases = [
         ("one transfer", of(0, &[2])),
@@ -267,6 +278,7 @@ fn certificates(chain: &Chain, rows: &[SignedTransfer]) -> Value {
             edited(&|c| c.inclusion.finality.finalization = chain.finalize(header, 3)),
         ),
         ("a finalized child", edited(&through_child)),
+        ("in a slice", in_slice),
         ("false: in a lane, but refused by the block", edited(&of_refused)),
         ("false: another amount", edited(&|c| c.transfers[0].transfer.amount.0 += 1)),
         ("false: an unproven extra transfer", edited(&|c| c.transfers.push(c.transfers[0]))),

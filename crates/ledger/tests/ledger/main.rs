@@ -13,6 +13,7 @@ mod queue;
 mod reserve;
 mod rule;
 mod salt;
+mod slices;
 mod snapshots;
 mod throttle;
 mod write_sets;

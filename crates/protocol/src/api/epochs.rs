@@ -45,7 +45,7 @@ impl Epochs {
     pub fn known_to(spec: &ChainSpec) -> Self {
         let latest = spec.epochs().skip(1).filter_map(|epoch| epoch.proof.get()).last();
         // One that was accepted before a handover was known may be by retired keys.
-        let latest = latest.filter(|proof| proof.verify(spec).is_ok()).cloned().map(Hex);
+        let latest = latest.filter(|proof| proof.verify_prefix(spec).is_ok()).cloned().map(Hex);
         let epochs = spec.epochs().map(|epoch| epoch.as_ref().into()).collect();
         Self { epochs, latest, mark_path: None }
     }
@@ -55,7 +55,7 @@ impl Epochs {
         let mut boundaries = self.epochs.into_iter().filter_map(|epoch| epoch.boundary);
         boundaries.try_for_each(|Hex(boundary)| spec.extend(boundary))?;
         if let Some(Hex(latest)) = self.latest {
-            latest.verify(spec)?;
+            latest.verify_prefix(spec)?;
         }
         Ok(())
     }

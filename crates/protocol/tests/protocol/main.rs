@@ -10,3 +10,4 @@ mod lanes;
 mod merkle;
 mod payees;
 mod signatures;
+mod slices;
