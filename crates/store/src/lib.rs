@@ -50,8 +50,8 @@ use tollway_host::{
     disk_waits::DiskWaits,
 };
 use tollway_protocol::{
-    Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Timestamp,
-    Transfer,
+    Batch, Block, ChainSpec, CompactBlock, Finality, Finalization, Hash, Header, Height, Proposed,
+    Slice, Timestamp, Transfer,
 };
 
 use self::{
@@ -268,19 +268,29 @@ impl Store {
 
     /// Makes the block durable, whether or not it is committed. Repeating it is harmless.
     pub async fn put(&self, block: Arc<Block>) {
-        let _hold = self.hold(block.height()).await;
-        if self.has_intact(block.hash()).await {
+        self.put_proposed(Proposed::Whole(block)).await;
+    }
+
+    /// The same for a block or a slice. A slice shares its batches with its block, and no search looks in it.
+    pub async fn put_proposed(&self, proposed: Proposed) {
+        let _hold = self.hold(proposed.height()).await;
+        if self.has_intact(proposed.hash()).await {
             return;
         }
         let (done, durable) = oneshot::channel();
-        let _ = self.jobs.send(Job::Put(block.clone(), done)).await;
+        let _ = self.jobs.send(Job::Put(proposed.clone(), done)).await;
         if durable.await.is_err() {
             return pending().await;
         }
-        if block.header().transfers > 0 {
-            self.finder.add_table(block.clone());
+        match proposed {
+            Proposed::Whole(block) => {
+                if block.header().transfers > 0 {
+                    self.finder.add_table(block.clone());
+                }
+                self.log.keep_in_memory(block);
+            }
+            Proposed::Slice(slice) => self.log.state.lock().recent.note_slice(slice.hash()),
         }
-        self.log.keep_in_memory(block);
     }
 
     /// A copy that was neither written nor read lately is read back before it is relied on.
@@ -447,6 +457,7 @@ impl Store {
         Some(Finality { header, descendants: descendants.into(), finalization: finalization? })
     }
 
+    /// Of a block or of a slice.
     pub async fn compact(&self, hash: Hash) -> Option<CompactBlock> {
         match self.log.block_in_memory(hash) {
             Some(block) => Some(block.compact().clone()),
@@ -456,6 +467,12 @@ impl Store {
 
     pub async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
         self.log.cached_or_read(hash).await
+    }
+
+    /// It always reads the disk.
+    pub async fn slice(&self, hash: Hash) -> Option<Arc<Slice>> {
+        let _permit = self.log.reads.acquire().await;
+        self.log.proposed(hash).await?.into_slice()
     }
 
     /// The committed block at this height.

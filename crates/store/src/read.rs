@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollway_host::{Priority, disk::Cache};
-use tollway_protocol::{Batch, Block, Hash, Height};
+use tollway_protocol::{Batch, Block, Hash, Height, Proposed};
 use tracing::warn;
 
 use super::{
@@ -151,6 +151,10 @@ impl Log {
     }
 
     pub(super) async fn block(&self, hash: Hash) -> Option<Arc<Block>> {
+        self.proposed(hash).await?.into_whole()
+    }
+
+    pub(super) async fn proposed(&self, hash: Hash) -> Option<Proposed> {
         let stored = self.state.lock().index.block(hash)?;
         let block = self.read_block(hash, stored).await;
         if block.is_none() {
@@ -159,7 +163,7 @@ impl Log {
         block
     }
 
-    pub(super) async fn read_block(&self, hash: Hash, stored: Stored) -> Option<Arc<Block>> {
+    pub(super) async fn read_block(&self, hash: Hash, stored: Stored) -> Option<Proposed> {
         for address in self.copies(hash, stored) {
             if let Some(block) = self.read_copy(hash, address).await {
                 return Some(block);
@@ -168,12 +172,12 @@ impl Log {
         None
     }
 
-    async fn read_copy(&self, hash: Hash, contents: Address) -> Option<Arc<Block>> {
+    async fn read_copy(&self, hash: Hash, contents: Address) -> Option<Proposed> {
         let Contents { compact, batches } = self.read_contents(hash, contents).await?;
         let batches = self.read_batches(&batches).await?;
         let assemble = move || {
             let batches = batches.into_iter().map(|bytes| Batch::decode(bytes).map(Arc::new));
-            Block::new(compact, batches.collect::<Result<_, _>>().ok()?).ok().map(Arc::new)
+            Proposed::new(compact, batches.collect::<Result<_, _>>().ok()?).ok()
         };
         self.host.compute(Priority::Background, assemble).await
     }

@@ -90,11 +90,18 @@ pub struct Recent {
     /// Newest first.
     held: VecDeque<Arc<Block>>,
     held_bytes: usize,
+    /// The slices written last, newest first. None is kept, since a later one soon replaces it.
+    slices: VecDeque<Hash>,
 }
 
 impl Recent {
     pub fn contains(&self, hash: Hash) -> bool {
-        self.seen.iter().any(|(seen, _)| *seen == hash)
+        self.seen.iter().any(|(seen, _)| *seen == hash) || self.slices.contains(&hash)
+    }
+
+    pub fn note_slice(&mut self, hash: Hash) {
+        self.slices.push_front(hash);
+        self.slices.truncate(STORE_RECENT_BLOCKS_MAX);
     }
 
     pub fn get(&self, hash: Hash) -> Option<Arc<Block>> {

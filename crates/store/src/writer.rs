@@ -10,7 +10,7 @@ use tollway_host::{
     Host,
     disk::{self, Cache, DiskError},
 };
-use tollway_protocol::{Block, Hash, Height, encode};
+use tollway_protocol::{Hash, Height, Prefix, Proposed, encode};
 
 use super::{
     edit::{Change, Edit, highest_finalized},
@@ -27,7 +27,7 @@ use crate::limits::{
 const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
 
 pub enum Job {
-    Put(Arc<Block>, oneshot::Sender<()>),
+    Put(Proposed, oneshot::Sender<()>),
     Commit(Arc<Commit>),
     /// Makes every earlier job outlast the process, though not yet a power cut.
     Flush(oneshot::Sender<()>),
@@ -184,7 +184,7 @@ impl Writer {
         }
     }
 
-    fn add_block(&self, block: &Block, group: &mut Group) {
+    fn add_block(&self, block: &Prefix, group: &mut Group) {
         if self.log.state.lock().index.block(block.hash()).is_some() {
             return;
         }

@@ -2,7 +2,7 @@ use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::Supervisor;
 use tollway_host::{disk, testing::Samples};
-use tollway_protocol::{Batch, Block, Hash, Height, Timestamp};
+use tollway_protocol::{Batch, Block, Hash, Height, Proposed, Slice, Timestamp};
 
 use super::{
     Machine, TINY,
@@ -31,6 +31,27 @@ fn what_was_stored_reads_back_after_a_restart() {
         assert!(store.holds(block).await);
         assert!(store.block(Hash::ZERO).await.is_none());
         assert!(store.block_at(Height(4)).await.is_none());
+    });
+}
+
+#[test]
+fn a_slice_is_kept_beside_its_block_and_shares_its_batches() {
+    let (mut machine, parent, all) = (Machine::new(), spec().genesis_header(), batches(1, 4, 50));
+    let so_far = Arc::into_inner(child(&parent, 1, all[..3].to_vec())).unwrap();
+    let (slice, block) = (Arc::new(Slice::of(so_far, 5)), child(&parent, 2, all.clone()));
+    machine.run(async |store| {
+        store.put_proposed(Proposed::Slice(slice.clone())).await;
+        let before = store.bytes();
+        store.keep(std::slice::from_ref(&block)).await;
+        assert!(store.bytes() - before < 2 * all[0].bytes().len() as u64);
+    });
+    machine.run(async |store| {
+        assert!(
+            store.block(slice.hash()).await.is_none() && store.slice(block.hash()).await.is_none()
+        );
+        assert_eq!(store.slice(slice.hash()).await.unwrap().compact(), slice.compact());
+        assert_eq!(store.block_at(Height(1)).await.unwrap().hash(), block.hash());
+        assert_eq!(store.losses(), 0);
     });
 }
 
