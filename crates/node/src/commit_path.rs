@@ -7,6 +7,9 @@ use std::{
 
 use crate::limits::TIMED_VIEWS_MAX;
 
+/// The log's target for a line as each step ends. `scripts/where-time-goes` reads these lines.
+pub const STEPS_LOG: &str = "tollway::steps";
+
 /// In the order that they end.
 #[derive(Clone, Copy)]
 pub enum Step {
@@ -19,6 +22,12 @@ pub enum Step {
     FinalizeVote,
     Guard,
     Finalization,
+}
+
+impl Step {
+    pub fn name(self) -> &'static str {
+        STAGES[self as usize]
+    }
 }
 
 /// By [`Step`], and then the commit itself.

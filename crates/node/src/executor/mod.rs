@@ -34,7 +34,7 @@ use tollway_protocol::{Hash, Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
-use crate::{chain::ChainHandle, metrics::Metrics};
+use crate::{chain::ChainHandle, commit_path::STEPS_LOG, metrics::Metrics};
 
 #[derive(Clone)]
 pub struct Executor {
@@ -201,7 +201,10 @@ impl Executor {
                 if !delay.is_zero() {
                     self.host.sleep(delay).await;
                 }
+                let view = job.block.header().view;
+                tracing::debug!(target: STEPS_LOG, view, step = "execution_begun");
                 let result = self.state_after(&job).await;
+                tracing::debug!(target: STEPS_LOG, view, step = "executed");
                 self.chain.apply(Event::Executed(job, result)).await;
             }
         };
