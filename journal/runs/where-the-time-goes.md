@@ -2,3 +2,66 @@
 
 **The question.** Which phase holds a transfer, on which machines, and are those machines busy or waiting: in calm, with 33 killed, with 33 lying, and past the highest rate?
 One machine cannot say. It holds about ten validators at the peak's load, and has neither the tail of 100 machines nor their traffic of claims and votes. So the smallest network that answers it is the full one.
+
+**The answer.** In calm the machines wait, for the next block. With a third down the chain waits for its slowest machine, at every hop. Under lies execution is full, and the slowest machine waits for the state that a vote needs.
+Past the highest rate execution is full too, and yet gets only half of the cores.
+
+## Before slices
+
+100 validators of 8 cores in five sites, 12 million accounts, and a burn of 12,660 rounds, the median of eleven machines. The code is 2d708c00 with the log of steps. One run each, and all 20 audits were clean.
+Each honest validator logged the end of each step, and sampled its counters. Clocks, up to 31 ms apart, were corrected against one machine. [The whole tables](where-the-time-goes.txt) have twelve steps, each thread, and profiles.
+
+Times are in ms. A phase has **half of the machines; 90%; the last,** from the block's date, in the median block.
+
+| | Calm | 33 killed | 33 lying | 200,000/s offered |
+|---|---|---|---|---|
+| Seconds of the run | 8 to 34 | 13 to 39 | 15 to 39 | 8 to 31 |
+| **A transfer: typical; mean of the slowest 1%** | **382; 648** | **644; 1,256** | **9,728; 15,133** | **9,631; 16,263** |
+| The limit for the same, with whole blocks | 306; 554 | 319; 567 | 319; 567 | 306; 554 |
+| The limit with eight slices | 87; 118 | 100; 131 | 100; 131 | 87; 118 |
+| Of it, until the next block's date | 282; 50 | 369; 297 | 282; 382 | 300; 288 |
+| Of it, in blocks that it missed | 0; 483 | 4; 527 | 8,703; 14,075 | 9,037; 15,423 |
+| Of it, from its block's date to the certificate | 99; 115 | 270; 432 | 742; 676 | 294; 552 |
+| Honest transfers certified a second; the limit | 90,000 | 90,000 | 70,000; 163,000 | **138,000; 244,000** |
+| Has the cut | 14; 19; 39 | 20; 26; 45 | 24; 45; 113 | 89; 101; 145 |
+| Has its batches, verified | 20; 36; 82 | 26; 34; 80 | 34; 70; 182 | 110; 131; 196 |
+| Has sent its first vote | 32; 56; 104 | 51; 65; 128 | 81; 164; **420** | 158; 187; 247 |
+| Has the notarization | 51; 61; 107 | **147**; 159; 166 | **447**; 458; 507 | 182; 197; 248 |
+| Has synced its second vote | 53; 70; 135 | 152; 163; 186 | 453; 472; 547 | 187; 217; 292 |
+| Has the finalization | 83; 99; 151 | 234; 255; 316 | 724; 735; 813 | 227; 257; 319 |
+| **Has committed** | **91; 128; 250** | **244; 268; 379** | **734; 760; 1,007** | **238; 298; 536** |
+| The limit for a commit | 42 | 55 | 55 | 42 |
+| Has executed or adopted the block | 371; 588; 804 | 426; 592; 921 | 1,335; 1,665; 2,039 | 1,735; 1,845; 1,989 |
+| *A commit, on the quickest 90%:* computing | 17 | 18 | 58, with its wait for the base | 70, with the same |
+| On disk | 13 | 16 | 22 | 22 |
+| Waiting for the leader to cut and send | 14 | 32 | 55 | 80 |
+| Waiting for others' votes | **45** | **202** | **679** | 81 |
+| *The median machine's 8 cores:* executing, or other background work | 2.6 | 2.7 | 3.3 | 3.6 |
+| Checking batches; deriving | 0.5; 0.1 | 0.6; 0.1 | 0.9; 0.1 | 1.1; 0.1 |
+| Messages and decisions | 0.5 | 0.5 | 0.6 | 0.7 |
+| Idle; stolen by other tenants | 2.6; 0.4 | 2.7; 0.4 | 1.6; 0.4 | **0.9**; 0.5 |
+| Its link in use; its disk | 11%; 14% | 11%; 16% | 16%; 19% | 18%; 19% |
+| Cores stolen from the machine that was most often last to vote | 3.5 | 2.2 | 4.5 | 3.8 |
+
+The remaining cores went to the kernel's interrupts, the links' tunnels and the samplers. A transfer's three parts go by the clocks of its load machine and its leader, which were not corrected.
+
+**The limits** are reasoned. A commit is three one-way trips, three syncs of 2 ms and 4 ms of deriving. A trip to two thirds of the machines takes about 11 ms, and to all of them 15.
+A transfer adds 12 ms to reach the leader, 2 for its certificate, and its wait for a cut: half of the spacing, or all of it. The rate is the 7.55 cores that are not stolen, over the burn's 25 µs and a floor of 5.9. Liars can pay for a third of it.
+
+### Why the last were last
+
+- **A slower machine, in every run.** Those that were most often last had lost 1.4 to 4.5 cores to other tenants. They did not have more work: the most robbed ran about half as much as the median, since they adopt most blocks. Their disks were about three times as busy.
+- **With 33 killed a quorum needs that machine, and each hop through it costs 25 to 60 ms.** In the median block a majority had voted at 52 ms. The last voter followed at 99, had synced its vote at 126, had the notarization at 150 and had synced its second vote at 173.
+  In none of 52 blocks did it lack the base. So following has removed its work from the commit, and what is left is waking its threads and syncing.
+- **Under lies it waited for the state after n − 3, in 32 blocks of 42,** for 290 ms on average after a majority had voted. Blocks were at the floor of 75,000, which takes the median machine a whole interval.
+  So that machine began each block late and ended it 1,335 ms after its date. Only then could f + 1 endorse it, and a slow machine fetch and apply it. Blocks came every 570 ms, and the honest got less than they offered.
+- **The second vote is not the cause,** which [the last run](following-among-100.md) had suggested. Saving the block and keeping the promise to readers took 3 ms together.
+- **In calm the slowest 1% just missed a cut.** They were due about 50 ms before it.
+
+### What follows
+
+| Where | The machines were | So |
+|---|---|---|
+| Calm | Waiting | Commit in slices. Whole blocks are within 1.2 times their limit, and 5.5 times that of slices |
+| A third down | Waiting for the tail | Fewer hops and syncs on the slowest machine |
+| Lies, and the highest rate | Busy, but with a core or more idle | Execution must use the idle cores, and slow machines must get the state sooner. The order of the backlog comes second: first in, first out would have given 13.6 s |
