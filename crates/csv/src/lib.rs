@@ -38,6 +38,8 @@ pub struct Column<'a> {
 pub enum Content {
     /// What people write with a comma in it. A file has one such column.
     Money,
+    Number,
+    Key,
     NumberOrKey,
     /// Numbers whose reader checks that none is missing, which shows one that was cut.
     Numbering,
@@ -77,6 +79,7 @@ struct Place<'a> {
     index: usize,
     name: &'a str,
     content: Content,
+    may_be_empty: bool,
 }
 
 impl<'a> Row<'a> {
@@ -122,13 +125,6 @@ impl<'a> CsvFile<'a> {
         self.header.places[index].map(|place| place.name)
     }
 
-    /// Whether only a comma parts the columns at these indexes, so that one number could run through both.
-    pub fn has_comma_between(&self, first: usize, second: usize) -> bool {
-        let places = self.header.places[first].zip(self.header.places[second]);
-        self.separator == b','
-            && places.is_some_and(|(first, second)| first.index + 1 == second.index)
-    }
-
     /// The header's names, by their place in a row. Each has only its letters and digits, in lower case.
     pub fn headings(&self) -> &[String] {
         &self.header.headings
@@ -139,7 +135,7 @@ impl<'a> CsvFile<'a> {
     /// Act on none before this returns: a later row can put an earlier one in doubt.
     pub fn for_each(mut self, mut take: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
         let read = Vec::from_iter(self.header.places.iter().flatten().copied());
-        let (mut shifts, mut has_rows) = (Shifts::new(&read, self.header.named), false);
+        let (mut shifts, mut has_rows) = (Shifts::new(&read), false);
         while self.rows.advance()? {
             let mut take_row = || {
                 self.check_quotes()?;
@@ -154,12 +150,7 @@ impl<'a> CsvFile<'a> {
                 take(self.row())?;
                 self.check_last_value()
             };
-            if let Err(error) = take_row().with_context(|| format!("line {}", self.rows.line)) {
-                // A value that has slipped into the wrong column fails there, which hides the cause.
-                return Err(shifts
-                    .and_then(|it| it.doubt_of_line(self.rows.line))
-                    .unwrap_or(error));
-            }
+            take_row().with_context(|| format!("line {}", self.rows.line))?;
         }
         ensure!(has_rows, "there are no rows below the header");
         shifts.map_or(Ok(()), Shifts::check_file)
@@ -238,7 +229,8 @@ impl<'a> CsvFile<'a> {
         if self.rows.end() == End::File
             && let Some(place) = self.header.places.iter().flatten().find(|it| it.index == index)
             && place.content != Content::Numbering
-            && !(place.content == Content::NumberOrKey && value.trim_ascii().len() == KEY_DIGITS)
+            && !(matches!(place.content, Content::Key | Content::NumberOrKey)
+                && value.trim_ascii().len() == KEY_DIGITS)
             && !self.rows.has_in_quotes(value)
         {
             bail!(
@@ -295,7 +287,8 @@ impl<'a> Header<'a> {
         let found = Vec::from_iter(columns.iter().map(|column| {
             let named = |(index, cell): (usize, &String)| {
                 let name = column.names.iter().find(|name| simplified(name.as_bytes()) == *cell)?;
-                Some(Place { index, name, content: column.content })
+                let may_be_empty = !column.is_required && column.content != Content::Numbering;
+                Some(Place { index, name, content: column.content, may_be_empty })
             };
             Vec::from_iter(names.iter().enumerate().filter_map(named))
         }));
@@ -316,9 +309,7 @@ impl<'a> Header<'a> {
             named: record.len() - unnamed,
             cells: record.len(),
             rows_above,
-            has_optional: columns.iter().zip(&found).any(|(column, found)| {
-                !column.is_required && column.content != Content::Numbering && !found.is_empty()
-            }),
+            has_optional: found.iter().flatten().any(|place| place.may_be_empty),
         }))
     }
 }

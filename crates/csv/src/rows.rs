@@ -90,6 +90,22 @@ impl<R: Read> Rows<R> {
         bytes[row.clone()].windows(text.len()).any(|written| written == text)
     }
 
+    /// Whether the cell at `index` is in quotes. The same text may be elsewhere in the row without them.
+    pub fn is_quoted(&self, index: usize) -> bool {
+        let Recorder { bytes, row, .. } = self.reader.get_ref();
+        let written = &bytes[row.clone()];
+        let mut start = written.iter().take_while(|&&byte| is_line_end(byte)).count();
+        for cell in self.cells.iter().take(index) {
+            if written.get(start) == Some(&b'"') {
+                // The two around it, and the second of each that is doubled.
+                start += 2 + cell.iter().filter(|&&byte| byte == b'"').count();
+            }
+            start += cell.len() + 1;
+        }
+        let quoted = [b"\"", self.cells[index].trim_ascii(), b"\""].concat();
+        written.get(start..).is_some_and(|rest| rest.starts_with(&quoted))
+    }
+
     /// It has not if the cell goes on after its quote has closed, as when that was meant to open another.
     pub fn has_in_quotes(&self, cell: &[u8]) -> bool {
         let escaped = Vec::from_iter(cell.split(|&byte| byte == b'"')).join(&b"\"\""[..]);

@@ -1,10 +1,12 @@
 //! Values that may have slipped into the next column, in rows of a length that does not show it.
 //!
-//! A row may leave out the columns after the last that is read. Under `amount,to,note`, the row
-//! `1,020,2` can therefore be 1 to account 20, or 1020 to account 2. Only the first of those columns,
-//! the *spare* one, can tell.
+//! A comma in an amount adds a cell, and a row that leaves out its last column loses one. Under `amount,to,note`,
+//! the row `1,020,2` can therefore be 1 to account 20, or 1020 to account 2. A row is refused if it can be read
+//! in both ways, whichever columns follow the amount.
 
-use anyhow::{Error, Result, anyhow, bail};
+use std::io::Read;
+
+use anyhow::{Result, bail};
 
 use super::{
     Content, KEY_DIGITS, Place,
@@ -12,73 +14,65 @@ use super::{
     rows::Rows,
 };
 
+/// A currency's code or sign has no more characters than this.
+const CURRENCY_CHARACTERS_MAX: usize = 3;
+
 pub struct Shifts<'a> {
     money: Place<'a>,
     after_money: Vec<Place<'a>>,
+    /// The column after the last that is read.
     spare: usize,
     first_line_without: Option<u64>,
     first_line_with_number: Option<u64>,
-    /// With its line.
-    first_decimals: Option<(u64, Error)>,
 }
 
 impl<'a> Shifts<'a> {
-    /// `None` if there is no spare column. A shift then makes a row too long or too short.
-    pub fn new(read: &[Place<'a>], named_columns: usize) -> Option<Self> {
+    /// `None` if no column holds money.
+    pub fn new(read: &[Place<'a>]) -> Option<Self> {
         let money = *read.iter().find(|place| place.content == Content::Money)?;
-        let spare = read.iter().map(|place| place.index).max()? + 1;
-        (spare < named_columns).then(|| Self {
+        Some(Self {
             money,
             after_money: read.iter().filter(|place| place.index > money.index).copied().collect(),
-            spare,
+            spare: read.iter().map(|place| place.index).max()? + 1,
             first_line_without: None,
             first_line_with_number: None,
-            first_decimals: None,
         })
     }
 
-    pub fn check_row(&mut self, row: &Rows<impl std::io::Read>) -> Result<()> {
-        let Some(spare) = row.cells.get(self.spare) else {
-            self.first_line_without.get_or_insert(row.line);
+    pub fn check_row(&mut self, row: &Rows<impl Read>) -> Result<()> {
+        match row.cells.get(self.spare) {
+            None => _ = self.first_line_without.get_or_insert(row.line),
+            Some(spare) if is_number(spare) => {
+                self.first_line_with_number.get_or_insert(row.line);
+            }
+            Some(_) => {}
+        }
+        let cell = |index| row.cells.get(index).unwrap_or_default().trim_ascii();
+        let (start, end) = (cell(self.money.index), cell(self.money.index + 1));
+        if !is_number(start) || !could_follow_comma(start, end) {
             return Ok(());
+        }
+        // The amount may have further commas, as 1,234,567.89 has.
+        let further = (self.money.index + 2..).take_while(|&it| could_follow_comma(b"1", cell(it)));
+        let could_shift = |by: usize| {
+            self.after_money.iter().all(|place| could_hold(place, cell(place.index + by)))
         };
-        if is_blank(spare) {
-            return Ok(());
-        }
-        if is_number(spare) {
-            self.first_line_with_number.get_or_insert(row.line);
-        }
-        let (start, end) = (&row.cells[self.money.index], &row.cells[self.money.index + 1]);
-        let (start, end) = (start.trim_ascii(), without_currency(end.trim_ascii()));
-        let could_take_next = |&Place { index, content, .. }: &Place| {
-            let next = row.cells[index + 1].trim_ascii();
-            let is_account = is_number(next) || next.len() == KEY_DIGITS;
-            content == Content::Text || (is_number(&row.cells[index]) && is_account)
-        };
-        if !is_number(start) || !self.after_money.iter().all(could_take_next) {
-            return Ok(());
-        }
-        // Not with another separator, nor with a quote or a space between them.
-        let are_joined = || row.has(&[start, end].join(&b','));
-        if is_thousands(start, end) && are_joined() {
-            return Err(self.doubt(start, end));
-        }
-        if self.first_decimals.is_none() && end.len() <= 2 && is_number(end) && are_joined() {
-            let doubt = self.doubt(start, end);
-            self.first_decimals = Some((row.line, doubt.context(format!("line {}", row.line))));
+        // They are not joined by another separator, nor with a quote or a space between them.
+        let are_joined = || row.has(&[start, end].join(&b',')) && !row.is_quoted(self.money.index);
+        if (1..=1 + further.count()).any(could_shift) && are_joined() {
+            let (column, start, end) = (self.money.name, shown(start), shown(end));
+            bail!(
+                "`{column}` may be {start} or {start},{end}. Write numbers in minor units, without \
+                 separators. If {end} is in column {}, put quotes around {start}, or make \
+                 `{column}` the last column",
+                self.money.index + 2
+            );
         }
         Ok(())
     }
 
-    pub fn doubt_of_line(self, line: u64) -> Option<Error> {
-        self.first_decimals.filter(|&(first, _)| first == line).map(|(_, doubt)| doubt)
-    }
-
     /// What takes every row to judge.
     pub fn check_file(self) -> Result<()> {
-        if let Some((_, doubt)) = self.first_decimals {
-            return Err(doubt);
-        }
         if let (Some(short), Some(long)) = (self.first_line_without, self.first_line_with_number) {
             bail!(
                 "line {short} has no column {}, and line {long} has a number there, so one of them \
@@ -89,32 +83,39 @@ impl<'a> Shifts<'a> {
         }
         Ok(())
     }
+}
 
-    fn doubt(&self, start: &[u8], end: &[u8]) -> Error {
-        let (column, start, end) = (self.money.name, shown(start), shown(end));
-        let next = self.money.index + 2;
-        anyhow!(
-            "`{column}` may be {start} or {start},{end}. Write numbers in minor units, without \
-             separators. If {end} is in column {next}, put quotes around {start}, or make \
-             `{column}` the last column"
-        )
+/// Whether a writer could have meant `value` for that column.
+fn could_hold(place: &Place, value: &[u8]) -> bool {
+    let is_key = value.len() == KEY_DIGITS;
+    let is_whole = !is_key && value.iter().all(|it| it.is_ascii_digit() || b"[]+".contains(it));
+    match place.content {
+        _ if is_blank(value) => place.may_be_empty,
+        Content::Text => true,
+        Content::Key => is_key,
+        Content::NumberOrKey => is_whole || is_key,
+        Content::Money | Content::Number | Content::Numbering => is_whole,
     }
 }
 
-/// The digits of `000 EUR` or `50 €`. Any other value is left as it is.
-fn without_currency(value: &[u8]) -> &[u8] {
-    let (digits, unit) = value.split_at(value.iter().take_while(|it| it.is_ascii_digit()).count());
-    let unit = unit.trim_ascii();
-    let is_code = unit.len() == 3 && unit.iter().all(u8::is_ascii_uppercase);
-    let is_sign = ["$", "€", "£", "¥"].iter().any(|sign| sign.as_bytes() == unit);
-    if !digits.is_empty() && (is_code || is_sign) { digits } else { value }
+/// Whether `start,end` is money as people write it: 12,5 or 12,50 €, and 1,020 or 1,020.50 EUR.
+fn could_follow_comma(start: &[u8], end: &[u8]) -> bool {
+    let count = |is_part: fn(&u8) -> bool| end.iter().take_while(|it| is_part(it)).count();
+    let group = &end[..count(u8::is_ascii_digit)];
+    let (number, unit) = end.split_at(count(|it| it.is_ascii_digit() || *it == b'.'));
+    let is_money = match group.len() {
+        1 | 2 => number == group,
+        3 => matches!(start, [b'1'..=b'9', ..]) && (start.len() <= 3 || group == b"000"),
+        _ => false,
+    };
+    is_money && could_be_currency(unit.trim_ascii())
 }
 
-/// Such as 1,020 or 1,020.50.
-fn is_thousands(start: &[u8], end: &[u8]) -> bool {
-    let mut parts = end.splitn(2, |&byte| byte == b'.');
-    matches!(start, [b'1'..=b'9', ..])
-        && (start.len() <= 3 || end == b"000")
-        && parts.next().is_some_and(|group| group.len() == 3 && is_number(group))
-        && parts.all(is_number)
+/// Nothing, a code such as EUR, or a sign such as $, € or zł.
+fn could_be_currency(unit: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(unit);
+    let is_code = unit.len() == CURRENCY_CHARACTERS_MAX && unit.iter().all(u8::is_ascii_uppercase);
+    let is_sign = text.chars().count() <= CURRENCY_CHARACTERS_MAX
+        && (!unit.is_ascii() || unit.contains(&b'$') || unit == b"-");
+    unit.is_empty() || is_code || is_sign
 }

@@ -26,7 +26,7 @@ pub fn read(
     let wanted = Vec::from_iter(names.iter().zip(columns).map(|(names, (_, kind))| {
         let content = match kind {
             Kind::Id => Content::Text,
-            Kind::Number => Content::NumberOrKey,
+            Kind::Number => Content::Number,
             Kind::Money => Content::Money,
         };
         Column { names, content, is_required: true }

@@ -31,7 +31,7 @@ const NUMBER_NAMES: &[&str] = &[
 
 const COLUMNS: [Column; 3] = [
     Column { names: NUMBER_NAMES, content: Content::Numbering, is_required: false },
-    Column { names: &["key", "public_key"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["key", "public_key"], content: Content::Key, is_required: true },
     Column { names: &["balance", EXPORTED_BALANCE], content: Content::Money, is_required: true },
 ];
 

@@ -7,8 +7,8 @@ use tollway_csv::{Column, Content, CsvFile};
 use tollway_protocol::{Amount, limits::ACCOUNTS_MAX};
 
 const COLUMNS: [Column; 3] = [
-    Column { names: &["first_account"], content: Content::NumberOrKey, is_required: true },
-    Column { names: &["count"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["first_account"], content: Content::Number, is_required: true },
+    Column { names: &["count"], content: Content::Number, is_required: true },
     Column { names: &["balance"], content: Content::Money, is_required: true },
 ];
 

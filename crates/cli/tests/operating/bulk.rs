@@ -161,7 +161,7 @@ async fn an_issuer_can_block_the_cards_that_it_opens_in_bulk() {
     let (network, root) = (running_network(root.path(), "").await, root.path());
     let (now, issuer) = (Timestamp::from(SystemTime::now()), AccountId(1));
     let [by_file, by_call] = [(); 2].map(|()| SecretKey::generate().public());
-    let file = format!("order,placed_at,from,to,amount,controller\ncard-1,{now},1,{by_file},5,1\n");
+    let file = format!("order,placed_at,from,to,controller,amount\ncard-1,{now},1,{by_file},1,5\n");
     fs::write(root.join("cards.csv"), file).unwrap();
     let report = succeed(root, "pay --dir network --batch cards.csv");
 

@@ -11,15 +11,12 @@ const CONTROLLER_NAMES: &[&str] = &["controller", "controller_id", "controller_a
 
 const COLUMNS: [Column; 6] = [
     Column { names: &["order", "order_id"], content: Content::Text, is_required: true },
-    Column { names: &["placed_at"], content: Content::NumberOrKey, is_required: true },
-    Column { names: &["from"], content: Content::NumberOrKey, is_required: true },
+    Column { names: &["placed_at"], content: Content::Number, is_required: true },
+    Column { names: &["from"], content: Content::Number, is_required: true },
     Column { names: &["to"], content: Content::NumberOrKey, is_required: true },
     Column { names: &["amount"], content: Content::Money, is_required: true },
-    Column { names: CONTROLLER_NAMES, content: Content::NumberOrKey, is_required: false },
+    Column { names: CONTROLLER_NAMES, content: Content::Number, is_required: false },
 ];
-
-const AMOUNT_COLUMN: usize = 4;
-const CONTROLLER_COLUMN: usize = 5;
 
 /// What the commands and the API call the terms that a batch cannot set, as [`CsvFile::headings`] spells them.
 const OTHER_TERMS: &[&str] = &[
@@ -74,7 +71,6 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
     };
     let file = CsvFile::new(file, &COLUMNS)?;
     let headings = file.headings().to_vec();
-    let may_run_on = file.has_comma_between(AMOUNT_COLUMN, CONTROLLER_COLUMN);
     let (mut names, mut orders, mut seen, mut sum) = (Vec::new(), Vec::new(), HashSet::new(), 0);
     file.for_each(|row| {
         let [name, placed_at, from, to, amount, controller] = row.cells();
@@ -83,9 +79,6 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         }
         let name = name.id(ids)?;
         let (placed_at, from) = (Timestamp(placed_at.unrounded()?), AccountId(from.number()?));
-        if may_run_on {
-            check_no_thousands(amount, controller, from)?;
-        }
         let (to, amount) = (payee(to, controller)?, Amount(amount.amount()?));
         let order = Order::new(&name, placed_at, from, to, amount)?;
         ensure!(seen.insert(order.transfer_id()), "an earlier row has this order, time and payer");
@@ -123,20 +116,6 @@ fn payee(to: Cell, controller: Cell) -> Result<Payee> {
          without separators, and accounts without leading zeros"
     );
     Ok(Action::Open { owner, controller: Some(account) }.into())
-}
-
-/// `1,500` in a row that leaves out its empty controller. A payer that names itself leaves no doubt.
-fn check_no_thousands(amount: Cell, controller: Cell, from: AccountId) -> Result<()> {
-    if let (Ok(start @ 1..=999), Ok(end @ 100..=999)) =
-        (amount.parse::<u32>(""), controller.parse(""))
-    {
-        ensure!(
-            AccountId(end) == from,
-            "`amount` may be {start} or {start},{end}. Write it without separators. If {end} is the \
-             controller, write [{end}]"
-        );
-    }
-    Ok(())
 }
 
 /// To ignore such a column would pay on other terms than its writer meant.

@@ -117,7 +117,7 @@ fn a_total_shows_a_file_that_was_cut_between_rows() {
 fn a_controller_is_part_of_an_opening() {
     let owner = SecretKey::from_seed([1; 32]).public();
     let rows = format!(
-        "a,1800000000001,1,{owner},5,7\nb,1800000000001,1,{owner},5,\nc,1800000000001,1,2,5,\n"
+        "a,1800000000001,1,{owner},\"5\",7\nb,1800000000001,1,{owner},5,\nc,1800000000001,1,2,5,\n"
     );
     let meant = [
         order("a", Action::Open { owner, controller: Some(AccountId(7)) }),
@@ -132,23 +132,70 @@ fn a_controller_is_part_of_an_opening() {
 #[test]
 fn a_controller_that_may_be_cut_or_shifted_is_refused() {
     let owner = SecretKey::from_seed([1; 32]).public();
-    for (from, end) in [(1, "1,[500]"), (500, "1,500"), (1, "1000,500")] {
+    for (from, end) in [(1, "1,[500]"), (500, "\"1\",500"), (1, "1000,500")] {
         orders_in(&format!("{HEADER},controller\na,1800000000001,{from},{owner},{end}\n")).unwrap();
     }
     for (end, expected) in [
-        (format!("{owner},5,1"), "may have been cut short"),
+        (format!("{owner},5,1000"), "may have been cut short"),
         (format!("{owner},5,"), "may have been cut short"),
         (format!("{owner},5\n"), "Give every row all the columns"),
         (format!("{owner},1,500,\n"), "more values than the header"),
         (format!("{owner},12,50,\n"), "more values than the header"),
         (format!("{owner},1,500\n"), "`amount` may be 1 or 1,500"),
-        (format!("{owner},1,020\n"), "the end of an amount"),
-        ("2,12,50\n".into(), "opens no account"),
+        (format!("{owner},1,020\n"), "`amount` may be 1 or 1,020"),
+        (format!("{owner},1000,020\n"), "the end of an amount"),
+        ("2,12,50\n".into(), "`amount` may be 12 or 12,50"),
+        ("2,12,5000\n".into(), "opens no account"),
     ] {
         assert_refused(
             orders_in(&format!("{HEADER},controller\na,1800000000001,1,{end}")),
             expected,
         );
+    }
+}
+
+#[test]
+fn an_amount_with_a_comma_is_refused_in_every_order_of_columns_however_the_row_is_cut() {
+    let owner = SecretKey::from_seed([1; 32]).public().to_string();
+    let mut layouts = vec![vec![("order", "a"), ("placed_at", "1800000000001")]];
+    for name in ["from", "to", "amount", "controller", "note", "zone"] {
+        let insert = |layout: &Vec<_>, place| {
+            let mut layout = layout.clone();
+            layout.insert(place, (name, ""));
+            layout
+        };
+        let longer = layouts.iter().flat_map(|it| (2..=it.len()).map(|place| insert(it, place)));
+        let longer = Vec::from_iter(longer);
+        if ["from", "to", "amount"].contains(&name) {
+            layouts.clear();
+        }
+        layouts.extend(longer);
+    }
+    let amounts = ["12,50", "12,5", "1,500", "1,234,567.89", "1,020.50 EUR", "12,50 zł"];
+    let others = [["50", "2", "", ""], ["50", &owner, "", ""], ["500", &owner, "7", "tea"]];
+    for layout in layouts {
+        let header = Vec::from_iter(layout.iter().map(|it| it.0)).join(",");
+        for (amount, [from, to, controller, note]) in
+            amounts.into_iter().flat_map(|amount| others.map(|others| (amount, others)))
+        {
+            let mut cells = Vec::from_iter(layout.iter().map(|&(name, value)| match name {
+                "from" => from,
+                "to" => to,
+                "amount" => amount,
+                "controller" => controller,
+                "note" => note,
+                _ => value,
+            }));
+            loop {
+                let file = format!("{header}\n{}\n", cells.join(","));
+                let said = format!("{:#}", orders_in(&file).expect_err(&file));
+                let has_cause = ["`amount` may be", "more values", "fewer values"];
+                assert!(has_cause.iter().any(|it| said.contains(it)), "{file}{said}");
+                if cells.pop_if(|last| last.is_empty()).is_none() {
+                    break;
+                }
+            }
+        }
     }
 }
 
