@@ -43,7 +43,7 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
     let (spec, timeout) = (client.spec(), *connection.timeout);
     let record = Record::read(&file, spec)?;
     // Its run may have died before it marked the name.
-    _ = used_names::mark(&file, spec, &record);
+    _ = used_names::mark(&connection.trust, &file, &record);
     let payment = record.signed();
     let conclude = |holder: SignedTransfer, position: Position, certificate: &Certificate| {
         let mut record = Record::new(spec, holder, None);

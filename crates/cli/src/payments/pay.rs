@@ -252,7 +252,7 @@ async fn send(
         let draft = record::first_draft(file);
         // The id is drawn at random now, by this run or by one that saves the file first.
         client = client.as_sole_signer();
-        if draft.is_ok() && used_names::is_marked(file, client.spec(), &terms)? {
+        if draft.is_ok() && used_names::is_marked(&options.connection.trust, file, &terms)? {
             read_used(file, client.spec()).context(Exit::Unknown)?
         } else {
             let learnt = options.learn_soon(&client, to).await?;
@@ -260,7 +260,7 @@ async fn send(
             new.finish_or_read(draft, file, client.spec())?
         }
     };
-    used_names::mark(file, client.spec(), &record)?;
+    used_names::mark(&options.connection.trust, file, &record)?;
     *claim = Claim::on(&options.connection.trust, client.spec(), &record);
     deliver(&client, (to, amount), file.into(), record, options).await
 }
@@ -438,7 +438,7 @@ async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<P
     let (client, timeout) = (connection.client_as(key.as_deref())?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
     // Its run may have died before it marked the name. A file in an archive must resolve all the same.
-    _ = used_names::mark(&file, client.spec(), &record);
+    _ = used_names::mark(&connection.trust, &file, &record);
     *claim = Claim::on(&connection.trust, client.spec(), &record);
     let signed = [record.signed()];
     let Some(proof) = in_export else {
@@ -520,8 +520,7 @@ fn sign(
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().newest_epoch().rules()).context(Exit::Refused)?;
-    let signed = Transfer { expires_at, ..unsigned }.sign(client.spec(), &key);
-    let record = Record::new(client.spec(), signed, Some(key.public()));
+    let record = Record::sign(client.spec(), Transfer { expires_at, ..unsigned }, &key);
     Ok(if learnt.is_some() { record } else { record.provisional() })
 }
 

@@ -15,7 +15,8 @@ use tollway_client::Client;
 use tollway_datadir::read_json;
 use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::{
-    AccountId, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SignedTransfer,
+    AccountId, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SecretKey,
+    SignedTransfer, Transfer,
     api::{self, Hex},
 };
 
@@ -35,6 +36,9 @@ pub struct Record {
     /// The key that signed it. Where the sender does not exist, nothing else shows the file undamaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signer: Option<PublicKey>,
+    /// The same for equal payments, and only the key's holder can derive it. It names the marks of a used file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seal: Option<Hash>,
     /// It was signed while no node could tell the fees or the key's form. It is confirmed before it is sent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     provisional: bool,
@@ -57,12 +61,25 @@ impl Record {
             network,
             transfer,
             signer,
+            seal: None,
             provisional: false,
             certificate: None,
             epochs: Vec::new(),
             opened: None,
             opened_checksum: None,
         }
+    }
+
+    pub fn sign(spec: &ChainSpec, transfer: Transfer, key: &SecretKey) -> Self {
+        let Transfer { from, to, amount, .. } = transfer;
+        let sealed = (key.seed(), spec.id(), from, to.with_key(None), amount);
+        let seal = Some(Hash::tagged("tollway/seal", &sealed));
+        Self { seal, ..Self::new(spec, transfer.sign(spec, key), Some(key.public())) }
+    }
+
+    /// `None` in a file that 0.3.0 or an earlier release saved.
+    pub fn seal(&self) -> Option<Hash> {
+        self.seal
     }
 
     pub fn provisional(self) -> Self {
@@ -312,7 +329,7 @@ pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Amount, Payee, Signature, Timestamp, Transfer, TransferId};
+    use tollway_protocol::{Amount, Payee, Signature, Timestamp, TransferId};
 
     use super::*;
 
@@ -330,6 +347,7 @@ mod tests {
             network: Hash([0; 32]),
             transfer,
             signer: None,
+            seal: None,
             provisional: false,
             certificate: None,
             epochs: Vec::new(),

@@ -12,8 +12,9 @@ use crate::{
     payments::balance,
     program::{
         ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, eventually, exit_with, running_network,
-        succeed, tollway,
+        shell, succeed, tollway,
     },
+    users::{as_service, give_to_service, is_root},
 };
 
 const PAY: &str = "pay --dir network --from 1 --to 2 --amount 100";
@@ -229,11 +230,16 @@ async fn a_run_that_begins_after_its_payments_file_was_moved_sends_nothing() {
     succeed(root, &format!("{PAY} --save paid.json"));
     is_stopped("paid.json");
     let marks = root.join(format!(".tollway-used-{}", root.metadata().unwrap().uid()));
-    assert_eq!(marks.metadata().unwrap().mode() & 0o077, 0, "others could guess the terms");
+    assert_eq!(marks.metadata().unwrap().mode() & 0o066, 0, "others could list or remove them");
+    // Whoever guesses the terms, and lacks the key, does not find the mark.
+    succeed(root, "new-key --out guess.key");
+    let guess = format!("{PAY} {UNSENT} --key guess.key --save paid.json");
+    exit_with(root, &guess, UNKNOWN, "resolve paid.json");
 
     let die_once_saved = |name: &str| {
         exit_with(root, &format!("{PAY} {UNSENT} --save {name}"), UNKNOWN, "resolve");
         fs::remove_dir_all(&marks).unwrap();
+        fs::remove_dir_all(root.join("network/payments/used")).unwrap();
     };
     die_once_saved("cancelled.json");
     succeed(root, "cancel --dir network cancelled.json");
@@ -247,4 +253,44 @@ async fn a_run_that_begins_after_its_payments_file_was_moved_sends_nothing() {
 
     let next = succeed(root, &format!("{PAY} --save next.json"));
     assert_eq!(balance(root, 2, &next), BALANCE + 300);
+}
+
+#[tokio::test]
+async fn a_run_that_begins_after_its_payments_whole_folder_was_moved_sends_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let pay_and_move = |folder: &str| {
+        let pay = format!("{PAY} --save {folder}/fare.json");
+        let paid = succeed(root, &pay);
+        fs::rename(root.join(folder), root.join(format!("done-{folder}"))).unwrap();
+        exit_with(root, &pay, UNKNOWN, "this run sent nothing");
+        paid
+    };
+    pay_and_move("monday");
+    // Not even root can leave a mark in the network's folder now.
+    shell(root, "rm -r network/payments/used; touch network/payments/used");
+    assert_eq!(balance(root, 2, &pay_and_move("tuesday")), BALANCE + 200);
+}
+
+#[tokio::test]
+async fn a_run_that_begins_after_another_users_payment_was_moved_sends_nothing() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    shell(root, "mkdir file folder");
+    give_to_service(root, "network file folder");
+    for (name, moving) in [
+        ("file/fare.json", "mv file/fare.json done.json; rm -rf network/payments"),
+        ("folder/fare.json", "mv folder done; mkdir -m 777 folder"),
+    ] {
+        let pay = format!("{PAY} --save {name}");
+        succeed(root, &pay);
+        shell(root, moving);
+        let stalled = as_service(root, &pay).output().unwrap();
+        let said = String::from_utf8_lossy(&stalled.stderr);
+        assert_eq!(stalled.status.code(), Some(UNKNOWN), "{name}: {said}");
+        assert!(said.contains("this run sent nothing"), "{name}: {said}");
+    }
 }
