@@ -11,6 +11,7 @@ mod look;
 mod order;
 pub mod pay;
 pub mod record;
+mod resume;
 mod signing;
 mod state_folders;
 mod tap;
@@ -50,7 +51,7 @@ pub enum Command {
         /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
         /// can be run again. A public key in `to` opens an account, whose controller a column `controller`
         /// may name.
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save"])]
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save", "resume"])]
         batch: Option<PathBuf>,
         #[command(flatten)]
         declared: batch_file::Declared,

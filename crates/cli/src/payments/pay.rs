@@ -25,7 +25,8 @@ use super::{
     describe::{Described, describe},
     order,
     record::{self, Record},
-    signing,
+    resume::ResumeCode,
+    signing, state_folders,
     unfinished::{Claim, Turn},
     used_names,
 };
@@ -49,7 +50,8 @@ its own: once the file is moved, the same command sends nothing and exits with 4
 
 With neither, the same command finishes a payment that it left unfinished, and makes no other.
 While another run is at that payment, it sends nothing and exits with 4. A run that has printed
-its outcome has finished, even if it is then killed. A script should pay by order.";
+its outcome has finished, even if it is then killed. On another machine, add the --resume that the
+run printed before it sent anything. A script should pay by order.";
 
 const REPLACED_KEY: &str = ". If the key has been replaced on a private network, add --key with the present one, or a \
     --credential that names the account";
@@ -99,6 +101,10 @@ pub struct Options {
     /// finished and no other is made [default: payments/ID.json, in the network's folder if any]
     #[arg(long, value_name = "FILE")]
     pub(super) save: Option<PathBuf>,
+    /// Finish the payment of an interrupted run that printed this code, and make no other. It needs none of
+    /// that run's files.
+    #[arg(long, value_name = "CODE", conflicts_with_all = ["order", "save"])]
+    resume: Option<ResumeCode>,
     #[command(flatten)]
     pub(super) connection: Connection,
 }
@@ -195,9 +201,14 @@ pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) ->
         return output.print_done(&Described::from(order::pay(&order, &options).await?));
     }
     let (mut claim, mut turn) = (None, None);
-    let outcome = match &options.save {
-        Some(file) => in_doubt_if_saved(file, send(to, amount, file, &options, &mut claim)).await,
-        None => send_unnamed(to, amount, &options, &mut claim, &mut turn).await,
+    let outcome = match (&options.save, options.resume) {
+        (Some(file), _) => {
+            in_doubt_if_saved(file, send(to, amount, file, &options, &mut claim)).await
+        }
+        (None, Some(code)) => {
+            resume(to, amount, code, &options, &mut claim).await.map_err(in_doubt)
+        }
+        (None, None) => send_unnamed(to, amount, &options, output, &mut claim, &mut turn).await,
     };
     report(outcome, claim, output)
 }
@@ -225,12 +236,11 @@ fn report(outcome: Result<Paid>, claim: Option<Claim>, output: Output) -> Result
 async fn in_doubt_if_saved(file: &Path, run: impl Future<Output = Result<Paid>>) -> Result<Paid> {
     let may_be_saved = || file.try_exists().unwrap_or(true);
     let was_saved = may_be_saved();
-    match run.await {
-        Err(error) if !error.is::<Exit>() && (was_saved || may_be_saved()) => {
-            Err(error.context(Exit::Unknown))
-        }
-        outcome => outcome,
-    }
+    run.await.map_err(|error| if was_saved || may_be_saved() { in_doubt(error) } else { error })
+}
+
+fn in_doubt(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<Exit>() { error } else { error.context(Exit::Unknown) }
 }
 
 /// Makes the payment, or finishes the one that `file` holds.
@@ -276,11 +286,34 @@ fn read_used(file: &Path, spec: &ChainSpec) -> Result<Record> {
     Record::read_to_send(file, spec)
 }
 
+/// Signs the payment that `code` names again, and finishes it.
+async fn resume(
+    to: Payee,
+    amount: Amount,
+    code: ResumeCode,
+    options: &Options,
+    claim: &mut Option<Claim>,
+) -> Result<Paid> {
+    // Every run that has the code signs the same expiry.
+    let client = options.connection.client()?.as_sole_signer();
+    let (spec, trust) = (client.spec(), &options.connection.trust);
+    // Exit code 3 would call the earlier payment unpaid.
+    let new = sign(&client, (to, amount), None, options).map_err(|error| anyhow!("{error:#}"))?;
+    let transfer = code.transfer(&new)?;
+    let file = options.default_file(transfer.id);
+    let record = Record::sign(spec, transfer, &options.secret_key(spec)?).provisional();
+    state_folders::keep_owner(trust);
+    let record = record.create_or_read(&file, spec)?;
+    *claim = Claim::on(trust, spec, &record);
+    Ok(Paid { resumed: true, ..deliver(&client, (to, amount), file, record, options).await? })
+}
+
 /// Makes the payment, or finishes the one that the same command left unfinished.
 async fn send_unnamed(
     to: Payee,
     amount: Amount,
     options: &Options,
+    output: Output,
     claim: &mut Option<Claim>,
     turn: &mut Option<Turn>,
 ) -> Result<Paid> {
@@ -306,6 +339,13 @@ async fn send_unnamed(
                 "The same payment was left unfinished, as {} shows. This run finishes that one, \
                  and makes no other.",
                 claim_file.display()
+            ));
+        }
+        // With `--json` a script may read all of standard error as one error. A claim of 0.3.0's has no seal.
+        if !output.json && record.seal().is_some() {
+            note(format_args!(
+                "If no outcome follows, add this to the same command, on any machine: --resume {}",
+                ResumeCode::of(&record)
             ));
         }
         let run = async {

@@ -252,3 +252,43 @@ async fn an_own_change_stays_unfinished_while_too_few_nodes_show_it() {
     exit_with(root, &format!("{change} --dir network {nodes}"), UNKNOWN, "it was done");
     assert_eq!(run(root, &change)["resumed"], true);
 }
+
+#[tokio::test]
+async fn what_a_run_prints_before_it_sends_finishes_its_payment_where_none_of_its_files_are() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = network.folder().seed().unwrap().account_key(AccountId(1));
+    secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
+    succeed(root, "new-key --out other.key");
+    let machine = || {
+        let machine = tempfile::tempdir_in(root).unwrap();
+        fs::copy(root.join("network/genesis.json"), machine.path().join("genesis.json")).unwrap();
+        machine
+    };
+    let terms = "pay --genesis genesis.json --key ../1.key --from 1 --to 2 --amount 100";
+    let pay = format!("{terms} --node {}", network.folder().apis().join(","));
+    let resumption = |machine: &Path, command: &str| {
+        let said = String::from_utf8(tollway(machine, command).output().unwrap().stderr).unwrap();
+        let (_, code) = said.lines().next().and_then(|it| it.split_once("--resume ")).expect(&said);
+        format!("{pay} --resume {code}")
+    };
+
+    // To another machine, a run that was killed after it sent looks like one that finished.
+    let again = resumption(machine().path(), &pay);
+    let mistyped = format!("{}{}", &again[..again.len() - 8], "00000000");
+    let others =
+        [again.replace("--amount 100", "--amount 101"), again.replace("1.key", "other.key")];
+    for wrong in others.iter().chain([&mistyped]) {
+        exit_with(machine().path(), wrong, UNKNOWN, "this run sent nothing");
+    }
+    run(root, "change --fee 2");
+    let paid = succeed(machine().path(), &again);
+    assert_eq!((&paid["resumed"], &paid["fee_limit"]), (&true.into(), &"1".into()));
+
+    let first = machine();
+    let again =
+        resumption(first.path(), &format!("{terms} --node http://127.0.0.1:1 --timeout 1ms"));
+    let paid = succeed(machine().path(), &again);
+    assert_eq!(succeed(first.path(), &pay)["position"], paid["position"]);
+    assert_eq!(crate::payments::balance(root, 2, &paid), BALANCE + 200);
+}
