@@ -8,7 +8,9 @@ It broke S7.
 
 **Not chosen.** One umask for the whole program would also close genesis, cards and changes, which are made to be passed on. `progress` tells nothing of the ledger, and may link to a folder that is shared.
 
-**The first form** closed `accounts.keys` at a start too. That locked out another user's node which shared the network's folder. The file has only public keys, so it is now left as it is found. A node can start without the balances, from a snapshot. See `a_private_node_leaves_the_accounts_public_keys_to_their_readers`.
+**The keys.** For a while `accounts.keys` was left as it was found, since closing it locks out another user's node that shares the network's folder. But it tells whose each first account is, so a start closes it again.
+A node cannot see which other users need the file, so no list of readers could spare them. They get an upgrade step, and an error that repeats it. A node can only warn of a file that another user owns.
+See `a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them`.
 
 **Cost.** A job of another user's that read these files needs a change.
 

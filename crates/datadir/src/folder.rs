@@ -12,7 +12,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -38,6 +38,9 @@ const BALANCES: &str = "accounts.balances";
 const CLUSTER: &str = "cluster.json";
 const TEST_CREDENTIAL: &str = "credential.json";
 const TEST_SEED: &str = "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY";
+
+const CLOSED: &str = ". A private node closes it to other users. Give this user its own copy of the \
+    network's folder, and name that as `network` in node.toml";
 
 #[derive(Clone, Debug)]
 pub struct Folder(PathBuf);
@@ -113,10 +116,9 @@ impl Folder {
         self.0.join(KEYS).exists()
     }
 
-    /// The files that tell of balances, and that a node can start without. One is what a migration has kept of
-    /// an earlier chain. The public keys are not among them, since another user's node may need the same file.
-    pub fn ledger_files(&self) -> [PathBuf; 2] {
-        [BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
+    /// The files that tell of accounts. One is what a migration has kept of an earlier chain.
+    pub fn ledger_files(&self) -> [PathBuf; 3] {
+        [KEYS, BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
     }
 
     /// `readers` are those of the keys and the balances.
@@ -156,7 +158,13 @@ impl Folder {
         // SAFETY: the account files are created whole, and nothing ever opens them to write again.
         // If a disk changes them all the same, a checksum or a root shows it before it is believed.
         let map = File::open(&path).and_then(|file| unsafe { memmap2::Mmap::map(&file) });
-        Ok(Bytes::from_owner(map.with_context(|| format!("cannot read {}", path.display()))?))
+        let advice = match &map {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => CLOSED,
+            _ => "",
+        };
+        Ok(Bytes::from_owner(
+            map.with_context(|| format!("cannot read {}{advice}", path.display()))?,
+        ))
     }
 
     fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {

@@ -231,16 +231,28 @@ async fn the_nodes_user_goes_on_after_roots_revoke_and_backup_in_a_folder_of_its
     start(&mut network).await;
 }
 
-/// They may be the only copy that another user's node has, and it cannot start without them.
 #[tokio::test]
-async fn a_private_node_leaves_the_accounts_public_keys_to_their_readers() {
+async fn a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them()
+{
     let root = tempdir().unwrap();
     let (root, mut network) = (root.path(), private_validator(root.path()));
     shell(root, "chmod 644 network/accounts.*");
     network.start(0).unwrap();
     until_ready(&network).await;
-    assert_closed(root, &["network/accounts.balances"]);
-    assert_eq!(root.join("network/accounts.keys").metadata().unwrap().mode() & 0o777, 0o644);
+    assert_closed(root, &["network/accounts.balances", "network/accounts.keys"]);
+    if !is_root() {
+        return;
+    }
+    network.kill(0);
+    give_to_service(root, NODE);
+    let node = || as_service(root, &format!("node --dir {NODE}"));
+    let said = String::from_utf8(node().output().unwrap().stderr).unwrap();
+    assert!(said.contains("accounts.keys") && said.contains("its own copy"), "{said}");
+    let name_it = format!("sed -i 's|^network = .*|network = \"../../copy\"|' {NODE}/node.toml");
+    shell(root, &format!("mkdir copy; cp network/genesis.json network/accounts.* copy; {name_it}"));
+    give_to_service(root, &format!("copy {NODE}"));
+    network.start_as(0, node()).unwrap();
+    until_ready(&network).await;
 }
 
 #[tokio::test]
