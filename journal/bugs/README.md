@@ -8,6 +8,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-amount-runs-into-a-later-column.md](bug-amount-runs-into-a-later-column.md) | `12,50` opened an account with 12, and the controller 50 |
 | [bug-balance-after-a-cut-in-fees.md](bug-balance-after-a-cut-in-fees.md) | After a cut in fees, `balance` overstated what could be spent |
 | [bug-dashboard-misses-references.md](bug-dashboard-misses-references.md) | The dashboard said "That is all" of references that exist |
+| [bug-fares-advises-integers.md](bug-fares-advises-integers.md) | `fares.py` advised an option that it does not take |
 | [bug-retyped-pay-on-another-machine.md](bug-retyped-pay-on-another-machine.md) | An interrupted `pay` pays again when it is retyped on another machine |
 | [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |

@@ -68,15 +68,9 @@ impl Ids {
                  are, give that and write a second pair around them"
             );
         }
-        let or_integers = match is_plain_integer(cell) {
-            true => {
-                " If your ids are plain integers wherever they are paid, `--ids integers` will do."
-            }
-            false => "",
-        };
         Err(anyhow!(
             "{flaw}. Check the id where it was made. If it is exactly so there, write [{}] and give \
-             `--ids bracketed`.{or_integers} Give new orders ids like fare-1, or UUIDs. Never rename one \
+             `--ids bracketed`. Give new orders ids like fare-1, or UUIDs. Never rename one \
              that may have been sent, or it can be paid twice",
             shown(cell.as_bytes())
         ))

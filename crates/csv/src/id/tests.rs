@@ -51,6 +51,7 @@ fn any_other_is_refused_with_its_cause_and_is_taken_in_the_form_that_the_refusal
         for &id in ids {
             let (why, cure) = (Ids::Text.read(id).unwrap_err().to_string(), format!("[{id}]"));
             assert!(why.contains(cause) && why.contains(&cure), "{id}: {why}");
+            assert!(!why.contains("--ids integers"), "not every caller takes that: {why}");
             assert!(Ids::Bracketed.read(id).is_err(), "{id}");
             assert_eq!(Ids::Bracketed.read(&cure).unwrap(), id);
             assert!(Ids::Text.read(&cure).is_err(), "{cure} may be an id itself");

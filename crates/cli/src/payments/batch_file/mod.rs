@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, io::Read, str::FromStr};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, ValueEnum};
 use tollway_csv::{Cell, Column, Content, CsvFile, Ids};
 use tollway_protocol::{AccountId, Action, Amount, Order, Payee, Timestamp, TransferId};
@@ -77,7 +77,7 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         for (place, _) in row.others().filter(|(_, value)| !value.is_empty()) {
             check_no_term(&headings[place], place)?;
         }
-        let name = name.id(ids)?;
+        let name = id(name, ids)?;
         let (placed_at, from) = (Timestamp(placed_at.unrounded()?), AccountId(from.number()?));
         let (to, amount) = (payee(to, controller)?, Amount(amount.amount()?));
         let order = Order::new(&name, placed_at, from, to, amount)?;
@@ -95,6 +95,16 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         );
     }
     Ok((names, orders))
+}
+
+/// Not every user of the reader takes integers, so it does not offer them.
+fn id(cell: Cell, ids: Ids) -> Result<String> {
+    cell.id(ids).map_err(|error| match cell.id(Ids::Integers) {
+        Ok(_) => anyhow!(
+            "{error}. If your ids are plain integers wherever they are paid, `--ids integers` will do"
+        ),
+        Err(_) => error,
+    })
 }
 
 fn payee(to: Cell, controller: Cell) -> Result<Payee> {

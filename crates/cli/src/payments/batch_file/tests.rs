@@ -80,6 +80,7 @@ fn mistakes_are_named() {
         ("b,1800000000,1,2,5\n", "line 3: an order's time"),
         ("b,1.8E+12,1,2,5\n", "line 3: `placed_at`"),
         (",1800000000001,1,2,5\n", "line 3: `order` is empty"),
+        ("101,1800000000001,1,2,5\n", "`--ids integers` will do"),
         ("Total,,,,5\n", "line 3: `order` is \"Total\""),
         ("Summe,1800000000001,1,2,5\n", "line 3: `order` is \"Summe\""),
         ("a Result,1800000000001,1,2,5\n", "line 3: `order` is \"a Result\""),
