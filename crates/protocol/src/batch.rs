@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use bytes::Bytes;
 
 use crate::{
@@ -26,7 +26,7 @@ impl Batch {
     /// # Panics
     /// If there are no transfers, or too many.
     pub fn new(transfers: &[SignedTransfer]) -> Self {
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(transfers.len() * TRANSFER_BYTES_MIN);
         for transfer in transfers {
             transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
         }
@@ -43,7 +43,7 @@ impl Batch {
                 return Err(Malformed("batch"));
             }
             let start = rest;
-            transfers.push(SignedTransfer::deserialize(&mut rest).map_err(|_| Malformed("batch"))?);
+            SignedTransfer::take_into(&mut rest, &mut transfers).map_err(|_| Malformed("batch"))?;
             leaves.push(&start[..start.len() - rest.len()]);
         }
         let tree = Tree::new(Hash::of_each(&leaves));

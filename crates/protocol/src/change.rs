@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ChainSpec, Epoch, EpochMark, Hash, Height, PublicKey, Rules, SecretKey, Signature,
-    Timestamp, Validator, ValidatorSecret, Verifier, Version, encode,
+    Timestamp, Validator, ValidatorSecret, Version, encode,
     limits::{CHANGE_EDITS_MAX, EDITS_BYTES_MAX, NOTICE_MAX_MS},
+    verifier,
 };
 
 pub(crate) const APPROVAL: &str = "change";
@@ -400,7 +401,7 @@ impl SignedChange {
             Ok((key.ok_or(ChangeError::NoOperator(validator))?, id, signature))
         };
         let claims: Vec<_> = approvals.iter().map(claim).collect::<Result<_, _>>()?;
-        if !Verifier::fastest().verify_all(&spec.namespace(APPROVAL), claims) {
+        if !verifier::verify_all(&spec.namespace(APPROVAL), claims) {
             return Err(ChangeError::Approval);
         }
         Ok(())

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChainSpec, Hash, ProofError, PublicKey, SecretKey, Signature, Timestamp, Verifier, encode,
-    merkle::Tree,
+    ChainSpec, Hash, ProofError, PublicKey, SecretKey, Signature, Timestamp, encode, merkle::Tree,
+    verifier,
 };
 
 /// How far a lane has got. The default is that of an empty one.
@@ -74,7 +74,7 @@ impl SignedBatchHeader {
     pub fn are_signed<'a>(spec: &ChainSpec, headers: impl IntoIterator<Item = &'a Self>) -> bool {
         let claim =
             |signed: &Self| (signed.header.gateway, encode(&signed.header), signed.signature);
-        Verifier::fastest().verify_all(&spec.namespace(PURPOSE), headers.into_iter().map(claim))
+        verifier::verify_all(&spec.namespace(PURPOSE), headers.into_iter().map(claim))
     }
 }
 

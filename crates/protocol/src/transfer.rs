@@ -6,8 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Action, Amount, ChainSpec, Code, Legs, PublicKey, Rules, SecretKey, Signature,
-    Terms, Timestamp, Verifier, encode, hash::hex_bytes, keys::system_random,
-    limits::TRANSFER_BYTES_MAX,
+    Terms, Timestamp, encode,
+    hash::hex_bytes,
+    keys::system_random,
+    limits::{TRANSFER_BYTES_MAX, TRANSFER_BYTES_MIN},
+    verifier,
 };
 
 hex_bytes! {
@@ -295,6 +298,37 @@ pub struct SignedTransfer {
 }
 
 impl SignedTransfer {
+    /// Takes one off the front of `bytes`, and adds it to `list`.
+    ///
+    /// Most are plain payments. Those are written straight into the list, and their room for terms is
+    /// left untouched, where a value that is returned would be copied whole several times.
+    #[inline]
+    pub(crate) fn take_into(bytes: &mut &[u8], list: &mut Vec<Self>) -> io::Result<()> {
+        match bytes.first_chunk::<TRANSFER_BYTES_MIN>() {
+            // The payee's tag follows the sender.
+            Some(plain @ [_, _, _, _, 0, ..]) => {
+                let (from, _tag, to, amount, fee_limit, id, expires_at, signature): (
+                    _,
+                    u8,
+                    _,
+                    _,
+                    _,
+                    _,
+                    _,
+                    _,
+                ) = BorshDeserialize::deserialize(&mut plain.as_slice())?;
+                list.extend(std::iter::once_with(|| {
+                    let to = Payee::Account(to);
+                    let transfer = Transfer { from, to, amount, fee_limit, id, expires_at };
+                    Self { transfer, signature }
+                }));
+                *bytes = &bytes[TRANSFER_BYTES_MIN..];
+            }
+            _ => list.push(Self::deserialize(bytes)?),
+        }
+        Ok(())
+    }
+
     pub fn is_signed_by(&self, spec: &ChainSpec, key: &PublicKey) -> bool {
         key.verify(spec.transfer_namespace(), &encode(&self.transfer), &self.signature)
     }
@@ -309,7 +343,7 @@ impl SignedTransfer {
         let claims = claims
             .into_iter()
             .map(|(signed, key)| (key, EncodedTransfer::of(&signed.transfer), signed.signature));
-        Verifier::fastest().verify_all(spec.transfer_namespace(), claims)
+        verifier::verify_all(spec.transfer_namespace(), claims)
     }
 }
 

@@ -22,7 +22,7 @@ impl Verifier {
     pub const ALL: [Self; 2] = [Self::Commonware, Self::Zebra];
 
     /// The one that suits this processor.
-    pub(crate) fn fastest() -> Self {
+    fn fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
             return Self::Zebra;
@@ -47,6 +47,21 @@ impl Verifier {
             (Self::Commonware, signed) => with_commonware(namespace, signed),
             (Self::Zebra, signed) => with_zebra(namespace, signed),
         }
+    }
+}
+
+/// [`Verifier::verify_all`], in the way that suits this processor and so many signatures.
+pub(crate) fn verify_all<M: AsRef<[u8]>>(
+    namespace: &[u8],
+    signed: impl IntoIterator<Item = (PublicKey, M, Signature)>,
+) -> bool {
+    let signed = Vec::from_iter(signed);
+    match Verifier::fastest() {
+        // Its batches cost as much as five single checks, however short they are.
+        Verifier::Commonware if signed.len() <= 5 => signed
+            .iter()
+            .all(|(key, message, signature)| key.verify(namespace, message.as_ref(), signature)),
+        verifier => verifier.verify_all(namespace, signed),
     }
 }
 

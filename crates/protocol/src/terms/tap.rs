@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Action, Reference, Terms};
 use crate::{
     AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey, Signature, Timestamp, Transfer,
-    Verifier, encode,
+    encode, verifier,
 };
 
 const PURPOSE: &str = "tap";
@@ -75,6 +75,6 @@ impl SignedTap {
             (key, encode(&signed.tap), signed.signature)
         };
         let claims = claims.into_iter().map(claim);
-        Verifier::fastest().verify_all(&spec.namespace(PURPOSE), claims) && !names_another
+        verifier::verify_all(&spec.namespace(PURPOSE), claims) && !names_another
     }
 }
