@@ -263,7 +263,7 @@ impl Task {
             }
 
             let now = host.now();
-            while let Some(check) = mempool.next_check() {
+            while let Some(check) = mempool.next_check(now) {
                 let spec = node.spec.clone();
                 let work = move || Input::Checked(check.run(&spec, now));
                 jobs.push(host.compute(Priority::Intake, work).boxed());

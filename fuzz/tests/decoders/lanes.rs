@@ -334,7 +334,7 @@ fn forwarded_transfers() {
         for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
             mempool.submit(Submission::new(Caller::forwarder(LIAR), (), 0, part), &load, TIME);
         }
-        while let Some(check) = mempool.next_check() {
+        while let Some(check) = mempool.next_check(TIME) {
             mempool.accept(check.run(spec, TIME), &load, TIME);
         }
         let held =

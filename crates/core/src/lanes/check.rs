@@ -29,6 +29,8 @@ pub(super) struct Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verify {
     No,
+    /// In the next round.
+    Later,
     Together,
     /// For a lane that has held a forgery, which makes all that is verified with it be verified again.
     Apart,
@@ -70,7 +72,8 @@ impl Check {
 
         let together = checked.unverified(|verify| verify == Verify::Together);
         checked.verify(&together, spec, keys, &verified);
-        for index in checked.unverified(|verify| verify != Verify::No) {
+        for index in checked.unverified(|verify| matches!(verify, Verify::Together | Verify::Apart))
+        {
             checked.verify(&[index], spec, keys, &verified);
         }
         checked
@@ -81,7 +84,7 @@ impl Verify {
     /// How long the batch takes, in signatures.
     pub fn cost(self, batch: &LaneBatch) -> u64 {
         match self {
-            Self::No => batch.weight().div_ceil(OPENINGS_A_SIGNATURE),
+            Self::No | Self::Later => batch.weight().div_ceil(OPENINGS_A_SIGNATURE),
             Self::Together | Self::Apart => batch.weight(),
         }
     }
@@ -116,9 +119,10 @@ impl Checked {
     }
 
     /// How many transfers it has dealt with, by which a node measures its speed. Copies do not count, or
-    /// a liar could raise that speed with them.
+    /// a liar could raise that speed with them. Nor do those that a later check will verify.
     pub fn transfers(&self) -> usize {
-        self.passed().map(|(_, batch)| batch.transfers().len()).sum::<usize>() - self.copies
+        let done = self.passed().filter(|(job, _)| job.verify != Verify::Later);
+        done.map(|(_, batch)| batch.transfers().len()).sum::<usize>() - self.copies
     }
 
     fn passed(&self) -> impl Iterator<Item = (&Job, &Arc<Batch>)> {

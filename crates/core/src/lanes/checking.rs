@@ -2,6 +2,9 @@
 //!
 //! The next batch comes from the lane that has had the fewest transfers checked, as in a fair queue. So on
 //! full cores a lane of long batches of junk gets no more than a lane of short ones.
+//!
+//! Batches are opened promptly, since claims wait for that. They are verified in *rounds*, which come closer
+//! together as a block nears: a signature costs half as much among two thousand as among two hundred.
 
 use std::{
     cmp::Reverse,
@@ -23,8 +26,21 @@ use super::{
 enum Depth<'a> {
     /// As far as the cut does.
     Sought,
-    /// As far as the next cuts may go.
-    Reachable(&'a Load),
+    /// As far as the next cuts may go. Between rounds, batches are only opened.
+    Reachable { load: &'a Load, is_verifying: bool },
+}
+
+/// The signatures that wait to be verified together.
+#[derive(Clone, Copy)]
+pub(super) struct Round {
+    pub at: SystemTime,
+    signatures: u64,
+}
+
+impl Round {
+    fn is_due(self, now: SystemTime) -> bool {
+        self.at <= now || self.signatures >= CHECK_TOGETHER_TRANSFERS
+    }
 }
 
 impl Lane {
@@ -48,21 +64,46 @@ impl Lanes {
         slot: Slot,
         now: SystemTime,
     ) -> Option<Slot> {
-        // A batch waits for others to be checked with: for a quarter of a tick just before a block, and
-        // otherwise for nearly half of the pause between frames. Timers tell no less than a millisecond.
-        let delay = (self.frame_pause(now) / 2 - self.limits.tick() / 4).as_millis() as u64;
+        let is_too_late = self.is_too_late_for_vouches(now);
         let lane = &mut self.lanes[id.index()];
         let is_sought = lane.sought.is_some_and(|sought| slot.tip.number <= sought.number);
-        let verify = if lane.duty.is_on { Verify::Together } else { Verify::No };
-        let cost = verify.cost(&slot.batch);
+        let (is_own, is_to_verify) = (slot.checked().is_some(), lane.duty.is_on || is_too_late);
+        let (weight, opening) = (slot.batch.weight(), Verify::No.cost(&slot.batch));
         if let Some(slot) = lane.log.append(slot) {
             return Some(slot);
         }
-        self.unchecked += cost;
-        let is_urgent = is_sought || self.unchecked >= CHECK_TOGETHER_TRANSFERS;
-        let latest = if is_urgent { now } else { now + Duration::from_millis(delay) };
+        if is_own {
+            return None;
+        }
+        self.unopened += opening;
+        let is_round_due = is_to_verify && self.join_round(weight, now).is_due(now);
+        let is_urgent = is_sought || is_round_due || self.unopened >= CHECK_TOGETHER_TRANSFERS;
+        let latest = if is_urgent { now } else { self.opening_at(now) };
         self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
         None
+    }
+
+    /// A batch waits for others to be opened with: for a quarter of a tick just before a block, and
+    /// otherwise for nearly half of the pause between frames.
+    fn opening_at(&self, now: SystemTime) -> SystemTime {
+        now + whole_milliseconds(self.frame_pause(now) / 2 - self.limits.tick() / 4)
+    }
+
+    /// Adds so many signatures to the next round. That waits a third of the time until the block is due, which
+    /// leaves the rest for verifying and for the vouches to travel. A block that is overdue may be cut at any time.
+    fn join_round(&mut self, signatures: u64, now: SystemTime) -> Round {
+        let latest = match self.next_block_in(now) {
+            Duration::ZERO => self.opening_at(now),
+            left => now + whole_milliseconds((left / 3).min(self.limits.frame_pause_max())),
+        };
+        let round = self.round.get_or_insert(Round { at: latest, signatures: 0 });
+        (round.at, round.signatures) = (round.at.min(latest), round.signatures + signatures);
+        *round
+    }
+
+    /// For batches that may have become due since they came. They go with the next round, if there is one.
+    pub(super) fn ensure_round(&mut self, now: SystemTime) {
+        self.round.get_or_insert(Round { at: now, signatures: 0 });
     }
 
     /// Starts on what the cut names, and if there is room, on whatever else is due.
@@ -70,11 +111,13 @@ impl Lanes {
         let load = self.load_to_receive(now);
         let size = match self.lanes.iter().map(Lane::sought_unstarted).sum::<u64>() {
             0 => CHECK_TOGETHER_TRANSFERS,
-            sought => u64::div_ceil(sought + self.unchecked, self.checks_free as u64)
+            sought => u64::div_ceil(sought + self.unopened, self.checks_free as u64)
                 .clamp(CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS),
         };
+        let round = self.round.filter(|round| round.is_due(now));
+        let is_verifying = round.is_some() || self.is_about_to_cut(now);
         let (mut jobs, mut transfers) = (Vec::new(), 0);
-        for depth in [Depth::Sought, Depth::Reachable(&load)] {
+        for depth in [Depth::Sought, Depth::Reachable { load: &load, is_verifying }] {
             let turns = (0..).map(ValidatorIndex).zip(&self.lanes);
             let mut turns: BinaryHeap<_> = turns
                 .map(|(id, lane)| Reverse((lane.check_turn.max(self.check_turn), id)))
@@ -91,9 +134,14 @@ impl Lanes {
             }
         }
         if transfers < size {
-            (self.unchecked, self.check_at) = (0, None);
+            (self.unopened, self.check_at) = (0, None);
+            self.round.take_if(|_| is_verifying);
             // Nothing waits, so no lane is held to what it has had.
             self.check_turn = self.lanes.iter().map(|lane| lane.check_turn).max().unwrap_or(0);
+        } else if let Some(round) = round.filter(|round| now < round.at) {
+            // It was full before its time. What is left over would be a small check.
+            self.round = None;
+            self.join_round(round.signatures.saturating_sub(transfers), now);
         }
         if !jobs.is_empty() {
             self.checks_free -= 1;
@@ -112,7 +160,9 @@ impl Lanes {
         let unopened = lane.log.next_unchecked(self.accounts);
         // What an honest validator calls ready may be owed, so a leader has to be able to cut it.
         let is_due = |Slot { tip, arrived_at, .. }: &Slot| match depth {
-            Depth::Reachable(load) if is_on_duty || self.is_too_late_for_vouches(*arrived_at) => {
+            Depth::Reachable { load, .. }
+                if is_on_duty || self.is_too_late_for_vouches(*arrived_at) =>
+            {
                 tip.number <= lane.reach(load)
                     || tip.number <= lane.claims.called_ready(self.epoch.faults() + 1)
             }
@@ -120,8 +170,8 @@ impl Lanes {
         };
         let slot = match depth {
             Depth::Sought => unverified.or(unopened).filter(|slot| is_sought(slot)),
-            Depth::Reachable(load) => unverified
-                .filter(|slot| is_due(slot))
+            Depth::Reachable { load, is_verifying } => unverified
+                .filter(|slot| is_verifying && is_due(slot))
                 .or_else(|| unopened.filter(|slot| self.is_near(id, slot.tip.number, load))),
         }?;
 
@@ -129,6 +179,9 @@ impl Lanes {
         let opened = slot.stage.opened().cloned();
         let verify = if opened.is_none() && (is_vouched || !(is_due(slot) || is_sought(slot))) {
             Verify::No
+        } else if matches!(depth, Depth::Reachable { is_verifying: false, .. }) && !is_sought(slot)
+        {
+            Verify::Later
         } else if lane.has_forged {
             Verify::Apart
         } else {
@@ -153,6 +206,10 @@ impl Lanes {
 
     pub(super) fn on_checked(&mut self, checked: Checked, now: SystemTime) {
         self.checks_free += 1;
+        // Their round may have gone while they were being opened.
+        if checked.stages.iter().any(|(job, _)| job.verify == Verify::Later) {
+            self.join_round(0, now);
+        }
         for (Job { lane: id, tip, from, batch, .. }, stage) in checked.stages {
             let Lane { log, claims, duty, has_forged, .. } = &mut self.lanes[id.index()];
             // The slot may have been dropped meanwhile, and filled again. Even a copy with the same
@@ -193,6 +250,12 @@ impl Lanes {
     }
 
     pub(super) fn next_check_at(&self) -> Option<SystemTime> {
-        self.check_at.filter(|_| self.checks_free > 0)
+        let times = [self.check_at, self.round.map(|round| round.at)];
+        times.into_iter().flatten().min().filter(|_| self.checks_free > 0)
     }
+}
+
+/// Timers tell no less.
+fn whole_milliseconds(wait: Duration) -> Duration {
+    Duration::from_millis(wait.as_millis() as u64)
 }

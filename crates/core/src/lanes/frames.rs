@@ -8,7 +8,7 @@ use tollway_protocol::{LaneTip, ValidatorIndex};
 use super::{
     Action, Capacity, Claim, Frame, Heard, Lane, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
     claims::Mismatch,
-    limits::{FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
+    limits::{FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
     log::{Slot, Stage},
 };
 use crate::PeerId;
@@ -185,6 +185,11 @@ impl Lanes {
             left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
         };
         (self.limits.tick() + spare).min(self.limits.frame_pause_max())
+    }
+
+    /// What waits this long, and then as long again for a frame, is still sent before the frames' rush.
+    pub(super) fn gathering(&self, now: SystemTime) -> Duration {
+        (self.next_block_in(now).saturating_sub(FRAME_RUSH) / 2).min(2 * FRAME_PAUSE_MAX)
     }
 
     /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.

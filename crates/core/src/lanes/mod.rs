@@ -57,6 +57,7 @@ use tollway_protocol::{
 
 use self::{
     ahead::Ahead,
+    checking::Round,
     claims::Claims,
     frames::{News, Told},
     junk::Junk,
@@ -203,9 +204,10 @@ pub struct Lanes {
     claimed_at: SystemTime,
     claimed_to_all_at: SystemTime,
     claims_in_full: bool,
-    /// The work that has come since checks last caught up, in signatures, and when it stops waiting for more.
-    unchecked: u64,
+    /// The opening that has come since checks last caught up, in signatures, and when it stops waiting for more.
+    unopened: u64,
     check_at: Option<SystemTime>,
+    round: Option<Round>,
     repair_at: Option<SystemTime>,
     /// When one more peer may be asked for what the cut names. That can be between two ticks of repair.
     seek_at: Option<SystemTime>,
@@ -325,7 +327,8 @@ impl Lanes {
             claimed_to_all_at: now - limits.report_pause(),
             claims_in_full: false,
             check_turn: 0,
-            unchecked: 0,
+            unopened: 0,
+            round: None,
             check_at: None,
             repair_at: None,
             seek_at: None,
@@ -408,6 +411,7 @@ impl Lanes {
         }
         // Batches may have been waiting for this block, or for an account that it opened.
         self.check_at = Some(now);
+        self.ensure_round(now);
     }
 
     /// Takes a batch from its own gateway.
@@ -470,6 +474,7 @@ impl Lanes {
             intervals_max: self.intervals_max(now),
             usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
+            gathering: self.gathering(now),
             is_wasteful: lane.is_some_and(|lane| lane.is_wasteful_at(self.time)),
             is_closed: lane.is_some_and(|lane| !is_open(&lane)),
         }

@@ -38,6 +38,8 @@ pub struct Load {
     pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
     pub next_frame_in: Duration,
+    /// How long clients' signatures may wait for others to be checked with, and still reach the same block.
+    pub gathering: Duration,
     /// Whether this node's lane has lately carried so much junk that others verify only its equal part.
     pub is_wasteful: bool,
     /// Whether this node's lane has been proved to fork.

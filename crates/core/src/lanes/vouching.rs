@@ -79,14 +79,18 @@ impl Lanes {
     /// Goes on duty for each lane whose vouches are overdue.
     pub(super) fn take_over_duties(&mut self, now: SystemTime) {
         let is_about_to_cut = self.is_about_to_cut(now);
+        let mut is_owed = false;
         for Lane { log, duty, .. } in &mut self.lanes {
             let Some(oldest) = log.between(log.checked().number, log.held().number).next() else {
                 continue;
             };
             duty.is_on |= now >= oldest.staged_at + self.limits.vouch_patience();
-            if duty.is_on || is_about_to_cut {
-                self.check_at.get_or_insert(now);
-            }
+            is_owed |= duty.is_on || is_about_to_cut;
+        }
+        if is_owed && is_about_to_cut {
+            self.check_at = Some(now);
+        } else if is_owed {
+            self.ensure_round(now);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Submissions that wait for their signatures to be checked, in batches that span requests.
 //!
-//! Nothing waits for a batch to fill: a batch is whatever arrived while the last was being checked.
+//! A batch is whatever arrived while the last was being checked. Only at a busy gateway, and while no
+//! block is near, does it wait for more.
 //! One forgery fails a whole batch, so each submission from a source in debt is checked alone.
 
 use std::{sync::Arc, time::Duration};
@@ -11,10 +12,8 @@ use tollway_protocol::{Amount, ChainSpec, Code, SignedTransfer, Timestamp, strea
 
 use super::{
     BlockTimes,
-    limits::{
-        QUEUED_TRANSFERS_MAX, SIGNATURE_BATCH_MAX, SIGNATURE_BATCH_WORTH_A_CORE,
-        UNVERIFIED_TRANSFERS_MAX,
-    },
+    gathering::Gathering,
+    limits::{QUEUED_TRANSFERS_MAX, SIGNATURE_BATCH_MAX, UNVERIFIED_TRANSFERS_MAX},
     waste::Waste,
 };
 use crate::{
@@ -22,6 +21,7 @@ use crate::{
     access::Privacy,
     chain::Tip,
     fair_queue::{FairQueue, Flow},
+    lanes::limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS},
 };
 
 /// At most [`SIGNATURE_BATCH_MAX`] rows of one request. Each moves from `undecided` to the verdict.
@@ -130,6 +130,7 @@ pub(super) struct Checks<R> {
     running: [usize; 2],
     /// Each connection's transfers that are queued or being checked.
     unverified: HashMap<Caller, u64>,
+    gathering: Gathering,
 }
 
 /// Work for one thread.
@@ -151,6 +152,7 @@ impl<R> Checks<R> {
             cores,
             running: [0; 2],
             unverified: HashMap::default(),
+            gathering: Gathering::default(),
         }
     }
 
@@ -160,7 +162,12 @@ impl<R> Checks<R> {
 
     /// Gives the submission back if none of its rows is left to check. No expiry has been validated
     /// yet, so a connection's submissions are checked in the order of arrival.
-    pub fn push(&mut self, mut submission: Submission<R>) -> Option<Submission<R>> {
+    pub fn push(
+        &mut self,
+        mut submission: Submission<R>,
+        may_wait: Duration,
+        now: Timestamp,
+    ) -> Option<Submission<R>> {
         let (flow, size) = (Flow::new(submission.caller, None), submission.undecided.len() as u64);
         // Earlier connections keep their larger shares, so an address can exceed the depth. Its
         // shares then shrink in proportion, or they would add up until none of its clients got in.
@@ -173,18 +180,38 @@ impl<R> Checks<R> {
             return Some(submission);
         }
         *self.unverified.entry(submission.caller).or_default() += size;
+        self.gathering.add(size, may_wait, now);
         self.queue.push(flow, Timestamp(0), size, submission);
         None
     }
 
+    /// When [`Self::start`] is next worth calling, if nothing else happens before.
+    pub fn wake_at(&self, now: Timestamp) -> Option<Timestamp> {
+        self.gathering.ends_after(now)
+    }
+
     /// Small batches cost more for each signature, so a second core is taken only for a large one.
-    pub fn start(&mut self, tip: &Option<Arc<Tip>>, waste: &Waste) -> Option<Check<R>> {
-        let is_worth_a_core = self.queue.size() >= SIGNATURE_BATCH_WORTH_A_CORE;
+    pub fn start(
+        &mut self,
+        tip: &Option<Arc<Tip>>,
+        waste: &Waste,
+        now: Timestamp,
+    ) -> Option<Check<R>> {
+        let (queued, is_full) = (self.queue.size(), self.queue.size() >= CHECK_TOGETHER_TRANSFERS);
+        if !is_full && self.gathering.ends_after(now).is_some() {
+            return None;
+        }
+        let size = if is_full || self.gathering.has_waited() {
+            CHECK_TOGETHER_TRANSFERS as usize
+        } else {
+            SIGNATURE_BATCH_MAX
+        };
+        let is_worth_a_core = queued >= CHECK_APART_TRANSFERS;
         let has_core = |running, cores| running == 0 || (is_worth_a_core && running < cores);
         let mut may_start =
             [has_core(self.running[0], self.cores), has_core(self.running[1], self.cores / 2)];
         let (mut submissions, mut transfers, mut is_for_debtors) = (Vec::new(), 0, false);
-        while transfers < SIGNATURE_BATCH_MAX
+        while transfers < size
             && let Some(submission) = self.queue.pop(|source| {
                 waste.quantum(source) * i64::from(may_start[usize::from(waste.is_in_debt(source))])
             })
@@ -193,6 +220,9 @@ impl<R> Checks<R> {
             may_start = [!is_for_debtors, is_for_debtors];
             transfers += submission.undecided.len();
             submissions.push((submission.undecided.len() as u64, submission));
+        }
+        if self.queue.size() == 0 {
+            self.gathering.end();
         }
         (transfers > 0).then(|| {
             self.running[usize::from(is_for_debtors)] += 1;

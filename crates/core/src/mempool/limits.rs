@@ -50,11 +50,8 @@ pub const OVERTAKEN_TRANSFERS_MAX: usize = 1 << 16;
 /// The depth of the queue for signature checks.
 pub const UNVERIFIED_TRANSFERS_MAX: u64 = 1 << 15;
 
-/// Signatures in one batch. A larger one would be little cheaper, and keep its first request waiting.
+/// The rows that are decided together, and the signatures in a check that has not waited for others.
 pub const SIGNATURE_BATCH_MAX: usize = 512;
-
-/// Fewer signatures than this wait for the batch being checked, rather than take another core.
-pub const SIGNATURE_BATCH_WORTH_A_CORE: u64 = 128;
 
 /// How many intervals after a block's time forwarded transfers are reviewed. One that was handed over
 /// just before that block has had as long to become ready as its retry has before the next.

@@ -21,6 +21,7 @@
 mod backlog;
 mod checks;
 mod forward;
+mod gathering;
 mod lag;
 mod lane;
 mod lifetime;
@@ -183,12 +184,15 @@ impl<R: Clone> Mempool<R> {
         });
         let refused_by = tip.filter(|_| !verdict.refused.is_empty());
         verdict.bases.extend(refused_by.map(|tip| tip.reserve.base().clone()));
-        self.checks.push(submission)
+        // What another node has forwarded has waited there, and is soon reviewed.
+        let may_wait = if handed_at.is_some() { Duration::ZERO } else { load.gathering };
+        self.checks.push(submission, may_wait, now)
     }
 
-    /// Work to run, and to bring back to [`Self::accept`]. Call it until it gives none.
-    pub fn next_check(&mut self) -> Option<Check<R>> {
-        self.checks.start(&self.tip, &self.backlog.waste)
+    /// Work to run, and to bring back to [`Self::accept`]. Call it until it gives none, after every
+    /// event and at [`Self::wake_at`].
+    pub fn next_check(&mut self, now: Timestamp) -> Option<Check<R>> {
+        self.checks.start(&self.tip, &self.backlog.waste, now)
     }
 
     /// Decides every row that is left, now that rows count against each other.
@@ -305,7 +309,8 @@ impl<R: Clone> Mempool<R> {
     }
 
     pub fn wake_at(&self, load: &Load, now: Timestamp) -> Option<Timestamp> {
-        self.outlet.wake_at(self.tip.as_ref()?, load, now)
+        let outlet = self.tip.as_ref().and_then(|tip| self.outlet.wake_at(tip, load, now));
+        outlet.into_iter().chain(self.checks.wake_at(now)).min()
     }
 
     /// Follows the chain. Each notice is given as soon as it is known, so that certificates can leave

@@ -7,6 +7,7 @@ mod write_sets;
 use std::{
     collections::BTreeMap,
     future::pending,
+    mem::take,
     ops::ControlFlow,
     pin::pin,
     sync::{
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
     chain::{Chain, Event, Job, execution_delay},
+    lanes::Checked,
 };
 use tollway_host::{Host, Priority, watch::or_never};
 use tollway_ledger::{
@@ -45,6 +47,8 @@ pub struct Executor {
     /// This validator's endorsements, until the lanes take them for a frame.
     unsent: Arc<Mutex<Vec<Endorsement>>>,
     pace: Arc<Mutex<Pace>>,
+    /// The transfers and the time of the checks that `pace` has yet to be told of.
+    opening: Arc<Mutex<(usize, Duration)>>,
     adoption: Arc<Mutex<Adoption>>,
     /// When each block that awaits execution began to.
     arrivals: Arc<Mutex<BTreeMap<Hash, SystemTime>>>,
@@ -66,6 +70,7 @@ impl Executor {
             write_sets: Arc::new(WriteSets::new(host.clone(), peers, chain.clone())),
             unsent: Arc::default(),
             pace: Arc::new(Mutex::new(Pace::on(host.parallelism()))),
+            opening: Arc::default(),
             adoption: Arc::default(),
             arrivals: Arc::default(),
             running: Arc::default(),
@@ -98,7 +103,7 @@ impl Executor {
 
     /// A block's endorsement is here before the chain shows its state.
     pub fn take_endorsements(&self) -> Vec<Endorsement> {
-        std::mem::take(&mut self.unsent.lock())
+        take(&mut self.unsent.lock())
     }
 
     pub fn is_slow(&self) -> bool {
@@ -110,9 +115,15 @@ impl Executor {
         self.metrics.adopted_blocks.get()
     }
 
-    /// Notes that this thread has been checking so many signatures since `started`.
-    pub fn record_check(&self, signatures: usize, started: SystemTime) {
-        self.pace.lock().record_check(signatures, self.host.since(started));
+    /// Notes that this thread has been at a check since `started`. One that only opened batches would make
+    /// the node look faster than it is, so it counts as part of the next that verifies some.
+    pub fn record_check(&self, checked: &Checked, started: SystemTime) {
+        let (transfers, took) = &mut *self.opening.lock();
+        *transfers += checked.transfers();
+        *took += self.host.since(started);
+        if checked.signatures + checked.copies > 0 {
+            self.pace.lock().record_check(take(transfers), take(took));
+        }
     }
 
     /// Executes the transfers that `transfers` finds in `source`. An error shows `before` to be damaged.

@@ -172,7 +172,7 @@ impl Lanes {
         let run = move || {
             let started = worker.0.host.clock();
             let checked = check.run(&spec, &keys);
-            worker.0.executor.record_check(checked.transfers(), started);
+            worker.0.executor.record_check(&checked, started);
             checked
         };
         let checked = host.compute(Priority::Intake, run).await;

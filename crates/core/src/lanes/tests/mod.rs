@@ -155,9 +155,14 @@ fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
     let mut network = Network::new(4, 1);
     network.held_checks = Some(Vec::new());
     // Nothing becomes ready here, so the window is widened until all of it may be checked.
-    network.peers[0].machine.limits.window = 2 * 20 * LONGEST as u64;
+    let machine = &mut network.peers[0].machine;
+    machine.limits.window = 2 * 40 * LONGEST as u64;
+    for lane in &mut machine.lanes {
+        lane.log = Log::new(*machine.epoch.rules(), machine.limits);
+        lane.log.commit(LaneTip::default(), machine.time);
+    }
     let [burst, named, short] =
-        [(1, 20), (2, 20), (3, 2)].map(|(lane, count)| network.batches(lane, count, LONGEST));
+        [(1, 40), (2, 40), (3, 2)].map(|(lane, count)| network.batches(lane, count, LONGEST));
     network.send(1, 0, &burst[..1]);
     network.run(50);
     network.send(1, 0, &burst[1..]);
@@ -167,7 +172,7 @@ fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
     assert_eq!(network.held_checks.as_ref().unwrap().len(), 1, "only one runs at a time");
     assert_eq!(network.next_check(), [(1, 1)]);
 
-    network.seek(0, 1, &network.cut_to(&[(2, tip(&named[19]))]));
+    network.seek(0, 1, &network.cut_to(&[(2, tip(&named[39]))]));
     let turns = network.next_check();
     assert_eq!(turns.len() * LONGEST, CHECK_TOGETHER_TRANSFERS as usize);
     let mut rounds = Vec::from_iter(turns.chunks(3).take(2).map(<[_]>::to_vec));
@@ -175,8 +180,8 @@ fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
     assert_eq!(rounds, [[(1, 2), (2, 1), (3, 1)], [(1, 3), (2, 2), (3, 2)]]);
 
     let next = network.next_check();
-    assert!(next[..13].iter().copied().eq((8..=20).map(|number| (2, number))), "{next:?}");
-    assert!(next[13..].iter().all(|&(lane, _)| lane == 1) && next.len() == 16);
+    assert!(next[..25].iter().copied().eq((16..=40).map(|number| (2, number))), "{next:?}");
+    assert!(next[25..].iter().all(|&(lane, _)| lane == 1) && next.len() == 32);
 }
 
 #[test]

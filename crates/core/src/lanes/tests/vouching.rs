@@ -172,6 +172,24 @@ fn a_leader_waits_for_no_vouch_just_before_its_cut() {
 }
 
 #[test]
+fn batches_are_opened_at_once_and_verified_in_rounds_that_end_before_the_block() {
+    let mut network = Network::new(4, 1);
+    network.run(100);
+    network.apply(0, Event::BlockDue(Duration::from_millis(90)));
+    let (batches, mut rounds) = (network.batches(1, 28, 1), Vec::new());
+    for (sent, batch) in (1..).zip(batches.chunks(1)) {
+        network.send(1, 0, batch);
+        network.claim(2, 1, tip(&batch[0]), 0);
+        network.claim(3, 1, tip(&batch[0]), 0);
+        network.run(3);
+        assert!(sent < 12 || network.held(0, 1) == sent, "near a block no claim may wait");
+        rounds.push(network.checked(0, 1));
+    }
+    rounds.dedup();
+    assert!(rounds.len() <= 8 && rounds.last() == Some(&28), "{rounds:?}");
+}
+
+#[test]
 fn a_copy_costs_no_second_check_and_other_bytes_are_no_copy() {
     let mut network = Network::new(4, 1);
     let fares = network.fares(10);

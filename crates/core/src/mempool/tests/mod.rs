@@ -4,6 +4,7 @@ mod attacks;
 mod fairness;
 mod fares;
 mod forwarding;
+mod gathering;
 mod network;
 mod privacy;
 

@@ -165,6 +165,7 @@ impl Network {
             intervals_max: 1.25,
             usual_wait: self.usual_wait(),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
+            gathering: Duration::ZERO,
             is_wasteful: false,
             is_closed: false,
         }
@@ -188,7 +189,7 @@ impl Network {
 
     /// Runs the first gateway's next check.
     pub fn check(&mut self) -> Option<Checked<Caller>> {
-        Some(self.gateways[0].next_check()?.run(&self.node.spec, self.now))
+        Some(self.gateways[0].next_check(self.now)?.run(&self.node.spec, self.now))
     }
 
     pub fn accept(&mut self, checked: Option<Checked<Caller>>) -> Vec<Submission<Caller>> {
@@ -208,7 +209,7 @@ impl Network {
         for (row, part) in (0..).step_by(SIGNATURE_BATCH_MAX).zip(rows.chunks(SIGNATURE_BATCH_MAX))
         {
             decided.extend(mempool.submit(Submission::new(caller, caller, row, part), &load, now));
-            while let Some(check) = mempool.next_check() {
+            while let Some(check) = mempool.next_check(now) {
                 decided.extend(mempool.accept(check.run(&self.node.spec, now), &load, now));
             }
         }
