@@ -16,7 +16,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{mpsc, oneshot};
 use tollway_core::{
     Limit,
-    chain::{Commit, Update},
+    chain::{Commit, FinalSlice, Update},
     lanes::{self, Lanes},
     mempool::{
         self, Checked, Mempool, Ordered, OwnBatch, Submission, Verdict, limits::SIGNATURE_BATCH_MAX,
@@ -26,7 +26,8 @@ use tollway_host::{Priority, watch::or_never};
 use tollway_node::{Node, Seat};
 use tollway_p2p::{Channel, To};
 use tollway_protocol::{
-    AccountId, Amount, Height, SignedTransfer, TransferId, decode, encode, stream::Event,
+    AccountId, Amount, Finality, Height, Prefix, SignedTransfer, TransferId, decode, encode,
+    stream::Event,
 };
 
 use super::{
@@ -159,6 +160,8 @@ fn answer(Submission { submitter, verdict, .. }: Submission<Arc<Submitter>>) {
 
 struct Task {
     node: Arc<Node>,
+    /// Stands for a request that has had its certificate from a slice.
+    nobody: Arc<Submitter>,
     accepted: Counter,
     ordered: Counter,
     resubmitted: Counter,
@@ -175,7 +178,9 @@ impl Task {
     fn new(node: Arc<Node>) -> Self {
         let counter = |name, help| node.host.metric(name, help, Counter::default());
         let gauge = |name, help| node.host.metric(name, help, Gauge::default());
+        let (arrived_at, verdicts, notices) = (node.host.clock(), unbounded().0, unbounded().0);
         Self {
+            nobody: Arc::new(Submitter { arrived_at, verdicts, notices }),
             accepted: counter("gateway_accepted", "Transfers accepted"),
             ordered: counter("gateway_ordered", "Accepted transfers seen in a committed block"),
             resubmitted: counter("gateway_resubmitted", "Refused or lost transfers queued again"),
@@ -303,15 +308,25 @@ impl Task {
 
     /// A block takes milliseconds to search, so the mempool goes to another thread for it.
     async fn follow(self: &Arc<Self>, mut mempool: Machine, update: Update) -> Machine {
-        let (task, host, is_heavy) = (self.clone(), &self.node.host, update.commit.is_some());
+        let is_heavy = update.commit.is_some() || update.slice.is_some();
+        let (task, host) = (self.clone(), &self.node.host);
         let (now, committed_at) = (host.now(), host.clock());
         let work = move || {
-            let Update { commit, tip, .. } = update;
+            let Update { commit, slice, tip, .. } = update;
+            if let Some(FinalSlice { slice, finality }) = &slice {
+                mempool.follow_slice(slice, &task.nobody, |notice| {
+                    if let mempool::Notice::Ordered { entry, transfers } = notice {
+                        task.send_certificates((slice, finality), entry, transfers, committed_at);
+                    }
+                });
+            }
             let block = commit.as_ref().map(|commit| &*commit.block);
             mempool.update(block, tip, now, |notice| match notice {
                 mempool::Notice::Ordered { entry, transfers } => {
-                    let commit = commit.as_ref().expect("only a block orders transfers");
-                    task.send_certificates(commit, entry, transfers, committed_at);
+                    let Commit { block, finality } =
+                        commit.as_ref().expect("only a block orders transfers");
+                    task.ordered.inc_by(transfers.len() as u64);
+                    task.send_certificates((block, finality), entry, transfers, committed_at);
                 }
                 mempool::Notice::Released { submitter, row, signed } => {
                     let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
@@ -328,13 +343,16 @@ impl Task {
     /// One proof for each run of a request's transfers in the entry's batch.
     fn send_certificates(
         &self,
-        Commit { block, finality }: &Commit,
+        (block, finality): (&Prefix, &Finality),
         entry: usize,
         transfers: Vec<Ordered<Arc<Submitter>>>,
         committed_at: SystemTime,
     ) {
         for run in transfers.chunk_by(|left, right| Arc::ptr_eq(&left.submitter, &right.submitter))
         {
+            if Arc::ptr_eq(&run[0].submitter, &self.nobody) {
+                continue;
+            }
             let Submitter { arrived_at, notices, .. } = &*run[0].submitter;
             let waited = committed_at.duration_since(*arrived_at).unwrap_or_default();
             self.node.stages.observe("accepted_to_committed", waited);
@@ -345,7 +363,6 @@ impl Task {
                 let _ = notices.unbounded_send(Notice::Certified { event, committed_at });
             }
         }
-        self.ordered.inc_by(transfers.len() as u64);
     }
 
     fn show(&self, mempool: &Machine) {

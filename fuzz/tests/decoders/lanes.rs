@@ -12,8 +12,8 @@ use tollway_core::{
     Caller, PeerId, Roster,
     chain::{self, Chain, Tip, ValidBlock},
     lanes::{
-        Action, Capacity, ChainTip, Claim, Config, Cut, Event, Frame, LaneBatch, Lanes, Offer,
-        Reach, Repair, Room, Salt, ShortNumber, Vouch, limits::REPAIR_TICK,
+        Action, Capacity, ChainTip, Claim, Config, Cut, CutKind, Event, Frame, LaneBatch, Lanes,
+        Offer, Reach, Repair, Room, Salt, ShortNumber, Vouch, limits::REPAIR_TICK,
     },
     mempool::{Mempool, Submission, limits::SIGNATURE_BATCH_MAX},
     voter::{Ballot, Need, Verdict, derive},
@@ -97,7 +97,7 @@ pub fn cut(samples: &Samples) -> Cut {
         carried,
         salt: SALT,
         reaches,
-        change: None,
+        kind: CutKind::Close,
     }
 }
 
@@ -209,8 +209,8 @@ impl Node<'_> {
             assert!(batch.transfers().iter().all(|signed| start.is_genuine(signed)));
         }
         assert!(lanes.batches().any(|batch| *batch.bytes() == start.honest.transfers));
-        let parent = start.tip.block.compact();
-        let reaches = lanes.choose(parent, lanes.budget(*now), SALT, *now);
+        let stem = start.tip.block.clone().into();
+        let reaches = lanes.choose(&stem, lanes.budget(*now), SALT, *now);
         assert!(reaches.iter().all(|reach| reach.batches == 0), "one liar made a batch ready");
         assert!(lanes.offers(*now).iter().any(|offer| offer.lane == lane_of(HONEST)));
         lanes.batches().count() > 2 || lanes.closed().count() > 0
@@ -297,11 +297,12 @@ fn cuts() {
                     };
                     ballot.named = Some(named);
                 }
-                Verdict::Wait(Need::Derivation(reserve, parent, named)) => {
-                    let body = derive(&reserve, parent.compact(), cut.time, &named);
-                    ballot.derived = Some(body.map(|body| body.seal(parent.compact(), &cut)));
+                Verdict::Wait(Need::Derivation(reserve, stem, named)) => {
+                    let body = derive(&reserve, &stem, cut.time, &named);
+                    ballot.derived = Some(body.map(|body| body.seal(&cut)));
                 }
-                Verdict::Wait(Need::Insertion(ValidBlock { block, .. })) => {
+                Verdict::Wait(Need::Insertion(valid)) => {
+                    let block = valid.proposed();
                     assert!(block.transfers().all(|signed| start.is_genuine(signed)));
                     return block.header().transfers == 2;
                 }

@@ -28,7 +28,9 @@ pub fn proven(spec: &ChainSpec, anchor: Anchor, mut headers: Ancestry) -> Option
     };
     let is_sound = headers.iter().all(|(header, finalization)| {
         let own = std::mem::replace(&mut hash, header.parent);
+        // A slice has a finalization too, and is no block.
         header.hash() == own
+            && !header.is_slice()
             && finalization
                 .as_ref()
                 .is_none_or(|f| spec.epoch_at(header.height).finalized(f) == Ok(own))

@@ -8,6 +8,7 @@
 
 pub mod ancestry;
 mod delay;
+mod slices;
 #[cfg(test)]
 pub(crate) mod tests;
 mod update;
@@ -20,10 +21,12 @@ use std::{
 
 use tollway_ledger::{Breach, LiveIds, Reserve, State, Summary};
 use tollway_protocol::{
-    Block, ChainSpec, CompactBlock, Epoch, Finality, Hash, Header, Height, Rules, Transfer,
+    Block, ChainSpec, CompactBlock, Epoch, Finality, Hash, Header, Height, Rules, Transfer, Version,
 };
 
 pub use self::delay::execution_delay;
+use self::slices::Slices;
+pub use self::slices::{FinalSlice, Stem, Valid, ValidSlice};
 pub use self::update::{Commit, Settled, Tip, Update};
 
 /// Uncommitted blocks without children that stay in memory, besides the newest.
@@ -52,11 +55,14 @@ pub enum SyncStatus {
 pub enum Event {
     /// A block that may yet be committed. With k = 0 its proposer has the state after it already.
     Insert(ValidBlock, Option<State>),
-    /// A quorum has voted for this block, and so for its ancestors.
+    InsertSlice(ValidSlice),
+    /// A quorum has voted for this block or slice, and so for its ancestors.
     Notarized(Hash),
     /// The child of the last committed block is final. An empty tree takes any block, and only
     /// publishes it: a node that skips to a snapshot goes through those that may hold a live transfer.
     Finalized(ValidBlock, Finality),
+    /// A slice of the child of the last committed block is final.
+    SliceFinalized(ValidSlice, Finality),
     /// The committed block at this height was finalized in this view, which is later than its own.
     Repeated(Height, u64),
     /// The state after a block, whether this node executed the block or adopted the state.
@@ -101,6 +107,9 @@ pub struct Chain {
     committed: VecDeque<Entry>,
     /// Descendants of the last committed block.
     tentative: BTreeMap<(Height, Hash), Entry>,
+    slices: Slices,
+    /// The last protocol version whose blocks this node derives and executes.
+    newest_version: Version,
     /// The latest view in which a committed block was finalized as a repeat.
     repeated_in: u64,
     /// The highest commit in the stream. Blocks replayed after a reset are not published again.
@@ -119,6 +128,8 @@ impl Chain {
             status: SyncStatus::Recovering("starting".into()),
             committed: VecDeque::new(),
             tentative: BTreeMap::new(),
+            slices: Slices::default(),
+            newest_version: Version::NEWEST,
             repeated_in: 0,
             published: Height::GENESIS,
             resets: 0,
@@ -126,15 +137,30 @@ impl Chain {
         }
     }
 
+    /// Only a test goes beyond [`Version::NEWEST`].
+    pub fn with_versions_up_to(self, newest_version: Version) -> Self {
+        Self { newest_version, ..self }
+    }
+
     /// Returns what the event changed for followers of the stream, if anything. Every root that can
     /// be compared with a committed one has been by then.
     pub fn apply(&mut self, event: Event) -> Option<Update> {
         let before = self.tip_heights();
         let is_recovering = matches!(self.status, SyncStatus::Recovering(_));
-        let mut commit = None;
+        let (mut commit, mut slice) = (None, None);
         match event {
             Event::Insert(valid, state) => self.insert(valid, state),
+            Event::InsertSlice(valid) if self.can_extend(valid.slice.header().parent) => {
+                self.slices.insert(valid)
+            }
             Event::Notarized(hash) => self.notarize(hash),
+            Event::SliceFinalized(valid, finality) => {
+                let is_next =
+                    self.ordered().is_some_and(|top| top.hash() == finality.header.parent);
+                if is_next && self.slices.finalize(valid, finality) && self.is_current() {
+                    slice = self.final_slice().cloned();
+                }
+            }
             Event::Finalized(valid, finality) => {
                 let block = valid.block.clone();
                 self.commit(valid, &finality);
@@ -153,6 +179,7 @@ impl Chain {
             Event::Reset => {
                 self.status = SyncStatus::Recovering("loading recent blocks".into());
                 (self.committed, self.tentative, self.repeated_in) = Default::default();
+                self.slices = Slices::default();
                 self.resets += 1;
             }
             Event::Start(valid, finality, state) => {
@@ -164,12 +191,18 @@ impl Chain {
             }
             Event::Progress(text) if is_recovering => self.status = SyncStatus::Recovering(text),
             Event::CaughtUp(view) if self.has_reached(view) => self.status = SyncStatus::Current,
-            Event::Executed(..) | Event::Progress(_) | Event::CaughtUp(_) => {}
+            Event::InsertSlice(_)
+            | Event::Executed(..)
+            | Event::Progress(_)
+            | Event::CaughtUp(_) => {}
         }
         self.check_first_state();
         let settled = self.settle();
-        let has_changed = commit.is_some() || settled.is_some() || self.tip_heights() != before;
-        has_changed.then(|| Update { commit, settled, tip: self.tip().map(Arc::new) })
+        let has_changed = commit.is_some()
+            || slice.is_some()
+            || settled.is_some()
+            || self.tip_heights() != before;
+        has_changed.then(|| Update { commit, slice, settled, tip: self.tip().map(Arc::new) })
     }
 
     fn insert(&mut self, valid: ValidBlock, state: Option<State>) {
@@ -182,7 +215,9 @@ impl Chain {
 
         // While nothing commits, every view can leave a block that nothing builds on. The oldest go.
         // One that turns out to be notarized after all is fetched again.
-        let parents: Vec<Hash> = self.tentative.values().map(|it| it.header().parent).collect();
+        let sliced = self.slices().map(|it| it.slice.header());
+        let children = self.tentative.values().map(Entry::header).chain(sliced);
+        let parents: Vec<Hash> = children.map(|header| header.parent).collect();
         let ends =
             self.tentative.iter().filter(|((_, it), _)| *it != hash && !parents.contains(it));
         let mut ends: Vec<_> = ends.map(|(&key, entry)| (entry.header().view, key)).collect();
@@ -192,7 +227,8 @@ impl Chain {
         }
     }
 
-    fn notarize(&mut self, mut hash: Hash) {
+    fn notarize(&mut self, hash: Hash) {
+        let mut hash = self.slices.notarize(hash).unwrap_or(hash);
         while let Some(entry) = self.get_mut(hash) {
             entry.is_notarized = true;
             hash = entry.header().parent;
@@ -208,6 +244,7 @@ impl Chain {
         let proof = Some(Arc::new(finality.clone()));
         self.committed.push_back(Entry { valid, state, is_notarized: true, finality: proof });
 
+        self.slices.close(block.height());
         let mut descendants = vec![block.hash()];
         self.tentative.retain(|&(_, hash), entry| {
             let descends = descendants.contains(&entry.header().parent);
@@ -281,6 +318,10 @@ impl Chain {
         self.spec.epoch_at(self.ordered().map_or(self.published, |header| header.height).next())
     }
 
+    pub fn newest_version(&self) -> Version {
+        self.newest_version
+    }
+
     pub fn status(&self) -> &SyncStatus {
         &self.status
     }
@@ -337,7 +378,7 @@ impl Chain {
     /// version than this program has.
     pub fn knows_rules_after(&self, parent: Hash) -> bool {
         let version = self.get(parent).map(|it| self.spec.version_at(it.header().height.next()));
-        self.knows_epoch_after(parent) && version.is_none_or(|version| version.is_supported())
+        self.knows_epoch_after(parent) && version.is_none_or(|it| it <= self.newest_version)
     }
 
     fn knows_epoch_after(&self, parent: Hash) -> bool {
@@ -371,9 +412,9 @@ impl Chain {
         self.committed.back().map(Entry::header)
     }
 
-    /// The view of the latest finalization that the committed blocks have reached.
+    /// The view of the latest finalization that the committed blocks and the final slice have reached.
     pub fn ordered_view(&self) -> Option<u64> {
-        Some(self.ordered()?.view.max(self.repeated_in))
+        Some(self.last_final()?.view.max(self.repeated_in))
     }
 
     /// The state after the highest committed block that is executed.

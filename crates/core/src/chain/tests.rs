@@ -189,7 +189,7 @@ impl Node {
 
     /// The heights committed, settled and at the tip in each update since the last call.
     fn stream(&mut self) -> Vec<[Option<u64>; 3]> {
-        let heights = |Update { commit, settled, tip }| {
+        let heights = |Update { commit, settled, tip, .. }| {
             let commit = commit.map(|it| it.block.height());
             [commit, settled.map(|it| it.state.height()), tip.map(|it| it.ordered.height)]
         };

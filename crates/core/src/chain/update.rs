@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tollway_ledger::{Reserve, State};
 use tollway_protocol::{Block, Finality, Header};
 
+use super::FinalSlice;
+
 /// One step of the stream.
 ///
 /// No height is committed twice. Between two updates that both have a tip, the tip moves by exactly
@@ -13,6 +15,8 @@ use tollway_protocol::{Block, Finality, Header};
 #[derive(Clone)]
 pub struct Update {
     pub commit: Option<Commit>,
+    /// Of the block after the tip's. Any may be skipped, since the next holds all that it did.
+    pub slice: Option<FinalSlice>,
     pub settled: Option<Settled>,
     /// `None` while the node is recovering or diverged.
     pub tip: Option<Arc<Tip>>,

@@ -8,6 +8,7 @@ use super::{
     Budget, Cut, Lanes, Reach, Salt,
     log::{Slot, Stage},
 };
+use crate::chain::Stem;
 
 /// For each lane, the batches that a cut names. Every one has been checked.
 #[derive(Clone, Debug)]
@@ -18,7 +19,7 @@ pub struct Named(pub Vec<Vec<(BatchHeader, Arc<Batch>)>>);
 pub struct Forgery;
 
 impl Lanes {
-    /// How far a child of `parent` goes along each lane, if it is to keep to `budget`.
+    /// How far a cut goes along each lane from `stem`, if its block is to keep to `budget`.
     ///
     /// The next batch always comes from the lane that has had least, so each gets an equal part of a
     /// full block, and whatever the others leave of what a quorum can execute. The first is taken
@@ -29,27 +30,31 @@ impl Lanes {
     /// many full blocks as is fair. It is never 0, so every lane's first short batch goes before it.
     pub fn choose(
         &mut self,
-        parent: &CompactBlock,
+        stem: &Stem,
         budget: Budget,
         salt: Salt,
         now: SystemTime,
     ) -> Vec<Reach> {
-        self.choose_before(|_| false, parent, budget, salt, now)
+        self.choose_before(|_| false, stem, None, budget, salt, now)
     }
 
     /// The same, but each lane ends before its first batch that `is_held_back`.
+    ///
+    /// A `slice` takes no lane beyond its equal part, so the block can still be closed as fairly as if it had none.
     pub fn choose_before(
         &mut self,
         is_held_back: impl Fn(&Batch) -> bool,
-        parent: &CompactBlock,
+        stem: &Stem,
+        slice: Option<u8>,
         budget: Budget,
         salt: Salt,
         now: SystemTime,
     ) -> Vec<Reach> {
         self.advance_ready(now);
+        let (parent, last, sliced) = (stem.parent.compact(), stem.last(), self.sliced(stem));
         let (rules, faults, count) = (self.epoch.rules(), self.epoch.faults(), self.lanes.len());
         let mut waiting = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
-            let start = parent.lane(number);
+            let start = last.compact().lane(number);
             let is_usable = !lane.is_closed_at(self.time) && lane.log.passes_through(start);
             let last = if is_usable { lane.claims.cuttable(&lane.log, faults + 1) } else { 0 };
             let slots = lane.log.between(start.number, last);
@@ -66,14 +71,20 @@ impl Lanes {
             let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));
             Reverse((taken + counted, rank, taken))
         };
-        let first_turn = |rank| turn(rank, 0, waiting[(first_lane + rank) % count].peek());
+        let first_turn = |rank| {
+            let lane = (first_lane + rank) % count;
+            turn(rank, sliced[lane], waiting[lane].peek())
+        };
         let mut turns: BinaryHeap<_> = (0..count).map(first_turn).collect();
-        let (mut reaches, mut total) = (vec![Reach::default(); count], 0);
+        let (mut reaches, mut total) = (vec![Reach::default(); count], sliced.iter().sum::<u64>());
         let mut lane_max = u64::MAX;
         while let Some(Reverse((_, rank, taken))) = turns.pop() {
             let lane = (first_lane + rank) % count;
             let Some(slot) = waiting[lane].next() else { continue };
             let weight = slot.batch.weight();
+            if slice.is_some() && taken + weight > equal_part {
+                continue;
+            }
             let most = if taken < equal_part { budget.shared } else { budget.executable };
             if total == 0 || (total + weight <= most && taken + weight <= lane_max) {
                 let batches = reaches[lane].batches + 1;
@@ -86,6 +97,19 @@ impl Lanes {
             }
         }
         reaches
+    }
+
+    /// What the slices of the open block have named of each lane, or at least what they have admitted.
+    fn sliced(&self, stem: &Stem) -> Vec<u64> {
+        let mut taken = vec![0; self.lanes.len()];
+        let Some(begun) = stem.begun() else { return taken };
+        stem.batches().for_each(|(lane, batch)| taken[usize::from(lane)] += batch.weight());
+        for (number, (lane, taken)) in self.lanes.iter().zip(&mut taken).enumerate() {
+            let [start, end] = [&**stem.parent, begun].map(|it| it.compact().lane(number).number);
+            let named: u64 = lane.log.between(start, end).map(|slot| slot.batch.weight()).sum();
+            *taken = named.max(*taken);
+        }
+        taken
     }
 
     /// `None` until all of them are here and checked. [`Event::Seek`](super::Event::Seek) gets them.

@@ -141,20 +141,46 @@ impl Salt {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cut {
     pub view: u64,
+    /// The block or slice that it goes on from.
     pub parent: Hash,
     pub time: Timestamp,
     pub carried: StateSummary,
     pub salt: Salt,
     /// One for each lane.
     pub reaches: Vec<Reach>,
-    /// A change for the block to record.
-    pub change: Option<Box<SignedChange>>,
+    pub kind: CutKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CutKind {
+    /// It makes the block whole.
+    Close,
+    /// The same, and the block records this.
+    Change(Box<SignedChange>),
+    /// It makes the slice with this number.
+    Slice(u8),
+}
+
+impl Cut {
+    pub fn change(&self) -> Option<&SignedChange> {
+        if let CutKind::Change(change) = &self.kind { Some(change) } else { None }
+    }
+
+    pub fn slice(&self) -> Option<u8> {
+        if let CutKind::Slice(number) = self.kind { Some(number) } else { None }
+    }
+}
+
+impl From<Option<Box<SignedChange>>> for CutKind {
+    fn from(change: Option<Box<SignedChange>>) -> Self {
+        change.map_or(Self::Close, Self::Change)
+    }
 }
 
 /// How far a cut goes along one lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reach {
-    /// Beyond the lane's tip in the parent block.
+    /// Beyond the lane's tip in the cut's parent.
     pub batches: u16,
     /// Of the last of them, if there are any.
     pub tag: [u8; 6],

@@ -52,7 +52,7 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::Verified;
 use tollway_protocol::{
-    Batch, Block, ChainSpec, Epoch, ForkProof, Height, Timestamp, ValidatorIndex,
+    Batch, Block, ChainSpec, Epoch, ForkProof, Height, Prefix, Proposed, Timestamp, ValidatorIndex,
 };
 
 use self::{
@@ -74,8 +74,8 @@ pub use self::{
     cut::{Forgery, Named},
     limits::LaneLimits,
     message::{
-        Capacity, Claim, Cut, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber, Stance,
-        Vouch,
+        Capacity, Claim, Cut, CutKind, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber,
+        Stance, Vouch,
     },
     owed::Owed,
     pace::{Load, Queued},
@@ -123,7 +123,7 @@ pub enum Event {
     Seek {
         leader: ValidatorIndex,
         cut: Arc<Cut>,
-        parent: Arc<Block>,
+        parent: Proposed,
     },
     /// [`Lanes::wake_at`] has come.
     Timer,
@@ -421,7 +421,7 @@ impl Lanes {
         }
     }
 
-    fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Block, now: SystemTime) {
+    fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Prefix, now: SystemTime) {
         self.is_leading = Some(leader) == self.own_lane;
         self.ahead.note_cut(self.roster.peer_of(leader), now);
         for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {

@@ -30,6 +30,7 @@ mod outlet;
 mod overtaken;
 mod pending;
 mod review;
+mod slices;
 mod table;
 mod takings;
 mod waste;
@@ -89,6 +90,8 @@ pub struct Mempool<R> {
     roster: Roster,
     /// The last committed block that was followed.
     height: Option<Height>,
+    /// The height of the last slice that was followed, and how many entries it had.
+    sliced: (Height, usize),
 }
 
 impl<R: Clone> Mempool<R> {
@@ -101,6 +104,7 @@ impl<R: Clone> Mempool<R> {
             outlet: Outlet::new(seed),
             roster,
             height: None,
+            sliced: Default::default(),
         }
     }
 

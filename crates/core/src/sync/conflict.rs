@@ -54,7 +54,12 @@ impl Conflict {
 fn are_in_conflict(one: &Header, other: &Header) -> bool {
     let [lower, upper] = if one.height <= other.height { [one, other] } else { [other, one] };
     match upper.height.above(lower.height) {
+        // Only their entries could show more.
+        0 if lower.is_slice() || upper.is_slice() => {
+            (lower.parent, lower.time, lower.carried) != (upper.parent, upper.time, upper.carried)
+        }
         0 => lower != upper,
+        1 if lower.is_slice() => upper.view <= lower.view || upper.time <= lower.time,
         1 => upper.parent != lower.hash(),
         blocks => upper.view < lower.view.saturating_add(blocks) || upper.time <= lower.time,
     }

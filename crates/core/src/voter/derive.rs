@@ -5,18 +5,19 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
 use tollway_protocol::{
-    Batch, Block, Code, CompactBlock, EpochMark, LaneTip, SignedTransfer, Timestamp, Transfer,
+    Batch, Block, Code, EpochMark, LaneTip, SignedTransfer, Slice, Timestamp, Transfer,
 };
 
 use super::{Doubt, Fault, Objection};
 use crate::{
-    chain::ValidBlock,
+    chain::{Stem, Valid, ValidBlock, ValidSlice},
     lanes::{Budget, Cut, Named},
 };
 
-/// A block without its header.
+/// A block or slice without its header.
 pub struct Body {
-    /// Each with its lane.
+    stem: Stem,
+    /// Those that the cut adds, each with its lane.
     batches: Vec<(u16, Arc<Batch>)>,
     lanes: Vec<LaneTip>,
     summary: Arc<Summary>,
@@ -35,16 +36,19 @@ pub struct Weights {
 /// Applies the admission rule to the named transfers, and keeps those that it admits. It checks no
 /// signature: the lanes have.
 ///
+/// `reserve` has to count the slices of `stem`.
+///
 /// Where two lanes spend the same money the first wins, so each block starts from another lane.
 pub fn derive(
     reserve: &Reserve,
-    parent: &CompactBlock,
+    stem: &Stem,
     time: Timestamp,
     Named(runs): &Named,
 ) -> Result<Body, Objection> {
+    let (parent, last) = (stem.parent.compact(), stem.last());
     let (rules, height) = (reserve.rules(), parent.header.height.next());
     assert!(reserve.is_exact() && reserve.height() == height, "the wrong reserve");
-    let mut lanes: Vec<LaneTip> = (0..runs.len()).map(|lane| parent.lane(lane)).collect();
+    let mut lanes: Vec<LaneTip> = (0..runs.len()).map(|lane| last.compact().lane(lane)).collect();
     for (tip, run) in lanes.iter_mut().zip(runs) {
         if run.iter().any(|(header, _)| !rules.is_batch_live(header.birth, parent.header.time)) {
             return Err(Fault::Birth.into());
@@ -67,7 +71,7 @@ pub fn derive(
     }
     let weight: u64 = named.iter().map(|(_, batch)| batch.weight()).sum();
     let largest = Budget::of(rules.block_transfers_max.into());
-    if weight > largest.beside_junk(weight).shared {
+    if stem.weight() + weight > largest.beside_junk(weight).shared {
         return Err(Fault::Field("size").into());
     }
     let mut transfers: Vec<&Transfer> = Vec::with_capacity(starts[named.len()]);
@@ -82,7 +86,7 @@ pub fn derive(
     }
     let refused_weight: u64 =
         refused.iter().map(|&(index, _)| u64::from(transfers[index].weight())).sum();
-    if weight - refused_weight > largest.shared {
+    if stem.weight() + weight - refused_weight > largest.shared {
         return Err(Fault::Field("size").into());
     }
     // A balance that is damaged in memory would only ever show as a block that nobody else derives.
@@ -107,27 +111,40 @@ pub fn derive(
         false => named.par_iter().enumerate().filter_map(admitted).collect(),
     };
     let weights = Weights { admitted: weight - refused_weight, refused: refused_weight };
-    Ok(Body { batches, lanes, refused: refused.len(), weights, summary: admission.summary.into() })
+    let (stem, refused, summary) = (stem.clone(), refused.len(), admission.summary.into());
+    Ok(Body { stem, batches, lanes, refused, weights, summary })
 }
 
 impl Body {
+    /// Those that the cut adds.
     pub fn transfers(&self) -> Vec<&SignedTransfer> {
         self.batches.iter().flat_map(|(_, batch)| batch.transfers()).collect()
     }
 
-    /// `parent` and the cut's time must be those that it was derived with.
-    pub fn seal(&self, parent: &CompactBlock, cut: &Cut) -> ValidBlock {
-        let Cut { view, time, carried, .. } = *cut;
-        let recorded = cut.change.as_ref().map(|change| change.mark(parent.header.height.next()));
-        let mark = recorded.or(parent.mark()).map(EpochMark::to_tip);
+    /// The cut's time must be the one that it was derived with.
+    pub fn seal(&self, cut: &Cut) -> Valid {
+        let (Cut { view, time, carried, .. }, Stem { parent, open }) = (cut, &self.stem);
+        let recorded = cut.change().map(|change| change.mark(parent.height().next()));
+        let mark = recorded.or(parent.compact().mark()).map(EpochMark::to_tip);
+        let earlier = self.stem.batches().map(|(lane, batch)| (lane, batch.clone()));
         let block = Block::seal(
-            &parent.header,
-            view,
-            time,
-            carried,
-            self.batches.clone(),
+            parent.header(),
+            *view,
+            *time,
+            *carried,
+            earlier.chain(self.batches.iter().cloned()).collect(),
             self.lanes.iter().copied().chain(mark).collect(),
         );
-        ValidBlock { block: block.into(), summary: self.summary.clone() }
+        let summary = self.summary.clone();
+        match (cut.slice(), open) {
+            (None, None) => Valid::Whole(ValidBlock { block: block.into(), summary }),
+            // Later blocks then look this one up once, and not once for each slice.
+            (None, Some(_)) => Valid::Whole(ValidBlock::notarized(block.into())),
+            (Some(number), _) => {
+                let earlier = open.iter().flat_map(|open| open.summaries.iter().cloned());
+                let summaries = earlier.chain([summary]).collect();
+                Valid::Slice(ValidSlice { slice: Slice::of(block, number).into(), summaries })
+            }
+        }
     }
 }

@@ -67,16 +67,17 @@ pub struct Support {
 
 #[derive(Clone, Debug, Default)]
 struct ViewSupport {
-    votes: Tally,
-    saves: Tally,
+    /// By the block, and the view of the parent that the vote gives it.
+    votes: Tally<(Hash, u64)>,
+    saves: Tally<Hash>,
     headers: BTreeMap<Hash, Header>,
 }
 
 /// Counts the first block that each validator names.
-#[derive(Clone, Debug, Default)]
-struct Tally {
+#[derive(Clone, Debug)]
+struct Tally<Named> {
     heard: BTreeSet<ValidatorIndex>,
-    by_block: BTreeMap<Hash, usize>,
+    by_block: BTreeMap<Named, usize>,
 }
 
 /// Taking note. `own_view` is the view that this validator is in. Each returns whether a decision may have changed.
@@ -85,12 +86,12 @@ impl Support {
         Self { majority: majority(validators), views_away_max, by_view: BTreeMap::new() }
     }
 
-    /// Of a vote to notarize.
+    /// Of a vote to notarize a block, with the view of its parent.
     pub fn note_vote(
         &mut self,
         voter: ValidatorIndex,
         view: u64,
-        block: Hash,
+        block: (Hash, u64),
         own_view: u64,
     ) -> bool {
         let majority = self.majority;
@@ -122,11 +123,11 @@ impl Support {
 impl Support {
     /// Whether to vote for a proposal that this validator has not derived.
     pub fn may_notarize(&self, chain: &Chain, proposal: Proposal, now: Timestamp) -> bool {
-        let Some(header) = self.voted_for(proposal.view, proposal.block) else { return false };
+        let Some(header) = self.voted_for(proposal) else { return false };
         // Or else a majority of fast clocks could commit a date that stops the chain until it has come.
-        let latest_time = now.plus(chain.rules_at(header.height).clock_tolerance());
-        header.parent == proposal.parent
-            && header.time <= latest_time
+        let rules = chain.rules_at(header.height);
+        let latest_time = now.plus(rules.clock_tolerance());
+        rules.slice_time(header.time, header.slice()) <= latest_time
             && is_near_enough(chain, header)
     }
 
@@ -141,9 +142,11 @@ impl Support {
         (is_parent_on_record && is_near_enough(chain, header)).then_some(header)
     }
 
-    /// Whether a majority have voted to notarize this block.
-    pub fn has_votes(&self, view: u64, block: Hash) -> bool {
-        self.by_view.get(&view).is_some_and(|heard| heard.votes.count(block) >= self.majority)
+    /// Whether a majority have voted to notarize this block on this parent. A leader could otherwise graft a
+    /// valid block on another, for those who follow. No header names the slice that it goes on from.
+    pub fn has_votes(&self, Proposal { view, block, parent_view, .. }: Proposal) -> bool {
+        let heard = self.by_view.get(&view);
+        heard.is_some_and(|heard| heard.votes.count((block, parent_view)) >= self.majority)
     }
 
     /// The block's header, if a majority have it on disk.
@@ -152,14 +155,21 @@ impl Support {
         heard.headers.get(&block).filter(|_| heard.saves.count(block) >= self.majority)
     }
 
-    fn voted_for(&self, view: u64, block: Hash) -> Option<&Header> {
-        self.by_view.get(&view)?.headers.get(&block).filter(|_| self.has_votes(view, block))
+    fn voted_for(&self, proposal: Proposal) -> Option<&Header> {
+        let header = self.by_view.get(&proposal.view)?.headers.get(&proposal.block);
+        header.filter(|_| self.has_votes(proposal))
     }
 }
 
-impl Tally {
+impl<Named> Default for Tally<Named> {
+    fn default() -> Self {
+        Self { heard: BTreeSet::new(), by_block: BTreeMap::new() }
+    }
+}
+
+impl<Named: Ord> Tally<Named> {
     /// How many have now named the block. `None` if this validator has named one before.
-    fn add(&mut self, validator: ValidatorIndex, block: Hash) -> Option<usize> {
+    fn add(&mut self, validator: ValidatorIndex, block: Named) -> Option<usize> {
         if !self.heard.insert(validator) {
             return None;
         }
@@ -168,7 +178,7 @@ impl Tally {
         Some(*count)
     }
 
-    fn count(&self, block: Hash) -> usize {
+    fn count(&self, block: Named) -> usize {
         self.by_block.get(&block).copied().unwrap_or(0)
     }
 }

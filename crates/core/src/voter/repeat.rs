@@ -26,6 +26,10 @@ pub fn judge_repeat(chain: &Chain, Proposal { view, parent, .. }: Proposal) -> V
     if !chain.is_current() {
         return Verdict::Abstain(Doubt::Stale);
     }
+    // A slice follows a committed block, so it can always be closed.
+    if chain.slice(parent).is_some() {
+        return Verdict::Invalid(Fault::Field("parent"));
+    }
     let Some(entry) = chain.get(parent).filter(|it| it.is_notarized) else {
         return Verdict::Wait(Need::Parent);
     };

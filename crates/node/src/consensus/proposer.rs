@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::SystemTime};
 
 use tollway_core::{
-    chain::Event,
-    lanes::{Budget, Cut, Reach, Salt},
-    proposer::{Extension, Turn, awaited_view},
+    chain::{Chain, Event, Stem},
+    lanes::{Budget, Cut, CutKind, Reach, Salt},
+    proposer::{Extension, Tempo, Turn, awaited_view},
     voter::{Ballot, Proposal, may_repeat_in},
 };
+use tollway_host::Watch;
 use tollway_ledger::Reserve;
-use tollway_protocol::{Batch, Block, Hash, Height, Timestamp, ValidatorIndex};
+use tollway_protocol::{Batch, Hash, Height, Timestamp, ValidatorIndex};
 
 use super::{Oversight, Voter};
 use crate::{executor::Executor, limits};
@@ -22,29 +23,34 @@ pub struct Proposer {
     pub oversight: Oversight,
     /// `None` on a follower, which is never asked to propose.
     pub me: Option<ValidatorIndex>,
+    pub tempo: Watch<Tempo>,
 }
 
 impl Proposer {
-    /// Proposes a child of the notarized `parent`, or repeats that. `None` gives up the turn.
-    pub async fn propose(&self, view: u64, parent: Hash) -> Option<Hash> {
+    /// Goes on from the notarized block or slice `last`, or repeats that. `None` gives up the turn.
+    pub async fn propose(&self, view: u64, last: Hash, parent_view: u64) -> Option<Hash> {
         let Voter { host, spec, chain, lanes, deriver, standing, metrics, .. } = &self.voter;
         if !chain.snapshot().is_current() || standing.hindrance().is_some() {
             return None;
         }
         lanes.enter(view);
-        self.voter.adopt(parent).await;
-        if chain.snapshot().is_run_full(parent) && may_repeat_in(view) {
+        self.voter.adopt(last).await;
+        let parent = chain.snapshot().slice(last).map_or(last, |open| open.slice.header().parent);
+        if parent == last && chain.snapshot().is_run_full(parent) && may_repeat_in(view) {
             metrics.event("block_repeated");
-            self.voter.verify_repeat(Proposal { view, parent, block: parent }).await.ok()?;
+            self.voter
+                .verify_repeat(Proposal { view, parent, block: parent, parent_view })
+                .await
+                .ok()?;
             return Some(parent);
         }
         chain.until(|chain| !chain.is_run_full(parent)).await;
-        let awaited = awaited_view(&chain.snapshot(), view, parent);
+        let awaited = awaited_view(&chain.snapshot(), view, last);
         if self.voter.finalized.view() < awaited {
             metrics.event("finalization_awaited");
             self.voter.finalized.after(awaited - 1).await;
         }
-        let Some(turn) = Turn::take(&chain.snapshot(), view, parent) else {
+        let Some(turn) = Turn::take(&chain.snapshot(), view, last) else {
             metrics.event("turn_given_up");
             return None;
         };
@@ -55,25 +61,16 @@ impl Proposer {
             chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
             host.timeout(self.oversight.bound() / 2, self.await_batches(parent, started)).await;
         }
-        host.sleep(turn.delay(standing.now())).await;
-        let (reserve, parent) = chain
-            .find(|chain| Some((chain.reserve(parent)?, chain.get(parent)?.valid.block.clone())))
-            .await;
-
-        let (started, salt) = (host.clock(), Salt(host.random()));
-        // An overdue block is made smaller, in case its size is why views are failing.
-        let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
-        let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
-        let reaches = self.choose(&reserve, &parent, time, budget, salt);
-        let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
-        cut.change = self.voter.epochs.to_record(parent.compact(), time);
-        if lanes.read(|machine, _| machine.has_junk()) {
-            cut.reaches = self.extend(cut.clone(), budget, &reserve, &parent).await;
-        }
-        if spec.k() == 0 {
-            cut = self.execute_first(cut, reserve, parent).await?;
-        }
+        let (cut, started) = match self.cut_slice(&turn, view, last).await {
+            Some(cut) => (cut, host.clock()),
+            None => self.cut_close(&turn, last).await?,
+        };
+        let rules = *chain.snapshot().rules_at(turn.parent_height().next());
+        let time = rules.slice_time(cut.time, cut.slice());
         deriver.announce(cut);
+        if rules.slices() > 1 {
+            self.time_commit(view);
+        }
 
         // Proposing is a vote, so it needs what a vote does, apart from the leader's own clock.
         let verdict = |ballot: &Ballot, chain: &_| ballot.verdict(spec, chain);
@@ -87,21 +84,97 @@ impl Proposer {
         Some(hash)
     }
 
+    /// Waits for the next slice that has any work. `None` if the block is to be closed first.
+    async fn cut_slice(&self, turn: &Turn, view: u64, last: Hash) -> Option<Cut> {
+        let Voter { host, chain, lanes, standing, finalized, .. } = &self.voter;
+        let (stem, mut passed) = (chain.snapshot().stem(last)?, turn.last_slice());
+        let budget = || lanes.read(|machine, now| machine.budget(now));
+        let schedule = || {
+            let commit_time = self.tempo.read(|tempo| tempo.commit_time(view, host.clock()));
+            turn.schedule(&stem, budget(), commit_time, standing.now())
+        };
+        loop {
+            let planned = schedule()?;
+            let wait = planned.due(planned.next(passed, standing.now())?).since(standing.now());
+            // A slow clock here must not use up the view.
+            (wait <= planned.rules.block_interval()).then_some(())?;
+            host.sleep(wait).await;
+
+            let planned = schedule()?;
+            let is_ready = |chain: &Chain| {
+                let may_slice = stem.open.is_some() || chain.may_slice_after(stem.parent.hash());
+                chain.reserve_after(&stem).filter(|_| may_slice)
+            };
+            let ready = async {
+                if let Some(awaited) = planned.awaited_view(view) {
+                    finalized.after(awaited - 1).await;
+                }
+                chain.find(is_ready).await
+            };
+            let reserve = host.timeout(planned.last_chance().since(standing.now()), ready).await?;
+
+            let (planned, salt) = (schedule()?, Salt(host.random()));
+            passed = planned.next(passed, standing.now())?;
+            let reaches =
+                self.choose(&reserve, &stem, (planned.time, Some(passed)), budget(), salt);
+            if reaches.iter().any(|reach| reach.batches > 0) {
+                let cut = turn.cut(planned.time, *reserve.base().summary(), salt, reaches);
+                return Some(Cut { kind: CutKind::Slice(passed), ..cut });
+            }
+        }
+    }
+
+    /// Waits for the block's time. Also returns when it began on the cut.
+    async fn cut_close(&self, turn: &Turn, last: Hash) -> Option<(Cut, SystemTime)> {
+        let Voter { host, spec, chain, lanes, standing, .. } = &self.voter;
+        host.sleep(turn.delay(standing.now())).await;
+        let with_reserve = |chain: &Chain| {
+            let stem = chain.stem(last)?;
+            Some((chain.reserve_after(&stem)?, stem))
+        };
+        let (reserve, stem) = chain.find(with_reserve).await;
+
+        let (started, salt) = (host.clock(), Salt(host.random()));
+        // An overdue block is made smaller, in case its size is why views are failing.
+        let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
+        let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
+        let mut reaches = self.choose(&reserve, &stem, (time, None), budget, salt);
+        if turn.adds_nothing(standing.now()) {
+            reaches.fill(Reach::default());
+        }
+        let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
+        cut.kind = self.voter.epochs.to_record(stem.parent.compact(), time).into();
+        if stem.open.is_none() && lanes.read(|machine, _| machine.has_junk()) {
+            cut.reaches = self.extend(cut.clone(), budget, &reserve, &stem).await;
+        }
+        if spec.k() == 0 {
+            cut = self.execute_first(cut, reserve, stem).await?;
+        }
+        Some((cut, started))
+    }
+
+    fn time_commit(&self, view: u64) {
+        let (Voter { host, finalized, .. }, tempo) = (self.voter.clone(), self.tempo.clone());
+        tempo.update(|tempo| tempo.note_cut(view, host.clock()));
+        self.voter.host.spawn("time_commit", async move {
+            finalized.after(view - 1).await;
+            tempo.update(|tempo| tempo.note_final(view, host.clock()));
+        });
+    }
+
     /// A gateway that has given up fewer blocks, or a liar, may spread a transfer on which this node has no
     /// verdict. No block could be derived from a cut that named it.
     fn choose(
         &self,
         reserve: &Reserve,
-        parent: &Block,
-        time: Timestamp,
+        stem: &Stem,
+        (time, slice): (Timestamp, Option<u8>),
         budget: Budget,
         salt: Salt,
     ) -> Vec<Reach> {
         let is_held_back = |batch: &Batch| reserve.may_withhold_verdict(time, batch.transfers());
         let lanes = &self.voter.lanes;
-        lanes.update(|lanes, now| {
-            lanes.choose_before(is_held_back, parent.compact(), budget, salt, now)
-        })
+        lanes.update(|lanes, now| lanes.choose_before(is_held_back, stem, slice, budget, salt, now))
     }
 
     /// Lengthens a cut that `budget` has stopped short, by as much as its block would refuse.
@@ -110,11 +183,11 @@ impl Proposer {
         mut cut: Cut,
         budget: Budget,
         reserve: &Reserve,
-        parent: &Arc<Block>,
+        stem: &Stem,
     ) -> Vec<Reach> {
         let Voter { host, spec, lanes, deriver, metrics, .. } = &self.voter;
         let (salt, time, started) = (cut.salt, cut.time, host.clock());
-        let choose = |budget| self.choose(reserve, parent, time, budget, salt);
+        let choose = |budget| self.choose(reserve, stem, (time, None), budget, salt);
         let longest = choose(budget.beside_junk(u64::MAX));
         if !Extension::is_worthwhile(&cut.reaches, &longest, spec.sitting().faults()) {
             return cut.reaches;
@@ -122,10 +195,11 @@ impl Proposer {
         let mut extension = Extension::new(budget, cut.reaches.clone());
         let search = async {
             loop {
-                let named = lanes.read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
-                let (deriver, reserve, parent) = (deriver.clone(), reserve.clone(), parent.clone());
+                let named =
+                    lanes.read(|lanes, _| lanes.named(&cut, stem.last().compact()))?.ok()?;
+                let (deriver, reserve, stem) = (deriver.clone(), reserve.clone(), stem.clone());
                 let derive =
-                    move || Some(deriver.derive(&reserve, &parent, time, &named).ok()?.weights);
+                    move || Some(deriver.derive(&reserve, &stem, time, &named).ok()?.weights);
                 let weights = host.compute_on_all_cores(derive).await?;
                 cut.reaches = choose(extension.after(cut.reaches, weights)?);
                 if cut.reaches == extension.best {
@@ -155,17 +229,17 @@ impl Proposer {
     }
 
     /// With k = 0 a block carries its own root, so it is executed before anyone hears of it.
-    async fn execute_first(&self, cut: Cut, reserve: Reserve, parent: Arc<Block>) -> Option<Cut> {
+    async fn execute_first(&self, cut: Cut, reserve: Reserve, stem: Stem) -> Option<Cut> {
         let Voter { host, chain, lanes, deriver, .. } = &self.voter;
-        let named = lanes.named(self.me?, Arc::new(cut.clone()), parent.clone()).await.ok()?;
-        let (deriver, before, block) = (deriver.clone(), reserve.base().clone(), parent.clone());
-        let derive = move || deriver.derive(&reserve, &block, cut.time, &named);
+        let named = lanes.named(self.me?, Arc::new(cut.clone()), stem.last()).await.ok()?;
+        let (deriver, before) = (deriver.clone(), reserve.base().clone());
+        let derive = move || deriver.derive(&reserve, &stem, cut.time, &named);
         let body = Arc::new(host.compute_on_all_cores(derive).await.ok()?);
         let after =
             self.executor.execute(before, cut.time, body.clone(), |body| body.transfers()).await;
         let after = after.inspect_err(|breach| chain.report_damage(breach)).ok()?;
         let cut = Cut { carried: *after.summary(), ..cut };
-        chain.apply(Event::Insert(body.seal(parent.compact(), &cut), Some(after))).await;
+        chain.apply(Event::Insert(body.seal(&cut).into_whole()?, Some(after))).await;
         Some(cut)
     }
 }

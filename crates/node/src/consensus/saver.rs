@@ -9,7 +9,7 @@ use tollway_core::{
 };
 use tollway_host::{Host, Watch};
 use tollway_p2p::{Channel, Peers, To};
-use tollway_protocol::{Block, Hash};
+use tollway_protocol::{Block, Hash, Prefix, Proposed};
 use tollway_store::Store;
 
 use crate::{chain::ChainHandle, epochs::Epochs, limits};
@@ -46,8 +46,11 @@ impl Saver {
             && chain.spec().agrees_with(block.compact())
             && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
         {
-            if block.weight() > 0 {
-                self.unclaimed.update(|blocks| blocks.insert(hash, block.weight()));
+            // A slice writes only what it adds.
+            let added = chain.slice(hash).and_then(|valid| valid.summaries.last());
+            let weight = added.map_or(block.weight(), |added| added.transfers().into());
+            if weight > 0 {
+                self.unclaimed.update(|blocks| blocks.insert(hash, weight));
             }
             let saver = self.clone();
             self.host.spawn("save_early", async move {
@@ -57,8 +60,8 @@ impl Saver {
         }
     }
 
-    /// Returns a notarized block once it is on disk. `None` if the tree does not have it.
-    pub async fn save(&self, hash: Hash) -> Option<Arc<Block>> {
+    /// Returns a notarized block or slice once it is on disk. `None` if the tree does not have it.
+    pub async fn save(&self, hash: Hash) -> Option<Proposed> {
         let (block, ancestors) = with_uncommitted_ancestors(&self.chain.snapshot(), hash)?;
         self.note_notarized(hash);
         self.saving.until(|&saving| saving != Some(hash)).await;
@@ -71,18 +74,19 @@ impl Saver {
         self.unclaimed.update(|blocks| blocks.remove(&hash));
     }
 
-    async fn write(&self, block: Arc<Block>, ancestors: Vec<Arc<Block>>) {
-        for uncommitted in ancestors.iter().chain([&block]) {
+    async fn write(&self, block: Proposed, ancestors: Vec<Arc<Block>>) {
+        let all = Vec::from_iter(ancestors.into_iter().map(Proposed::Whole).chain([block.clone()]));
+        for uncommitted in &all {
             self.epochs.save_change(uncommitted.compact()).await;
         }
-        let puts = ancestors.into_iter().chain([block.clone()]).map(|it| self.store.put(it));
+        let puts = all.into_iter().map(|it| self.store.put_proposed(it));
         self.store.disk_waits().during(join_all(puts)).await;
         self.announce(&block);
     }
 
     /// Nothing is said of a committee's last block. Whoever votes to finalize that has to know that it is the
     /// last, after a restart too, and its header does not show it.
-    fn announce(&self, block: &Block) {
+    fn announce(&self, block: &Prefix) {
         let Self { peers, epochs, announced, .. } = self;
         if can_follow(peers.epoch())
             && !epochs.ends_committee(block.compact())
@@ -96,9 +100,10 @@ impl Saver {
 }
 
 /// The ancestors commit with the block, and this node may not have voted on them.
-fn with_uncommitted_ancestors(chain: &Chain, hash: Hash) -> Option<(Arc<Block>, Vec<Arc<Block>>)> {
+fn with_uncommitted_ancestors(chain: &Chain, hash: Hash) -> Option<(Proposed, Vec<Arc<Block>>)> {
     let is_uncommitted =
         |block: &Arc<Block>| chain.ordered().is_some_and(|top| block.height() > top.height);
-    let mut blocks = chain.ancestry(hash).map(|entry| entry.valid.block.clone());
-    Some((blocks.next()?, blocks.take_while(is_uncommitted).collect()))
+    let proposed = chain.proposed(hash)?;
+    let ancestors = chain.ancestry(proposed.header().parent).map(|it| it.valid.block.clone());
+    Some((proposed, ancestors.take_while(is_uncommitted).collect()))
 }

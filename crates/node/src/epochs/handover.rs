@@ -11,7 +11,7 @@ use tollway_core::{
 };
 use tollway_host::{Priority, Watch, disk::stop, watch::or_never};
 use tollway_p2p::{PeerId, Request, Response};
-use tollway_protocol::{ChainSpec, CompactBlock, Epoch, Finality, Header};
+use tollway_protocol::{ChainSpec, CompactBlock, Epoch, EpochMark, Finality, Header};
 
 use super::{Epochs, Shared, is_short};
 use crate::{
@@ -44,9 +44,10 @@ impl Epochs {
         self.0.handover.get().filter(is_later)
     }
 
-    /// Whether a block whose change is saved is its committee's last, if it commits.
+    /// Whether a block whose change is saved is its committee's last, if it commits. No slice is.
     pub fn ends_committee(&self, block: &CompactBlock) -> bool {
-        let mark = block.mark().filter(|mark| mark.first_height == block.header.height.next());
+        let is_last = |mark: &EpochMark| mark.first_height == block.header.height.next();
+        let mark = block.mark().filter(is_last).filter(|_| !block.header.is_slice());
         mark.is_some_and(|mark| self.change(mark.change).is_none_or(|it| it.change.is_handover()))
     }
 

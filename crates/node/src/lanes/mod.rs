@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, sync::Arc, time::SystemTime};
 use tollway_core::lanes::{self, Action, Check, Config, Cut, Event, Forgery, Named, Repair};
 use tollway_host::{Host, Priority, Watch};
 use tollway_p2p::{Channel, Peers, To};
-use tollway_protocol::{Block, ChainSpec, ValidatorIndex, api::Hex, encode};
+use tollway_protocol::{ChainSpec, Proposed, ValidatorIndex, api::Hex, encode};
 use tollway_store::Store;
 
 pub use self::fetch::Fetcher;
@@ -111,7 +111,7 @@ impl Lanes {
         &self,
         leader: ValidatorIndex,
         cut: Arc<Cut>,
-        parent: Arc<Block>,
+        parent: Proposed,
     ) -> Result<Named, Forgery> {
         self.apply(Event::Seek { leader, cut: cut.clone(), parent: parent.clone() });
         self.0.machine.find(|machine| machine.named(&cut, parent.compact())).await

@@ -1,8 +1,10 @@
 //! The latest finalization that this node knows, which is how far it has to catch up.
 
+use std::collections::VecDeque;
+
 use commonware_consensus::Viewable;
 use tollway_host::Watch;
-use tollway_protocol::EngineFinalization;
+use tollway_protocol::{EngineFinalization, Finalization, Hash, limits::SLICES};
 
 use super::Conflicts;
 use crate::lanes::Lanes;
@@ -10,6 +12,8 @@ use crate::lanes::Lanes;
 #[derive(Clone)]
 pub struct Finalizations {
     pub latest: Watch<Option<EngineFinalization>>,
+    /// The last few, newest first. A node that is busy while a block closes still needs that block's own.
+    pub recent: Watch<VecDeque<EngineFinalization>>,
     /// The sitting committee's.
     pub lanes: Watch<Lanes>,
     pub conflicts: Conflicts,
@@ -24,11 +28,21 @@ impl Finalizations {
             return;
         }
         self.lanes.get().enter(view + 1);
+        self.recent.update(|recent| {
+            recent.push_front(finalization.clone());
+            recent.truncate(2 * usize::from(SLICES));
+        });
         self.latest.update(|latest| {
             if view_of(latest) < view && !self.conflicts.is_halted() {
                 *latest = Some(finalization.clone());
             }
         });
+    }
+
+    /// That of this block, if it was among the last few.
+    pub fn of(&self, block: Hash) -> Option<Finalization> {
+        let is_its = |it: &&EngineFinalization| Hash::from(it.proposal.payload) == block;
+        self.recent.read(|recent| recent.iter().find(is_its).map(Finalization::from))
     }
 
     /// 0 if none is known.

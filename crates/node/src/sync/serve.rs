@@ -181,7 +181,7 @@ impl Server {
         if !numbers.is_sorted_by(|earlier, later| earlier < later) {
             return None;
         }
-        let held = chain.snapshot().get(block).map(|entry| entry.valid.block.clone());
+        let held = chain.snapshot().proposed(block);
         let batches = match held {
             Some(block) => {
                 let batch =

@@ -7,16 +7,20 @@ use commonware_macros::select;
 use futures::future::Either;
 use tokio::sync::oneshot;
 use tollway_core::chain::{
-    ValidBlock,
+    Valid, ValidBlock, ValidSlice,
     ancestry::{Ancestry, Anchor, proven},
 };
 use tollway_host::{Host, Priority};
 use tollway_p2p::{Peers, Request, Response, Urgency};
-use tollway_protocol::{ChainSpec, EngineFinalization, Header, Height};
+use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Height, Proposed};
 use tollway_store::Store;
 
 use super::{Conflicts, Finalizations};
-use crate::{chain::ChainHandle, lanes::Fetcher, limits};
+use crate::{
+    chain::ChainHandle,
+    lanes::Fetcher,
+    limits::{self, FETCH_HEADERS_MAX},
+};
 
 #[derive(Clone)]
 pub struct BlockSource {
@@ -39,7 +43,7 @@ impl BlockSource {
         loop {
             let (next, chain) = (finalized.after(view).await, self.chain.snapshot());
             let hash = next.proposal.payload.into();
-            if chain.ordered_view() < Some(view) && chain.get(hash).is_none() {
+            if chain.ordered_view() < Some(view) && chain.proposed(hash).is_none() {
                 self.fetcher.prefetch(next.clone());
             }
             self.fetcher.release(chain.ordered().map_or(Height::GENESIS, |header| header.height));
@@ -89,6 +93,47 @@ impl BlockSource {
         Either::Right(async { saved.await.ok().flatten() })
     }
 
+    /// The same for a final slice.
+    pub async fn save_slice(&self, header: &Header, urgency: Urgency) -> Option<ValidSlice> {
+        let valid = match self.chain.snapshot().valid(header.hash()) {
+            Some(valid) => valid,
+            None => {
+                let compact = self.fetcher.compact(header.hash(), urgency).await?;
+                self.fetcher.notarized(compact, urgency).await?
+            }
+        };
+        let Valid::Slice(valid) = valid else { return None };
+        self.store.put_proposed(Proposed::Slice(valid.slice.clone())).await;
+        Some(valid)
+    }
+
+    /// The block that a slice follows, with its own finalization, which may be `known`. Whoever voted for the
+    /// block's first slice by its own work has that on disk.
+    pub async fn parent_of_slice(
+        &self,
+        slice: &Header,
+        known: Option<Finalization>,
+    ) -> Result<Ancestry, Missing> {
+        let (height, urgency) = (slice.height.minus(1), self.urgency_below(slice.height));
+        let is_parent = |(header, own): &(Header, Option<Finalization>)| {
+            header.hash() == slice.parent && own.is_some()
+        };
+        let parent = match (self.store.header(height).await.filter(is_parent), known) {
+            (Some(stored), _) => Some(stored),
+            (None, Some(known)) => {
+                let compact = self.fetcher.compact(slice.parent, urgency).await;
+                compact.map(|compact| (compact.header, Some(known)))
+            }
+            (None, None) => {
+                let headers =
+                    self.fetch_headers(height, 1, Anchor::Finalized(height..=height)).await;
+                headers.and_then(|headers| headers.into_iter().next()).filter(is_parent)
+            }
+        };
+        let ancestry = vec![parent.ok_or(Missing)?];
+        self.conflicts.fits_own_chain(&ancestry).await.then_some(ancestry).ok_or(Missing)
+    }
+
     /// How urgently the committed block at `top` and its ancestors are needed. A current node that
     /// lacks only the last few is not catching up: its clients wait for them.
     pub fn urgency_below(&self, top: Height) -> Urgency {
@@ -118,7 +163,9 @@ impl BlockSource {
         if let Some(parent) = self.fetcher.own_compact(child.parent).await {
             return Ok(vec![(parent.header, None)]);
         }
-        if let Some(committed) = self.fetch_headers(height, Anchor::Hash(child.parent)).await {
+        if let Some(committed) =
+            self.fetch_headers(height, FETCH_HEADERS_MAX, Anchor::Hash(child.parent)).await
+        {
             return Ok(committed);
         }
         let parent = self.fetcher.compact(child.parent, urgency).await;
@@ -127,8 +174,9 @@ impl BlockSource {
 
     /// Some committed headers at or below `top`, for when no child is known to prove them.
     pub async fn finalized_headers(&self, top: Height) -> Option<Ancestry> {
-        let lowest = top.minus(limits::FETCH_HEADERS_MAX.into());
-        let ancestry = self.fetch_headers(top, Anchor::Finalized(lowest..=top)).await?;
+        let lowest = top.minus(FETCH_HEADERS_MAX.into());
+        let ancestry =
+            self.fetch_headers(top, FETCH_HEADERS_MAX, Anchor::Finalized(lowest..=top)).await?;
         let (finalized, _) = &ancestry[0];
         let is_ours = self.conflicts.trusts(finalized.view, finalized.hash())
             || self.conflicts.lineage.header(finalized.height).await.as_ref() == Some(finalized);
@@ -154,14 +202,14 @@ impl BlockSource {
         self.peers.fetch(Urgency::History, || Request::Headers { top, count }, accept).await
     }
 
-    async fn fetch_headers(&self, top: Height, anchor: Anchor) -> Option<Ancestry> {
+    async fn fetch_headers(&self, top: Height, count: u16, anchor: Anchor) -> Option<Ancestry> {
         let accept = async |response| {
             let Response::Headers(mut headers) = response else { return None };
-            headers.truncate(limits::FETCH_HEADERS_MAX.into());
+            headers.truncate(count.into());
             let (spec, anchor) = (self.spec.clone(), anchor.clone());
             self.host.compute(Priority::Intake, move || proven(&spec, anchor, headers)).await
         };
-        let request = || Request::Headers { top, count: limits::FETCH_HEADERS_MAX };
+        let request = || Request::Headers { top, count };
         self.peers.fetch(self.urgency_below(top.next()), request, accept).await
     }
 }

@@ -1,4 +1,4 @@
-//! Derives each committed block anew from the batches that its cut named.
+//! Derives each committed block anew from the batches that its cuts named, one slice after another.
 //!
 //! A block shows only what it admitted, so the other checks can show only that a reserve is never too
 //! large. Whoever has also seen every batch can show that it is never too small.
@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use foldhash::HashMap;
 use tollway_protocol::{
-    AccountId, Batch, Block, ChainSpec, Hash, LaneTip, SignedBatchHeader, SignedTransfer,
-    Timestamp, Transfer, encode,
+    AccountId, Batch, Block, ChainSpec, Hash, LaneTip, Prefix, SignedBatchHeader, SignedTransfer,
+    Slice, Timestamp, Transfer, encode,
 };
 
 use super::{History, model::Model};
@@ -17,6 +17,9 @@ use crate::fares::Reading;
 
 /// What was sent as each batch, by the hash of its header. A liar may send several things as one.
 pub type SentBatches = BTreeMap<Hash, Vec<(SignedBatchHeader, Bytes)>>;
+
+/// The slice that each block or slice went on from, if it did, by the votes for it.
+pub type Begun = BTreeMap<Hash, Arc<Slice>>;
 
 /// What the admission rule says of a transfer that a cut names.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +35,7 @@ pub fn check_cuts(
     history: &History,
     spec: &ChainSpec,
     blocks: &[Arc<Block>],
+    begun: &Begun,
     sent: &SentBatches,
 ) -> Result<u64, String> {
     let mut model = Model::new(history, spec.genesis_header().hash());
@@ -44,24 +48,33 @@ pub fn check_cuts(
         if block.compact().lanes.len() != lanes + block.compact().mark().iter().count() {
             return Err(blame("does not list every lane".to_owned()));
         }
-        let mut offered = Vec::new();
         if spec.successors_of(height.minus(1)).is_some() {
             // New validators begin with an empty block, and new lanes.
             tips = block.compact().lanes[..lanes].to_vec();
         }
-        for lane in (0..lanes).map(|rank| (height.0 as usize + rank) % lanes) {
-            let tip = block.compact().lanes[lane];
-            let start = std::mem::replace(&mut tips[lane], tip);
-            for batch in named(&model, spec, sent, lane, start, tip).map_err(blame)? {
-                offered.extend(batch.transfers().iter().map(|signed| (lane as u16, *signed)));
+        let earlier = |later: &&Prefix| begun.get(&later.hash()).map(|slice| &***slice);
+        let steps = Vec::from_iter(std::iter::successors(Some(&***block), earlier));
+        let (mut derived, mut spent) = (Vec::new(), HashMap::default());
+        for step in steps.into_iter().rev() {
+            if (step.height(), step.header().time) != (height, time) {
+                return Err(blame(format!("goes on from another's slice: {:?}", step.header())));
             }
+            let mut offered = Vec::new();
+            for lane in (0..lanes).map(|rank| (height.0 as usize + rank) % lanes) {
+                let tip = step.compact().lanes[lane];
+                let start = std::mem::replace(&mut tips[lane], tip);
+                for batch in named(&model, spec, sent, lane, start, tip).map_err(blame)? {
+                    offered.extend(batch.transfers().iter().map(|signed| (lane as u16, *signed)));
+                }
+            }
+            let transfers = Vec::from_iter(offered.iter().map(|(_, signed)| &signed.transfer));
+            let rulings = rulings_after(&mut model, &mut spent, &transfers, time);
+            over_reserve += rulings.iter().filter(|it| **it == Ruling::OverReserve).count() as u64;
+            let admitted =
+                offered.into_iter().zip(rulings).filter(|(_, it)| *it == Ruling::Admitted);
+            derived.extend(admitted.map(|(offer, _)| offer));
+            compare(step, &derived).map_err(blame)?;
         }
-        let transfers = Vec::from_iter(offered.iter().map(|(_, signed)| &signed.transfer));
-        let rulings = rulings(&mut model, &transfers, time);
-        over_reserve += rulings.iter().filter(|it| **it == Ruling::OverReserve).count() as u64;
-        let admitted = offered.into_iter().zip(rulings).filter(|(_, it)| *it == Ruling::Admitted);
-        let derived = Vec::from_iter(admitted.map(|(offer, _)| offer));
-        compare(block, &derived).map_err(blame)?;
         model.execute(in_ledger);
     }
     Ok(over_reserve)
@@ -113,12 +126,23 @@ fn weight(signed: &SignedTransfer) -> usize {
 }
 
 /// Judges the transfers that are offered to the model's next block.
+#[cfg(test)]
 pub(super) fn rulings(model: &mut Model, offered: &[&Transfer], time: Timestamp) -> Vec<Ruling> {
+    rulings_after(model, &mut HashMap::default(), offered, time)
+}
+
+/// The same, where its earlier slices have `spent` so much.
+fn rulings_after(
+    model: &mut Model,
+    spent: &mut HashMap<AccountId, i128>,
+    offered: &[&Transfer],
+    time: Timestamp,
+) -> Vec<Ruling> {
     let mut in_turn = Vec::from_iter(0..offered.len());
     in_turn.sort_by_cached_key(|&index| Reading::of(offered[index]).is_judged_last());
-    let (mut rulings, mut spent) = (vec![Ruling::Unfit; offered.len()], HashMap::default());
+    let mut rulings = vec![Ruling::Unfit; offered.len()];
     for index in in_turn {
-        rulings[index] = admit(model, &mut spent, offered[index], time);
+        rulings[index] = admit(model, spent, offered[index], time);
     }
     rulings
 }
@@ -153,7 +177,7 @@ fn admit(
 }
 
 /// `derived` has each transfer with its lane.
-fn compare(block: &Block, derived: &[(u16, SignedTransfer)]) -> Result<(), String> {
+fn compare(block: &Prefix, derived: &[(u16, SignedTransfer)]) -> Result<(), String> {
     let held: Vec<_> = block
         .parts()
         .flat_map(|(entry, batch)| batch.transfers().iter().map(|&signed| (entry.lane, signed)))

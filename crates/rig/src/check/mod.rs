@@ -22,7 +22,7 @@ mod votes;
 use tollway_protocol::{ChainSpec, GenesisError};
 
 pub use self::{
-    cuts::{SentBatches, check_cuts},
+    cuts::{Begun, SentBatches, check_cuts},
     history::{
         Act, Cut, Diary, Exchange, Heard, History, LedgerBlock, Moment, NodeNumber, Progress, Sent,
         Ticket, VoteLog, contents_hash, moment,

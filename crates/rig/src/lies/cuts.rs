@@ -6,16 +6,19 @@
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::{
-    lanes::{Budget, Cut, Lanes, Named, Reach, limits::OVERFULL_BUDGETS},
+    chain::Stem,
+    lanes::{Budget, Cut, CutKind, Lanes, Named, Reach, limits::OVERFULL_BUDGETS},
     voter::{earliest_time, majority},
 };
 use tollway_ledger::Reserve;
 use tollway_node::Node;
 use tollway_p2p::PeerId;
-use tollway_protocol::{Batch, BatchHeader, Block, Hash, Header, SignedTransfer, Timestamp};
+use tollway_protocol::{
+    Batch, BatchHeader, Block, Hash, Header, SignedTransfer, Slice, Timestamp, limits::SLICES,
+};
 
 use super::{
-    Liar, Lie,
+    Liar, Lie, Part,
     lane::{self, last_chance},
     liar::is_victim,
 };
@@ -34,6 +37,7 @@ pub struct Draft {
     liar: Arc<Liar>,
     node: Node,
     parent: Arc<Block>,
+    stem: Stem,
     reserve: Reserve,
     cut: Cut,
     /// For each lane, the batches to name.
@@ -63,15 +67,16 @@ impl Draft {
     /// `None` if the node has moved on since it made the cut.
     pub fn recall(liar: &Arc<Liar>, node: &Node, cut: Cut) -> Option<Self> {
         let chain = node.blocks();
-        let (parent, reserve) =
-            (chain.get(cut.parent)?.valid.block.clone(), chain.reserve(cut.parent)?);
+        let stem = chain.stem(cut.parent)?;
+        let (parent, reserve) = (stem.parent.clone(), chain.reserve_after(&stem)?);
         let Named(runs) =
-            node.lanes().read(|lanes, _| lanes.named(&cut, parent.compact()))?.ok()?;
+            node.lanes().read(|lanes, _| lanes.named(&cut, stem.last().compact()))?.ok()?;
         let (liar, node) = (liar.clone(), node.clone());
         Some(Self {
             liar,
             node,
             parent,
+            stem,
             reserve,
             cut,
             runs,
@@ -164,9 +169,31 @@ impl Draft {
                 let earliest = earliest_time(rules, self.parent.header());
                 self.cut.time = earliest.minus(MILLISECOND);
             }
+            _ if lie.part() == Part::Slices => return vec![self.falsify_slice(lie, audience)],
             _ => unreachable!("{lie} is not a leader's lie"),
         }
         vec![self.show(audience)]
+    }
+
+    /// Where the lie does not apply, the cut stays honest.
+    fn falsify_slice(mut self, lie: Lie, mut audience: Vec<PeerId>) -> Showing {
+        let (liar, last) = (self.liar.clone(), self.stem.last().header().slice());
+        match (lie, last, self.cut.slice()) {
+            (Lie::RewriteSlice, Some(_), _) => {
+                (self.stem.open, self.cut.parent) = (None, self.parent.hash());
+                self.empty(self.cut.time);
+            }
+            (Lie::RedateSlice, Some(_), _) => self.cut.time = self.cut.time.plus(MILLISECOND),
+            (Lie::WithholdSlice, _, Some(_)) => {
+                audience =
+                    liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
+            }
+            (Lie::NeverClose, _, None) => self.cut.kind = CutKind::Slice(SLICES - 1),
+            (Lie::CloseEarly, Some(_), _) => self.cut.kind = CutKind::Close,
+            _ => return self.show(audience),
+        }
+        liar.count(lie);
+        self.show(audience)
     }
 
     fn empty(&mut self, time: Timestamp) {
@@ -177,10 +204,10 @@ impl Draft {
     /// Cuts as an honest leader would if the budget were `most`. Since that is fair to every
     /// lane, only the time that it takes can count against the liar.
     fn fill(&mut self, most: u32) {
-        let parent = self.parent.compact();
+        let last = self.stem.last();
         let named = self.node.lanes().update(|lanes, now| {
-            let reaches = lanes.choose(parent, Budget::of(most.into()), self.cut.salt, now);
-            lanes.named(&Cut { reaches, ..self.cut.clone() }, parent)
+            let reaches = lanes.choose(&self.stem, Budget::of(most.into()), self.cut.salt, now);
+            lanes.named(&Cut { reaches, ..self.cut.clone() }, last.compact())
         });
         if let Some(Ok(Named(runs))) = named {
             self.runs = runs;
@@ -212,12 +239,12 @@ impl Draft {
 
     /// Writes as many of `transfers` as nodes keep in the liar's lane, and names the whole lane.
     fn add(&mut self, transfers: &[SignedTransfer], birth: Timestamp, audience: &[PeerId]) {
-        let Self { liar, node, parent, runs, .. } = self;
+        let Self { liar, node, stem, runs, .. } = self;
         let room = liar.limits.transfers_kept().saturating_sub(liar.lane.lock().transfers());
         let transfers = &transfers[..transfers.len().min(room as usize)];
         let batches = transfers.chunks(liar.limits.batch_length as usize).map(Batch::new);
         lane::write(liar, node, batches.map(Arc::new).collect(), birth, audience);
-        let taken = parent.compact().lane(liar.place().index()).number;
+        let taken = stem.last().compact().lane(liar.place().index()).number;
         let lane = liar.lane.lock();
         let batches = lane.batches.iter().map(|(sent, batch)| (sent.signed.header, batch.clone()));
         runs[liar.place().index()] =
@@ -227,7 +254,8 @@ impl Draft {
     fn show(mut self, audience: Vec<PeerId>) -> Showing {
         let mut tips = Vec::new();
         for (lane, run) in self.runs.iter().enumerate() {
-            let tip = run.last().map_or(self.parent.compact().lane(lane), |(last, _)| last.tip());
+            let tip =
+                run.last().map_or(self.stem.last().compact().lane(lane), |(last, _)| last.tip());
             self.cut.reaches[lane] =
                 Reach { batches: run.len() as u16, tag: self.cut.salt.tag(tip.hash) };
             tips.push(tip);
@@ -244,13 +272,14 @@ impl Draft {
             self.cut.carried.balances_root = root;
         }
         let Cut { view, time, carried, .. } = self.cut;
+        let earlier = self.stem.batches().map(|(lane, batch)| (lane, batch.clone()));
+        let body = earlier.chain(body).collect();
         let block = Block::seal(self.parent.header(), view, time, carried, body, tips);
-        Showing {
-            cut: self.cut,
-            header: block.header().clone(),
-            audience,
-            left_to_follow: Vec::new(),
-        }
+        let header = match self.cut.slice() {
+            Some(number) => Slice::of(block, number).header().clone(),
+            None => block.header().clone(),
+        };
+        Showing { cut: self.cut, header, audience, left_to_follow: Vec::new() }
     }
 
     /// The block's batches, each with its lane, as [`tollway_core::voter::derive`] would order them.

@@ -18,7 +18,7 @@ use tollway_p2p::{Channel, Numbered, PeerId, Request, To};
 use tollway_protocol::{decode, encode};
 
 use super::{
-    Liar, Lie,
+    Liar, Lie, Part,
     collusion::{Certificate, Finalizing, Vote, Whisper},
     cuts::{Draft, Showing},
     deadlines::Deadlines,
@@ -109,7 +109,7 @@ impl Leader {
             }
             let cut_at = liar.host.clock();
             let moments = deadlines.moments();
-            let vote_at = match finalizing(lie) {
+            let vote_at = match finalizing(lie, false) {
                 Finalizing::Never => moments.last_to_notarize,
                 _ => moments.last_to_commit,
             };
@@ -118,7 +118,10 @@ impl Leader {
             let showings = liar.host.compute(Priority::Vote, falsify).await;
             let (send_cuts, propose) =
                 (|| send_cuts(&liar, &showings), || propose(&liar, lie, &showings, parent_view));
-            liar.count(lie);
+            // One about slices counts only where it applies.
+            if lie.part() != Part::Slices {
+                liar.count(lie);
+            }
             match lie {
                 Lie::Stall => send_cuts(),
                 _ if is_biding => {}
@@ -172,18 +175,19 @@ fn send_cuts(liar: &Liar, showings: &[Showing]) {
     }
 }
 
-fn finalizing(lie: Lie) -> Finalizing {
+fn finalizing(lie: Lie, is_slice: bool) -> Finalizing {
     match lie {
         Lie::Equivocate => Finalizing::AtOnce,
         Lie::Postpone | Lie::SlowQuorum => Finalizing::Never,
+        Lie::WithholdSlice if is_slice => Finalizing::Never,
         _ => Finalizing::AsUsual,
     }
 }
 
 /// A leader's vote is its proposal. Its allies' votes go with it.
 fn propose(liar: &Liar, lie: Lie, showings: &[Showing], parent_view: u64) {
-    let finalizing = finalizing(lie);
     for Showing { header, audience, .. } in showings {
+        let finalizing = finalizing(lie, header.is_slice());
         let audience = audience.iter().map(|peer| peer.0).collect();
         Whisper { header: header.clone(), parent_view, audience, finalizing }.spread(liar);
     }

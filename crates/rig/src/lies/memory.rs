@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tollway_core::lanes::Frame;
 use tollway_p2p::Channel;
-use tollway_protocol::{Hash, SignedBatchHeader, SignedTransfer};
+use tollway_protocol::{Finality, Hash, Height, SignedBatchHeader, SignedTransfer};
 
 use super::Liar;
 use crate::limits::{LIAR_BATCHES_MAX, LIAR_FORWARDED_MAX, LIAR_HEADERS_MAX};
@@ -22,6 +22,8 @@ pub struct Memory {
     pub forwarded: Vec<SignedTransfer>,
     /// The node's latest frame, without its batch.
     pub frame: Option<Frame>,
+    /// The proof of a final slice at each height.
+    pub slices: BTreeMap<Height, Finality>,
     /// The latest message on each channel.
     pub samples: [Bytes; Channel::ALL.len()],
 }

@@ -8,7 +8,7 @@ use tollway_p2p::{Channel, Numbered, Response};
 use tollway_protocol::{Hash, Header, Height, decode, encode};
 
 use super::{plan::Plan, process::Process};
-use crate::check::{Act, LedgerBlock};
+use crate::check::Act;
 
 /// No answer about progress is longer, and longer answers are dear to decode.
 const PROGRESS_BYTES_MAX: usize = 64;
@@ -64,10 +64,8 @@ impl Grounds {
             return;
         }
         self.finalized_unsaved += 1;
-        // No later committee is smaller than the first.
-        let honest_in_a_majority = plan.validators / 2 + 1 - plan.liars.len() - plan.twins.len();
         let savers = self.savers.get(&block).map_or(0, BTreeSet::len);
-        if savers < honest_in_a_majority {
+        if savers < plan.honest_in_a_majority() {
             self.failures.push(format!(
                 "a block is on disk before a vote to finalize it: machine {} lacks block {}, and {savers} have it",
                 process.machine, header.height
@@ -99,8 +97,11 @@ impl Grounds {
         }
     }
 
-    /// The first of each kind.
-    pub fn failures(&self, ledger: &[LedgerBlock]) -> impl Iterator<Item = String> {
+    /// The first of each kind. `finals` are the headers of every committed block and final slice.
+    pub fn failures<'a>(
+        &self,
+        mut finals: impl Iterator<Item = &'a Header>,
+    ) -> impl Iterator<Item = String> {
         let ahead_of_state = self.notarized.iter().find_map(|&(machine, block, held)| {
             let header = self.headers.get(&block).filter(|it| it.carried.height > held)?;
             Some(format!(
@@ -108,7 +109,7 @@ impl Grounds {
                 header.height
             ))
         });
-        let denied = ledger.iter().find_map(|LedgerBlock { header, .. }| {
+        let denied = finals.find_map(|header| {
             let (machine, said) = self.denials.get(&header.hash())?;
             Some(format!(
                 "an answer covers every vote to finalize: machine {machine} said {said} after block {}",

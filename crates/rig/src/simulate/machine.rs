@@ -17,7 +17,7 @@ use tollway_gateway::Gateway;
 use tollway_host::{Host, Watch, Workers, partition};
 use tollway_node::{SavedEpochs, Setup, UnusedKey};
 use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
-use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret};
+use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret, Version};
 
 use super::{
     disk::Image,
@@ -30,7 +30,7 @@ use super::{
 use crate::{
     check::{Act, Heard, moment},
     lies::{Liar, Plot},
-    tap::act_of,
+    tap::{act_of, block_and_parent_view},
 };
 
 pub struct Machine {
@@ -204,6 +204,7 @@ async fn run_node(
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: *machine.first_height.lock(),
         snapshot_interval: world.plan.snapshot_interval,
+        newest_version: world.plan.version.max(Version::NEWEST),
         may_begin: *machine.may_begin.lock(),
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice,
@@ -226,7 +227,8 @@ async fn run_node(
         if world.plan.is_honest(peer) {
             let voting = world.watch_voting(context.process.machine, &node);
             let headers = world.watch_headers(context.process.machine, &node);
-            futures::join!(voting, headers, world.copy_ledger(&node.store, &node.spec));
+            let slices = world.watch_slices(&node);
+            futures::join!(voting, headers, slices, world.copy_ledger(&node.store, &node.spec));
         }
     };
     let watch = async {
@@ -286,10 +288,13 @@ impl Tap {
         log.acts.push((moment(self.elapsed()), act));
     }
 
-    fn note_grounds(&self, vote: &Act) {
+    fn note_grounds(&self, vote: &Act, bytes: &Bytes) {
         if self.plan.is_honest(self.peer) {
             let chain = self.gateway.upgrade().and_then(|it| Some(it.get()?.node.blocks()));
-            let grounds = &mut self.record.lock().grounds;
+            let Record { grounds, slices, .. } = &mut *self.record.lock();
+            if let Some((chain, voted)) = chain.as_ref().zip(block_and_parent_view(bytes.clone())) {
+                slices.note_vote(&self.plan, &self.process, (chain, &grounds.headers), voted);
+            }
             chain.iter().for_each(|chain| grounds.note_chain(self.process.machine, chain));
             grounds.note_vote(&self.plan, &self.process, vote);
         }
@@ -314,7 +319,7 @@ impl Outbox for Tap {
                 self.note(Act::Voting(self.is_voting()));
             }
             tracing::debug!(?act, "sent");
-            self.note_grounds(&act);
+            self.note_grounds(&act, &bytes);
             self.note(act);
         } else if self.plan.is_honest(self.peer) {
             self.record.lock().grounds.note_sent(&self.process, channel, &bytes);

@@ -23,6 +23,7 @@ mod rejoining;
 mod request;
 mod run;
 mod runtime;
+mod slices;
 #[cfg(test)]
 mod slowness;
 mod tally;
@@ -99,6 +100,12 @@ pub struct Simulate {
     // Use it after a change to how a node votes or saves. See `journal/following.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting", "overload"])]
     slow_voters: bool,
+    /// Run the protocol version that commits blocks in slices. Any liars also lie about slices.
+    //
+    // It tries slices under every fault and lie. It is off because no network runs that version yet. Use it after a
+    // change to how a node votes or catches up. See `journal/slices.md`.
+    #[arg(long)]
+    slices: bool,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -148,7 +155,7 @@ impl Simulate {
             if plan.workload.fares > 0 {
                 plan.version = plan.version.max(Version::FARES);
             }
-            plan
+            if self.slices { plan.with_slices() } else { plan }
         };
         if self.print_plans {
             self.seeds.clone().for_each(|seed| println!("{}", plan_of(seed).to_text()));

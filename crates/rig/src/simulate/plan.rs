@@ -385,6 +385,32 @@ impl Plan {
         Self { joiners: 3, notice_max: Some(1 + (self.seed % 6) as u32), ..self }
     }
 
+    /// Every rider pays in every block, or few slices would be cut.
+    pub fn with_slices(mut self) -> Self {
+        // The liars' places follow from genesis, which has the version.
+        let leading = BTreeSet::from_iter(self.leaders().take(self.liars.len()));
+        let do_liars_lead = self.liars == leading;
+        self.version = Version::SLICES;
+        self.workload.rides = self.workload.rides.max(6);
+        if do_liars_lead {
+            self.liars = self.leaders().take(self.liars.len()).collect();
+        }
+        if !self.liars.is_empty() && self.wait_max.is_none() {
+            let mut draw = Draw::new(self.seed.rotate_left(32));
+            self.lies.extend(Lie::about_slices().sample(&mut draw.rng, 2));
+        }
+        self
+    }
+
+    pub fn may_slice(&self) -> bool {
+        self.version >= Version::SLICES
+    }
+
+    /// No later committee is smaller than the first.
+    pub fn honest_in_a_majority(&self) -> usize {
+        self.validators / 2 + 1 - self.liars.len() - self.twins.len()
+    }
+
     pub fn bulk_clients(&self) -> &[Bulk] {
         self.overload.as_ref().map_or(&[], |overload| &overload.clients)
     }

@@ -84,13 +84,16 @@ fn run_and_check(plan: Plan) -> Outcome {
     for verdict in findings.verdicts.iter().filter(|verdict| verdict.broken > 0) {
         failures.push(format!("{}: {}", verdict.promise.words(), verdict.counterexamples[0]));
     }
-    let omissions = check_cuts(&record.history, &spec, &record.blocks, &record.lanes.batches);
+    let Record { history, blocks, slices, lanes, .. } = &*record;
+    let omissions = check_cuts(history, &spec, blocks, &slices.begun, &lanes.batches);
+    failures.extend(slices.failure(blocks));
     failures.extend(omissions.as_ref().err().cloned());
     failures.extend(record.lanes.failures(&plan, &spec));
     let terms = Terms::of(&plan, &spec, &record);
     failures.extend(terms.failure(&plan));
     failures.extend(unjudged_vote(&record));
-    failures.extend(record.grounds.failures(&record.history.ledger));
+    let finals = slices.finals.values().map(|slice| slice.header());
+    failures.extend(record.grounds.failures(blocks.iter().map(|it| it.header()).chain(finals)));
     let mut disconnections = record.disconnections.iter();
     if let Some((by, of, at)) =
         disconnections.find(|&&(by, of, _)| plan.is_honest(by) && plan.is_honest(of))
@@ -131,6 +134,7 @@ fn run_and_check(plan: Plan) -> Outcome {
         .into_iter()
         .chain(record.lanes.events(&spec, &record.blocks))
         .chain(terms.events())
+        .chain(slices.events(blocks))
         .chain(service.iter().flat_map(Service::events));
     events.extend(counts.filter(|count| count.1 > 0).map(|(a, b)| (a.into(), b)));
     let digest = Hash::of(&[&encode(&record.history), schedule.as_bytes()]);
@@ -158,7 +162,7 @@ impl World {
         }
         let punctual = self.machines.iter().filter(|it| !self.plan.starts_late(it.number));
         punctual.for_each(|machine| machine.launch(self));
-        let failures = select! {
+        let mut failures = select! {
             (failures, ()) = join(self.storm_and_calm(), self.overload()) => failures,
             never = self.keep_busy() => never,
         };
@@ -168,6 +172,13 @@ impl World {
         self.diary(|diary| diary.calm.iter_mut().for_each(|calm| calm.end = self.moment()));
 
         let heard = self.diary(|diary| diary.exchanges.len());
+        // The ledger has only whole blocks.
+        let sliced = self.record.lock().slices.top();
+        if let Some(open) = sliced {
+            let is_closed = || async { self.ledger_height() >= open };
+            let debt = self.insist("close the last block", is_closed).await.err();
+            failures.extend(debt.map(|debt| format!("in the calm: the network did not {debt}")));
+        }
         self.sleep(LAST_WRITES).await;
         self.diary(|diary| diary.exchanges.truncate(heard));
         self.machines.iter().for_each(|machine| drop(machine.stop(self, false)));
@@ -213,7 +224,9 @@ impl World {
         self.count("slow_recovery", is_slow.into());
         self.diary(|diary| diary.calm = std::iter::once(now..now).collect());
 
-        let top = self.ledger_height();
+        // A payment after the storm may share its block with one from before.
+        let sliced = self.record.lock().slices.top();
+        let top = self.ledger_height().max(sliced.map_or(Height::GENESIS, Height::next));
         let is_level = || async {
             let Some(status) = machine.gateway().map(|it| it.status()) else { return false };
             self.hear(machine.peer.0, self.moment(), Heard::from(&status));

@@ -28,6 +28,7 @@ use super::{
     machine::Machine,
     payers::{self, Clients},
     plan::Plan,
+    slices::Slices,
     start_time,
     waiting::Timings,
     wires::Wires,
@@ -59,6 +60,7 @@ pub struct Record {
     /// Its headers are those in the vote logs.
     pub grounds: Grounds,
     pub lanes: LaneTraffic,
+    pub slices: Slices,
     /// Who disconnected whom, and when.
     pub disconnections: Vec<(PeerId, PeerId, Duration)>,
     /// How often each rare thing has happened.
@@ -128,6 +130,7 @@ impl World {
             blocks,
             grounds,
             lanes,
+            slices: Slices::default(),
             disconnections,
             events,
             view,

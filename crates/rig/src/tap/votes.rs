@@ -37,6 +37,14 @@ pub fn act_of(bytes: Bytes) -> Option<Act> {
     })
 }
 
+/// What a vote to notarize names.
+pub fn block_and_parent_view(bytes: Bytes) -> Option<(Hash, u64)> {
+    let Vote::<VoteScheme, sha256::Digest>::Notarize(vote) = Vote::decode(bytes).ok()? else {
+        return None;
+    };
+    Some((vote.proposal.payload.into(), vote.proposal.parent.get()))
+}
+
 /// One log for each time that the node was started by the rig. A torn last entry is left out.
 pub fn read_vote_logs(node_folder: &Path) -> Result<Vec<VoteLog>> {
     let Ok(files) = fs::read_dir(node_folder.join(FOLDER)) else { return Ok(Vec::new()) };

@@ -4,7 +4,7 @@
 //! lets it follow soonest. The liars vote for the block and say that they have saved it, from the start.
 
 use stateright::{Model, Property};
-use tollway_core::voter::{Saved, Support};
+use tollway_core::voter::{Proposal, Saved, Support};
 use tollway_protocol::{Hash, Header, Height, StateSummary, Timestamp, ValidatorIndex};
 
 use crate::{assert_broken, assert_sound};
@@ -62,7 +62,14 @@ impl Model for Network {
         let is_stored =
             support.saved(VIEW, block).is_some() || self.is(Weakening::FinalizingOnNotarization);
         for (who, me) in honest.iter().enumerate() {
-            let may_follow = !me.is_old && !me.has_notarized && support.has_votes(VIEW, block);
+            let may_follow = !me.is_old
+                && !me.has_notarized
+                && support.has_votes(Proposal {
+                    view: VIEW,
+                    parent: Hash::ZERO,
+                    block,
+                    parent_view: 0,
+                });
             let may_finalize = is_notarized && (me.has_saved || (is_stored && !me.is_old));
             let possible = [
                 (Step::DeriveAndNotarize, !me.has_notarized),
@@ -125,7 +132,7 @@ impl Network {
         };
         let (mut support, block) = (Support::new(self.validators, 0), header().hash());
         for voter in with_liars(count(honest, |it| it.has_notarized), Weakening::OneVoteFewer) {
-            support.note_vote(voter, VIEW, block, VIEW);
+            support.note_vote(voter, VIEW, (block, 0), VIEW);
         }
         for saver in with_liars(count(honest, says_saved), Weakening::OneDiskFewer) {
             support.note_saved(saver, Saved(header()), VIEW);

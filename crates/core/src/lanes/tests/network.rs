@@ -328,13 +328,13 @@ impl Network {
     pub fn choose(&mut self, leader: usize, budget: u64) -> Arc<Cut> {
         let (cut, top, now) = (self.cut_to(&[]), self.top(), self.now());
         let reaches =
-            self.peers[leader].machine.choose(top.compact(), Budget::of(budget), cut.salt, now);
+            self.peers[leader].machine.choose(&top.into(), Budget::of(budget), cut.salt, now);
         Cut { reaches, ..Cut::clone(&cut) }.into()
     }
 
     pub fn seek(&mut self, me: usize, leader: usize, cut: &Arc<Cut>) {
         let (leader, cut) = (ValidatorIndex(leader as u16), cut.clone());
-        self.apply(me, Event::Seek { leader, cut, parent: self.top() });
+        self.apply(me, Event::Seek { leader, cut, parent: Proposed::Whole(self.top()) });
     }
 
     pub fn named(&self, me: usize, cut: &Cut) -> Option<Result<Named, Forgery>> {
@@ -344,8 +344,8 @@ impl Network {
     /// Commits the block that a node derives from the cut, and shows it to nobody.
     pub fn commit(&mut self, me: usize, cut: &Cut) {
         let (named, top) = (self.named(me, cut).unwrap().unwrap(), self.top());
-        let body = derive(&self.node.reserve(), top.compact(), cut.time, &named).unwrap();
-        self.finalize(body.seal(top.compact(), cut));
+        let body = derive(&self.node.reserve(), &top.into(), cut.time, &named).unwrap();
+        self.finalize(body.seal(cut).into_whole().unwrap());
     }
 
     pub fn finalize(&mut self, valid: ValidBlock) {

@@ -63,7 +63,7 @@ fn a_lane_gets_more_than_its_equal_part_only_as_far_as_the_voters_can_execute_it
         network.spread(1, 2);
         network.spread(2, 12);
         let (top, now, budget) = (network.top(), network.now(), Budget { shared: 200, executable });
-        let cut = network.peers[0].machine.choose(top.compact(), budget, Salt(0), now);
+        let cut = network.peers[0].machine.choose(&top.into(), budget, Salt(0), now);
         assert_eq!([cut[1].batches, cut[2].batches], reaches, "{budget:?}");
     }
 }

@@ -328,8 +328,8 @@ impl Network {
             })));
         }
         let cut = self.node.cut(parent.hash(), height, &[], &[]);
-        let body = derive(&self.node.reserve(), parent.compact(), cut.time, &Named(runs)).unwrap();
-        let valid = body.seal(parent.compact(), &cut);
+        let body = derive(&self.node.reserve(), &parent.into(), cut.time, &Named(runs)).unwrap();
+        let valid = body.seal(&cut).into_whole().unwrap();
         self.node.finalize(&valid);
         self.node.execute_all();
         self.publish();

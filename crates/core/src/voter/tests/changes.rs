@@ -18,17 +18,19 @@ fn approved(node: &Node, notice_blocks: u32, expires_at: u64) -> SignedChange {
 /// Judges an empty cut, and has its block notarized and executed if that is valid.
 fn judge(node: &mut Node, parent: Hash, change: Option<SignedChange>) -> Verdict {
     let view = node.block(parent).header().view + 1;
-    let cut =
-        Cut { change: change.map(Box::new), ..node.cut(parent, view, &[LaneTip::default()], &[]) };
+    let cut = Cut {
+        kind: change.map(Box::new).into(),
+        ..node.cut(parent, view, &[LaneTip::default()], &[])
+    };
     let mut ballot = Ballot { named: Some(Ok(Named(vec![Vec::new()]))), ..Ballot::new(cut.into()) };
     loop {
         match ballot.verdict(&node.spec, &node.chain) {
-            Verdict::Wait(Need::Derivation(reserve, parent, named)) => {
-                let body = derive(&reserve, parent.compact(), ballot.cut.time, &named);
-                ballot.derived = Some(body.map(|body| body.seal(parent.compact(), &ballot.cut)));
+            Verdict::Wait(Need::Derivation(reserve, stem, named)) => {
+                let body = derive(&reserve, &stem, ballot.cut.time, &named);
+                ballot.derived = Some(body.map(|body| body.seal(&ballot.cut)));
             }
             Verdict::Wait(Need::Insertion(valid)) => {
-                node.notarize(&valid);
+                node.notarize(&valid.into_whole().unwrap());
                 node.execute_all();
             }
             verdict => return verdict,
@@ -68,7 +70,10 @@ fn an_epochs_first_block_waits_until_its_change_is_committed_and_the_last_is_rep
     let last = extend(&mut node, recorded, None);
     assert_eq!(node.block(last).compact().mark(), Some(change.mark(Height(1))));
     assert!(matches!(judge(&mut node, last, None), Verdict::Wait(Need::Commit)));
-    let repeat = judge_repeat(&node.chain, Proposal { view: 1001, parent: last, block: last });
+    let repeat = judge_repeat(
+        &node.chain,
+        Proposal { view: 1001, parent: last, block: last, parent_view: 0 },
+    );
     assert!(node.chain.is_run_full(last) && matches!(repeat, Verdict::Valid(_)));
 
     // Others have seen the commit, and gone on.

@@ -26,8 +26,8 @@ fn named(node: &Node, birth: Timestamp, lanes: [&[&[SignedTransfer]]; LANES]) ->
 fn derived(node: &Node, named: &Named) -> Result<(ValidBlock, usize), Objection> {
     let parent = node.block(node.top());
     let cut = node.cut(node.top(), parent.header().view + 1, &[], &[]);
-    let body = derive(&node.reserve(), parent.compact(), cut.time, named)?;
-    Ok((body.seal(parent.compact(), &cut), body.refused))
+    let body = derive(&node.reserve(), &parent.into(), cut.time, named)?;
+    Ok((body.seal(&cut).into_whole().unwrap(), body.refused))
 }
 
 fn commit(node: &mut Node, named: &Named) -> Arc<Block> {

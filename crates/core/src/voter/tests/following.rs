@@ -25,7 +25,7 @@ fn behind() -> (Node, [Header; 3]) {
 fn support(header: &Header, voters: u16, savers: u16) -> Support {
     let (mut support, view) = (Support::new(VALIDATORS.into(), 4), header.view);
     for validator in (0..voters).map(ValidatorIndex) {
-        support.note_vote(validator, view, header.hash(), view);
+        support.note_vote(validator, view, (header.hash(), view - 1), view);
     }
     for validator in (0..savers).map(ValidatorIndex) {
         support.note_saved(validator, Saved(header.clone()), view);
@@ -34,7 +34,12 @@ fn support(header: &Header, voters: u16, savers: u16) -> Support {
 }
 
 fn proposal(header: &Header) -> Proposal {
-    Proposal { view: header.view, parent: header.parent, block: header.hash() }
+    Proposal {
+        view: header.view,
+        parent: header.parent,
+        block: header.hash(),
+        parent_view: header.view - 1,
+    }
 }
 
 /// Whether it casts each of the two votes.
@@ -76,11 +81,16 @@ fn a_validator_counts_once_and_for_the_first_block_that_it_names() {
     let (rival, view) = (Header { transfers: 9, ..header.clone() }, header.view);
     let mut support = support(&header, MAJORITY - 1, MAJORITY - 1);
     for (validator, named) in [(0, &header), (8, &rival), (8, &header)] {
-        assert!(!support.note_vote(ValidatorIndex(validator), view, named.hash(), view));
+        assert!(!support.note_vote(
+            ValidatorIndex(validator),
+            view,
+            (named.hash(), view - 1),
+            view
+        ));
         support.note_saved(ValidatorIndex(validator), Saved(named.clone()), view);
     }
     assert_eq!(follows(&support, &node, &header), (false, false));
-    assert!(support.note_vote(ValidatorIndex(9), view, header.hash(), view));
+    assert!(support.note_vote(ValidatorIndex(9), view, (header.hash(), view - 1), view));
     assert!(support.note_saved(ValidatorIndex(9), Saved(header.clone()), view));
     assert_eq!(follows(&support, &node, &header), (true, true));
 }
@@ -127,7 +137,7 @@ fn a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come() {
     let (node, [_, header, _]) = behind();
     let support = support(&header, VALIDATORS, VALIDATORS);
     let on_time = header.time.minus(node.spec.genesis().rules.clock_tolerance());
-    let grafted = Proposal { parent: node.top(), ..proposal(&header) };
+    let grafted = Proposal { parent: node.top(), parent_view: 1, ..proposal(&header) };
     let repeated = Proposal { view: header.view + 1, parent: header.hash(), ..proposal(&header) };
     assert!(support.may_notarize(&node.chain, proposal(&header), on_time));
     assert!(!support.may_notarize(&node.chain, proposal(&header), Timestamp(on_time.0 - 1)));

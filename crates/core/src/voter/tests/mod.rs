@@ -7,15 +7,15 @@ mod following;
 use std::time::SystemTime;
 
 use tollway_protocol::{
-    AccountId, Amount, Batch, Height, LaneTip, Payee, Rules, Signature, SignedTransfer, Transfer,
-    ValidatorIndex,
+    AccountId, Amount, Batch, Block, Height, LaneTip, Payee, Rules, Signature, SignedTransfer,
+    Transfer, ValidatorIndex,
 };
 
 use super::*;
 use crate::{
     PeerId, Roster,
     chain::{
-        Event,
+        Event, ValidBlock,
         tests::{BALANCE, Node, another_root},
     },
     lanes::{self, Action, Capacity, ChainTip, Claim, Frame, LaneBatch, Lanes, Salt, ShortNumber},
@@ -56,7 +56,12 @@ impl Offer {
         let tip = self.batches.last().map(|batch| batch.signed.header.tip()).unwrap_or_default();
         let batches = self.claimed.chunks(8).map(|part| (0, Batch::new(part).into()));
         let block = Block::seal(parent, VIEW, *time, *carried, batches.collect(), vec![tip]);
-        Proposal { view: VIEW, parent: parent.hash(), block: block.hash() }
+        Proposal {
+            view: VIEW,
+            parent: parent.hash(),
+            block: block.hash(),
+            parent_view: parent.view,
+        }
     }
 
     /// Has a follower's lanes receive and check the batches.
@@ -88,7 +93,8 @@ impl Offer {
             };
             lanes::Event::Frame(PeerId(0), frame)
         });
-        let seek = lanes::Event::Seek { leader: ValidatorIndex(0), cut, parent };
+        let seek =
+            lanes::Event::Seek { leader: ValidatorIndex(0), cut, parent: Proposed::Whole(parent) };
         for event in [lanes::Event::Tip(Some(tip))].into_iter().chain(frames).chain([seek]) {
             let mut actions = lanes.apply(event, now);
             while let Some(action) = actions.pop() {
@@ -120,14 +126,14 @@ fn cast(mut ballot: Ballot, node: &mut Node, offer: &Offer, mut now: Timestamp) 
             Need::Parent => ("parent", _ = node.notarize(&offer.parent)),
             Need::Batches(_) => ("batches", ballot.named = offer.named(node)),
             Need::Execution => ("execute", node.execute_all()),
-            Need::Derivation(reserve, parent, named) => {
-                let body = derive(&reserve, parent.compact(), offer.cut.time, &named);
-                let sealed = body.map(|body| body.seal(parent.compact(), &offer.cut));
+            Need::Derivation(reserve, stem, named) => {
+                let body = derive(&reserve, &stem, offer.cut.time, &named);
+                let sealed = body.map(|body| body.seal(&offer.cut));
                 ("derive", ballot.derived = Some(sealed))
             }
             Need::Commit => return format!("{}: waits for a commit", steps.join(" ")),
             Need::Time(early_by) => ("sleep", now = now.plus(early_by)),
-            Need::Insertion(valid) => ("insert", node.apply(Event::Insert(valid, None))),
+            Need::Insertion(valid) => ("insert", node.apply(valid.insertion())),
         };
         steps.push(step);
         assert!(steps.len() < 10, "no verdict after {steps:?}");
@@ -293,11 +299,10 @@ fn a_node_that_is_not_current_or_has_committed_a_rival_abstains() {
 fn a_node_that_commits_a_rival_while_it_derives_abstains() {
     let mut node = Node::new(3);
     let offer = Offer::new(&node, node.top(), &[]);
-    let (mut ballot, parent) = (Ballot::new(offer.cut.clone().into()), &offer.parent.block);
+    let (mut ballot, parent) = (Ballot::new(offer.cut.clone().into()), offer.parent.block.clone());
     let named = offer.named(&node).unwrap().unwrap();
-    let body = derive(&node.reserve(), parent.compact(), offer.cut.time, &named).unwrap();
-    (ballot.named, ballot.derived) =
-        (Some(Ok(named)), Some(Ok(body.seal(parent.compact(), &offer.cut))));
+    let body = derive(&node.reserve(), &parent.into(), offer.cut.time, &named).unwrap();
+    (ballot.named, ballot.derived) = (Some(Ok(named)), Some(Ok(body.seal(&offer.cut))));
     assert!(matches!(ballot.verdict(&node.spec, &node.chain), Verdict::Wait(Need::Insertion(_))));
     node.commit_next(&[node.payment(1, 2)]);
     assert!(matches!(ballot.verdict(&node.spec, &node.chain), Verdict::Abstain(Doubt::Stale)));

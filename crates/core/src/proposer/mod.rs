@@ -1,12 +1,15 @@
 //! A leader's turn: whether to take it, when, and with what time.
 
+mod tempo;
+
 use std::time::Duration;
 
 use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 
+pub use self::tempo::{Schedule, Tempo};
 use crate::{
-    chain::Chain,
-    lanes::{Budget, Cut, Reach, Salt},
+    chain::{Chain, Stem},
+    lanes::{Budget, Cut, CutKind, Reach, Salt},
     leaders::limits::HEAD_START,
     term::Term,
     voter::{Weights, earliest_time},
@@ -22,6 +25,9 @@ const HALVINGS_MAX: u128 = 5;
 /// A leader builds on at most this many blocks that are not finalized. One is usual, since a view begins when
 /// its parent is notarized.
 const UNFINALIZED_MAX: usize = 1;
+
+/// A block is full once it lacks less than the budget over this.
+const FULL_DIVISOR: u64 = 8;
 
 /// A leader spends at most the block interval over this on making room beside junk.
 pub(crate) const EXTENSION_DIVISOR: u32 = 8;
@@ -69,29 +75,64 @@ impl Extension {
 pub struct Turn {
     rules: Rules,
     view: u64,
+    /// The last whole block, and the last slice of its child.
     parent: Header,
+    open: Option<Header>,
 }
 
 impl Turn {
     /// `None` gives the term up at once, which costs the network less than keeping it waiting.
-    pub fn take(chain: &Chain, view: u64, parent: Hash) -> Option<Self> {
-        let header = chain.get(parent)?.header();
+    pub fn take(chain: &Chain, view: u64, last: Hash) -> Option<Self> {
+        let stem = chain.stem(last)?;
+        let (parent, header) = (stem.parent.hash(), stem.parent.header());
         let rules = *chain.rules_at(header.height.next());
         // A quorum has executed this far, or it could not have voted for the parent.
         let needed = rules.base_height(header.height);
         let keeps_up = chain.state_at(parent, needed).is_some()
             || chain.executed().is_some_and(|state| state.height() >= needed);
-        (chain.is_current() && keeps_up).then(|| Self { rules, view, parent: header.clone() })
+        let open = stem.begun().map(|begun| begun.header().clone());
+        (chain.is_current() && keeps_up).then(|| Self { rules, view, parent: header.clone(), open })
     }
 
     fn due(&self) -> Timestamp {
-        earliest_time(&self.rules, &self.parent)
+        self.open.as_ref().map_or(earliest_time(&self.rules, &self.parent), |open| open.time)
+    }
+
+    fn last(&self) -> &Header {
+        self.open.as_ref().unwrap_or(&self.parent)
+    }
+
+    /// The number of the last slice, or 0.
+    pub fn last_slice(&self) -> u8 {
+        self.last().slice().unwrap_or(0)
+    }
+
+    /// `None` if the leader is to close the block. After a term that failed, it has only one bound in which to
+    /// do that. After a full block the wait is in the queues, and the cores are needed for executing.
+    pub fn schedule(
+        &self,
+        stem: &Stem,
+        budget: Budget,
+        commit_time: Duration,
+        now: Timestamp,
+    ) -> Option<Schedule> {
+        let is_full = stem.parent.weight() >= budget.executable - budget.executable / FULL_DIVISOR;
+        let may_slice = self.rules.slices() > 1 && self.last().view + 1 == self.view && !is_full;
+        may_slice.then(|| Schedule { rules: self.rules, time: self.time(now), commit_time })
+    }
+
+    /// Whether to close a block that has begun with nothing more. It is dated so long ago that newer transfers
+    /// may expire too late for it.
+    pub fn adds_nothing(&self, now: Timestamp) -> bool {
+        self.open.is_some() && now >= self.due().plus(self.rules.block_interval())
     }
 
     /// How long to wait for the block's time. A slow clock here must not use up the view.
     pub fn delay(&self, now: Timestamp) -> Duration {
-        if Term::of(self.view) > Term::of(self.parent.view) {
-            return first_block_wait(&self.rules, &self.parent, now);
+        // Slices of the next block could not begin before this one's time, so an early close would leave a gap.
+        let keeps_pace = self.rules.slices() > 1 && self.last().view + 1 == self.view;
+        if Term::of(self.view) > Term::of(self.last().view) && !keeps_pace {
+            return first_block_wait(&self.rules, self.last(), now);
         }
         self.due().since(now).min(self.rules.block_interval())
     }
@@ -105,6 +146,7 @@ impl Turn {
         let last = match self.view - Term::of(self.view).first_view() {
             // The parent may commit only with this block.
             0 => return false,
+            _ if self.open.is_some() => return false,
             // An outage before this term says nothing of its pace.
             1 => &self.parent,
             _ => committed,
@@ -124,6 +166,9 @@ impl Turn {
 
     /// The block's time. Slightly late counts as on time, so that small delays do not add up.
     pub fn time(&self, now: Timestamp) -> Timestamp {
+        if self.open.is_some() {
+            return self.due();
+        }
         self.due().max(now.minus(self.rules.block_interval() / LATENESS_DIVISOR))
     }
 
@@ -138,12 +183,12 @@ impl Turn {
         assert!(time >= self.due());
         Cut {
             view: self.view,
-            parent: self.parent.hash(),
+            parent: self.last().hash(),
             time,
             carried,
             salt,
             reaches,
-            change: None,
+            kind: CutKind::Close,
         }
     }
 }
@@ -156,6 +201,11 @@ pub fn awaited_view(chain: &Chain, view: u64, parent: Hash) -> u64 {
     if view == Term::of(view).first_view() {
         return 0;
     }
+    if let Some(open) = chain.slice(parent) {
+        // Whatever that slice went on from.
+        let earlier = open.slice.header().view - 1;
+        return if Term::of(earlier) == Term::of(view) { earlier } else { 0 };
+    }
     let oldest = chain.ancestry(parent).nth(UNFINALIZED_MAX);
     oldest.map_or(0, |entry| entry.header().view)
 }
@@ -163,7 +213,8 @@ pub fn awaited_view(chain: &Chain, view: u64, parent: Hash) -> u64 {
 /// How long until a new leader has to send its cut, from when its one bound runs. That is a little before
 /// its block can get a vote, so that voters derive the block meanwhile. A slow clock makes it no more than
 /// an interval.
-pub fn first_block_wait(rules: &Rules, parent: &Header, now: Timestamp) -> Duration {
-    let wait = earliest_time(rules, parent).since(now.plus(rules.clock_tolerance() + HEAD_START));
+pub fn first_block_wait(rules: &Rules, last: &Header, now: Timestamp) -> Duration {
+    let time = if last.is_slice() { last.time } else { earliest_time(rules, last) };
+    let wait = time.since(now.plus(rules.clock_tolerance() + HEAD_START));
     wait.min(rules.block_interval())
 }
