@@ -6,7 +6,7 @@
 
 use std::time::SystemTime;
 
-use tollway_protocol::{Block, ValidatorIndex};
+use tollway_protocol::{Block, Header, ValidatorIndex};
 
 use super::{
     Lanes,
@@ -65,6 +65,11 @@ impl Lanes {
         };
         let passed_over = open().find(|(_, lane)| lane.claims.lapses >= LAPSES_MAX);
         Owed { since, lane, overfilled_in, passed_over: passed_over.map(|(id, _)| (id, term)) }
+    }
+
+    /// Whether [`Self::owed`] still counts what this committed block took, and soon will not.
+    pub fn has_yet_to_settle(&self, committed: &Header) -> bool {
+        self.is_current && self.time < committed.time
     }
 
     /// The most transfers that an honest leader puts in a block, or `None` if too few have been heard.

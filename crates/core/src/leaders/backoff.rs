@@ -11,7 +11,7 @@ use tollway_protocol::Rules;
 use super::limits::{
     ALLOWANCE, GROWTH_MAX, GROWTH_SHORT, MULTIPLIED_ROUND_TRIP_MAX, OVERRUNS_ALLOWED,
     ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE,
-    STRIKES_QUICK,
+    STRIKES_QUICK, execution_allowance,
 };
 
 /// How a term failed.
@@ -39,10 +39,8 @@ pub(super) struct Backoff {
 
 impl Backoff {
     pub fn new(rules: &Rules, faults: usize, now: SystemTime) -> Self {
-        // With k = 0 the leader executes its block before sending it, and then the voters do.
-        let execution = if rules.k == 0 { rules.block_interval() } else { Duration::ZERO };
         let factor = 4_f64.powf(1.0 / (faults + 1) as f64).min(STRIKE_FACTOR);
-        let allowance = ALLOWANCE + execution;
+        let allowance = ALLOWANCE + execution_allowance(rules);
         Self {
             allowance,
             factor,

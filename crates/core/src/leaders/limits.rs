@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tollway_protocol::Rules;
+
 /// What an honest leader needs beside the network's delays: to repair a batch that liars kept from it,
 /// and for the slowest voter to derive its block and sync its votes. A leader can also add
 /// this much to every wait. `journal/leaders.md` has the measurements.
@@ -12,6 +14,17 @@ pub const HEAD_START: Duration = Duration::from_millis(75);
 
 /// A commit takes two round trips. The rest is for their variation, and for repair.
 pub const ROUND_TRIPS_ALLOWED: u32 = 3;
+
+/// With k = 0 the leader executes its block before sending it, and then the voters do.
+pub fn execution_allowance(rules: &Rules) -> Duration {
+    if rules.k == 0 { rules.block_interval() } else { Duration::ZERO }
+}
+
+/// The part of a bound that is for the rest of a commit, once a majority have backed the block. That takes
+/// one of its round trips. The leader has the others, and all that is allowed for execution.
+pub fn quorums_part(rules: &Rules, bound: Duration) -> Duration {
+    bound.saturating_sub(execution_allowance(rules)) / ROUND_TRIPS_ALLOWED
+}
 
 /// Strikes multiply a round trip only up to this length. The rest is added to the bound as it is.
 pub const MULTIPLIED_ROUND_TRIP_MAX: Duration = Duration::from_millis(30);

@@ -1,17 +1,19 @@
 //! Replaces a leader that is slow or censors, in a way that liars cannot use against an honest one.
 //!
 //! A leader keeps its place for a whole [`Term`], unless it misses its one deadline: **the oldest owed
-//! work must be committed within a block interval and the bound.** A batch is owed once a quorum has
-//! called it ready, which the leader has then been told too. Each commit makes the next one owed.
+//! work must be in a block that a majority backs, within a block interval and the leader's part of the
+//! bound.** A batch is owed once a quorum has called it ready, which the leader has then been told too.
+//! Each commit makes the next one owed.
 //!
 //! | Rule | | In |
 //! |---|---|---|
 //! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
 //! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
 //! | Bound | An allowance and three round trips. Failed terms raise it, and the engine's timeouts with it | `backoff` |
-//! | Excuse | A new leader has one bound once its block is due, and this node's own waits for execution do not count | [`Watchdog::deadline`] |
+//! | Back | The rest of the bound is for the commit, which may take longer while nobody complains | [`Watchdog::deadline`] |
+//! | Excuse | Such a commit does not count against the next, nor do this node's own stalls and waits | [`Watchdog::excuse`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
-//! | Evict | When a majority complains, vote to end the term, after any block that is under way | the same |
+//! | Evict | When a majority complains, vote to end the term | the same |
 //!
 //! A complaint is not a vote: it is not signed, stored or passed on. It takes a majority, since f + 1
 //! would let the liars and one slow validator evict anyone. All of this decides only whose turn it is,
@@ -19,16 +21,16 @@
 
 mod backoff;
 mod delay;
+mod ending;
+mod facts;
 pub mod limits;
 mod rest;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::{
-    cmp::Ordering,
     collections::VecDeque,
-    fmt,
-    ops::Range,
     time::{Duration, SystemTime},
 };
 
@@ -36,62 +38,19 @@ use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use self::{
     backoff::{Backoff, Failure},
-    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR},
+    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR, quorums_part},
+    waits::Waits,
 };
-pub use self::{delay::Delay, rest::Rest};
+pub use self::{
+    delay::Delay,
+    ending::{Cause, Ending, Grievance},
+    facts::{Facts, VotesHeard},
+    rest::Rest,
+};
 use crate::{
-    lanes::{Owed, Stance, limits::HEARTBEAT},
+    lanes::{Stance, limits::HEARTBEAT},
     term::Term,
 };
-
-/// What a validator sees at one moment.
-#[derive(Clone, Copy, Debug)]
-pub struct Facts {
-    /// The view that its engine is in, and that of its last committed block.
-    pub view: u64,
-    pub committed_view: u64,
-    /// That block's height, and how far it is dated in the past or the future.
-    pub committed_height: Height,
-    pub committed_age: Duration,
-    pub committed_ahead: Duration,
-    /// See [`crate::proposer::first_block_wait`].
-    pub first_block_wait: Duration,
-    pub owed: Owed,
-    /// The term whose leader was sent a valid change some blocks ago, and has recorded none.
-    pub change_omitted_in: Option<Term>,
-    /// When the leader last sent a frame as a voter.
-    pub leader_heard_at: Option<SystemTime>,
-    /// How many other validators are complaining of this term.
-    pub complaints: usize,
-    /// Whether the leader has sent a cut that is not committed yet.
-    pub is_block_under_way: bool,
-    /// Whether this node has yet to execute what it needs in order to judge the next block.
-    pub awaits_execution: bool,
-    /// How long a quorum takes to answer this node.
-    pub round_trip: Duration,
-    pub votes_heard: VotesHeard,
-    /// The most strikes that a majority say that they have. One that has restarted, or has skipped
-    /// terms, would otherwise give every term up too soon.
-    pub shared_strikes: u32,
-}
-
-/// When a vote for a block last came during its own term, and when one last came after its term had ended.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct VotesHeard {
-    in_term: Option<SystemTime>,
-    after_term: Option<SystemTime>,
-}
-
-impl VotesHeard {
-    /// The vote need not be verified: a liar could as well send a real one late.
-    pub fn note(&mut self, vote_view: u64, own_view: u64, now: SystemTime) {
-        match Term::of(vote_view).cmp(&Term::of(own_view)) {
-            Ordering::Less => self.after_term = Some(now),
-            Ordering::Equal => self.in_term = Some(now),
-            Ordering::Greater => {}
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Decision {
@@ -103,43 +62,22 @@ pub struct Decision {
     pub review_at: SystemTime,
 }
 
-/// Why a validator complains.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Grievance {
-    Silent,
-    NoCommit,
-    /// The oldest work that is overdue is a batch of this lane.
-    Overdue(ValidatorIndex),
-    ChangeOmitted,
-}
-
-/// A term that ended before its last view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ending {
-    pub term: Term,
-    pub at: SystemTime,
-    pub cause: Cause,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// A majority complained. This node's own grievance is given, if it had one.
-    Evicted(Option<Grievance>),
-    /// The leader gave up, its proposal was refused, or the engine timed out.
-    Abandoned,
-}
-
 /// One validator's watch over whoever leads.
 pub struct Watchdog {
+    rules: Rules,
     interval: Duration,
-    batch_lifetime: Duration,
-    clock_tolerance: Duration,
     majority: usize,
     started_at: SystemTime,
+    /// When the next review was asked for.
+    review_at: Option<SystemTime>,
+    /// By when this node has read what came during its last stall.
+    caught_up_at: SystemTime,
     backoff: Backoff,
-    /// When this node has lately waited for its own execution, oldest first, and since when it does.
-    waits: VecDeque<Range<SystemTime>>,
+    waits: Waits,
+    /// The last review, if this node was then waiting for its own execution.
     waiting_since: Option<SystemTime>,
+    /// At the last review. A slice moves this, and not the beat.
+    committed_view: u64,
     beat: Beat,
     tenure: Tenure,
     /// Oldest first.
@@ -165,10 +103,14 @@ struct Tenure {
     view: u64,
     /// Why this node is complaining, and until when if the cause has gone.
     complaint: Option<(Grievance, Option<SystemTime>)>,
-    /// Since when a majority has been complaining, and the bound at that time.
-    majority: Option<(SystemTime, Duration)>,
-    /// Whether one ever has. Those who reach the next term first stop complaining, so the majority may
-    /// be gone by the time that this node follows.
+    /// Since when a block has been backed, or the last commit if that is later.
+    backed_at: Option<SystemTime>,
+    /// Whether nothing suggests that the leader has kept that block from an honest validator.
+    is_patient: bool,
+    /// Whether the leader has sent a frame during it, or committed a block.
+    was_heard: bool,
+    /// Whether a majority has ever complained. Those who reach the next term first stop complaining, so
+    /// the majority may be gone by the time that this node follows.
     has_had_majority: bool,
     /// The first that this node's present complaint is about.
     missed_deadline: Option<SystemTime>,
@@ -185,7 +127,9 @@ impl Tenure {
             first_dated: None,
             view,
             complaint: None,
-            majority: None,
+            backed_at: None,
+            is_patient: false,
+            was_heard: false,
             has_had_majority: false,
             missed_deadline: None,
             evicted_in: 0,
@@ -197,14 +141,16 @@ impl Watchdog {
     /// For an engine that starts in `view`.
     pub fn new(rules: &Rules, validators: usize, view: u64, now: SystemTime) -> Self {
         Self {
+            rules: *rules,
             interval: rules.block_interval(),
-            batch_lifetime: rules.batch_lifetime(),
-            clock_tolerance: rules.clock_tolerance(),
             majority: validators / 2 + 1,
             started_at: now,
+            review_at: None,
+            caught_up_at: now,
             backoff: Backoff::new(rules, (validators - 1) / 3, now),
-            waits: VecDeque::new(),
+            waits: Waits::default(),
             waiting_since: None,
+            committed_view: 0,
             beat: Beat { view: 0, height: Height::GENESIS, at: now },
             tenure: Tenure::new(view, now),
             endings: VecDeque::new(),
@@ -214,28 +160,30 @@ impl Watchdog {
     pub fn review(&mut self, facts: &Facts, now: SystemTime) -> Decision {
         self.follow(facts, now);
         let bound = self.bound(facts, now);
+        self.excuse(facts, bound, now);
         self.keep_beat(facts, bound, now);
         let since = facts.owed.since.min(self.beat.at);
-        self.waits.retain(|wait| wait.end > since);
-        let deadline = self.deadline(since, facts, now);
+        self.waits.forget_before(since);
+        let deadline = self.deadline(since, facts, bound);
         let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
         // No frame waits for a disk, so however slow views are, a dead leader is soon passed over.
         let frames_bound = bound.min(self.backoff.short_bound(facts.round_trip));
-        let silent_at = heard_at + HEARTBEAT + frames_bound;
+        let silent_at =
+            heard_at + HEARTBEAT + frames_bound - quorums_part(&self.rules, frames_bound);
+        let silent_at = silent_at.max(self.caught_up_at);
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
             _ if facts.change_omitted_in == Some(self.tenure.term) => {
                 Some(Grievance::ChangeOmitted)
             }
-            _ if now < deadline => self.passed_over(facts, bound).map(Grievance::Overdue),
+            _ if now < deadline => self.passed_over(since, facts, bound).map(Grievance::Overdue),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
         };
         let earlier_miss = self.tenure.missed_deadline.filter(|_| self.tenure.complaint.is_some());
         self.tenure.missed_deadline = earlier_miss.or((now >= deadline).then_some(deadline));
 
-        let Tenure { term, entered_at, complaint, majority, has_had_majority, evicted_in, .. } =
-            &mut self.tenure;
+        let Tenure { term, complaint, has_had_majority, evicted_in, .. } = &mut self.tenure;
         // That vote bars this node from finalizing, so the term may be dead unless others follow.
         let has_voted = *evicted_in > facts.committed_view;
         *complaint = match (grievance, *complaint) {
@@ -243,60 +191,96 @@ impl Watchdog {
             (None, Some((old, None))) => Some((old, Some(now + COMPLAINT_LASTS))),
             (None, lapsing) => lapsing.filter(|&(_, until)| has_voted || Some(now) < until),
         };
-        let complaints = facts.complaints + complaint.iter().count();
-        *majority = (complaints >= self.majority).then(|| majority.unwrap_or((now, bound)));
-        *has_had_majority |= majority.is_some();
-        // A vote to end the term would waste that block, and so make a short delay a long one.
-        // A leader that is still on its predecessor's work gets no grace, or each liar in a row would.
-        let has_grace = facts.is_block_under_way && facts.owed.since >= *entered_at;
-        // A silent leader's last block has already had a bound.
-        let is_silent = grievance == Some(Grievance::Silent);
-        let grace = if has_grace && !is_silent { bound } else { Duration::ZERO };
-        // If the grace grew with the bound, those who had voted by then would be left to wait for the rest.
-        let evict_at = majority.map(|(since, first_bound)| since + grace.min(first_bound));
-        let evicts = evict_at.is_some_and(|at| now >= at);
+        let evicts = facts.complaints + complaint.iter().count() >= self.majority;
+        *has_had_majority |= evicts;
         if evicts {
             *evicted_in = facts.view;
         }
 
-        // While this node waits for execution, the deadline moves with the clock.
+        // While this node waits, the deadline moves with the clock.
         let deadline = self.waiting_since.is_none().then_some(deadline);
-        let times = [deadline, Some(silent_at), complaint.and_then(|(_, until)| until), evict_at];
+        let times = [deadline, Some(silent_at), complaint.and_then(|(_, until)| until)];
         let review_at = times.into_iter().flatten().filter(|&at| at > now).min();
+        let review_at = *self.review_at.insert(review_at.unwrap_or(now + HEARTBEAT));
         Decision {
             stance: if complaint.is_some() { Stance::Complaining(*term) } else { Stance::Content },
             evicts,
-            review_at: review_at.unwrap_or(now + HEARTBEAT),
+            review_at,
         }
     }
 
-    /// Under a long bound a batch expires before its deadline, and the one that replaces it has a new clock.
-    /// Only then do expiries count, since a lying gateway can arrange them.
-    fn passed_over(&self, facts: &Facts, bound: Duration) -> Option<ValidatorIndex> {
+    /// Under a long bound or long waits a batch expires before its deadline, and the one that replaces it has
+    /// a new clock. Only then do expiries count, since a lying gateway can arrange them.
+    fn passed_over(
+        &self,
+        since: SystemTime,
+        facts: &Facts,
+        bound: Duration,
+    ) -> Option<ValidatorIndex> {
         let (lane, term) = facts.owed.passed_over?;
-        let is_deadline_blind = bound >= self.batch_lifetime / 2;
+        let is_deadline_blind = bound + self.waits.since(since) >= self.rules.batch_lifetime() / 2;
         (is_deadline_blind && term == self.tenure.term).then_some(lane)
     }
 
-    /// When work that is owed `since` has to be committed.
-    fn deadline(&self, since: SystemTime, facts: &Facts, now: SystemTime) -> SystemTime {
+    /// When this node complains about work that is owed `since`, unless something changes first.
+    ///
+    /// Once a block is backed in time, its commit waits only for the slowest validator of a quorum. Or else its
+    /// leader has left an honest validator out while the liars withhold their votes, and that one complains.
+    fn deadline(&self, since: SystemTime, facts: &Facts, bound: Duration) -> SystemTime {
+        // A new leader has to fetch what it inherits and cut a backlog, so it has the whole bound to be backed.
+        let first_due = self.tenure.leads_from + bound + self.waits.since(self.tenure.leads_from);
+        let commit_due = self.commit_due(since, facts, bound);
+        let backing_due = first_due.max(commit_due - quorums_part(&self.rules, bound));
+        if self.tenure.backed_at.is_none_or(|at| at >= backing_due) {
+            backing_due
+        } else if !self.tenure.is_patient {
+            commit_due.max(first_due)
+        } else {
+            let patience = self.backoff.short_bound(facts.round_trip).saturating_sub(bound);
+            commit_due.max(first_due) + patience
+        }
+    }
+
+    /// When work that is owed `since` should be committed, unless the leader is new.
+    fn commit_due(&self, since: SystemTime, facts: &Facts, bound: Duration) -> SystemTime {
         // A batch that just misses a cut waits a whole view for the next. Unless a raised bound allows for that
         // too, it can fit most blocks, and still cost a leader its term now and then.
-        let bound = self.bound(facts, now);
         let view = self.interval.max(bound - self.backoff.bound(0, facts.round_trip));
         // A term's first cut is made before its block's date, and the second only an interval after that date.
         let since = match self.tenure.first_dated {
             Some(date) if since >= self.tenure.leads_from => since.max(date),
             _ => since,
         };
-        let after = |start, allowed| start + allowed + self.waited(start, now);
-        after(since, view + bound).max(after(self.tenure.leads_from, bound))
+        since + view + bound + self.waits.since(since)
     }
 
-    /// How much of the time from `start` this node has waited for its own execution.
-    fn waited(&self, start: SystemTime, now: SystemTime) -> Duration {
-        let waits = self.waits.iter().cloned().chain(self.waiting_since.map(|since| since..now));
-        waits.filter_map(|wait| wait.end.duration_since(wait.start.max(start)).ok()).sum()
+    /// Notes the time since the last review that was not the leader's fault.
+    fn excuse(&mut self, facts: &Facts, bound: Duration, now: SystemTime) {
+        // A stalled node has yet to read what came meanwhile, and its complaint alone would end the others'
+        // patience. It takes as long again, but not twice in a row, since every timer is a little late.
+        if let Some(review_at) = self.review_at.filter(|&at| at > self.caught_up_at)
+            && let Ok(stall) = now.duration_since(review_at)
+        {
+            self.waits.add(review_at - stall.min(bound), now);
+            self.caught_up_at = now + stall.min(bound);
+        }
+
+        self.waits.add(self.waiting_since.unwrap_or(now), now);
+        // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.
+        let is_executing = facts.awaits_execution && facts.owed.overfilled_in != self.tenure.term;
+        self.waiting_since = is_executing.then_some(now);
+
+        // A commit's usual time is not excused, or a leader could make every block that much later.
+        let last_committed = std::mem::replace(&mut self.committed_view, facts.committed_view);
+        if facts.committed_view > last_committed
+            && let Some(backed_at) = self.tenure.backed_at.take()
+            && self.tenure.is_patient
+        {
+            self.waits.add(backed_at + quorums_part(&self.rules, bound), now);
+        }
+        let backed_at = self.tenure.backed_at.unwrap_or(now);
+        self.tenure.backed_at = facts.is_block_backed.then_some(backed_at);
+        self.tenure.is_patient = facts.complaints == 0 && facts.holds_block;
     }
 
     /// A commit counts as made no later than about an interval after its leader's last, and than a bound
@@ -315,9 +299,9 @@ impl Watchdog {
             // Where the bound is over an interval, so may a view be.
             let pace = bound.max(self.interval + self.interval / SLIP_DIVISOR);
             let blocks = facts.committed_height.above(height) as u32;
-            at = at.min(last + pace * blocks + self.waited(last, now));
+            at = at.min(last + pace * blocks + self.waits.since(last));
         } else if Term::of(facts.committed_view) == self.tenure.term {
-            let ahead = facts.committed_ahead.min(self.clock_tolerance);
+            let ahead = facts.committed_ahead.min(self.rules.clock_tolerance());
             self.tenure.first_dated = (now + ahead).checked_sub(facts.committed_age);
             at += ahead;
         }
@@ -330,20 +314,11 @@ impl Watchdog {
             self.note_end(old, facts, now);
         }
         self.tenure.view = facts.view;
+        self.tenure.was_heard = facts.leader_heard_at >= Some(self.tenure.entered_at)
+            || Term::of(facts.committed_view) == self.tenure.term;
         if !facts.first_block_wait.is_zero() {
             let latest = self.tenure.entered_at + self.interval;
             self.tenure.leads_from = latest.min(now + facts.first_block_wait);
-        }
-
-        // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.
-        let is_excused = facts.awaits_execution && facts.owed.overfilled_in != self.tenure.term;
-        match self.waiting_since {
-            None if is_excused => self.waiting_since = Some(now),
-            Some(since) if !is_excused => {
-                self.waits.push_back(since..now);
-                self.waiting_since = None;
-            }
-            _ => {}
         }
     }
 
@@ -363,7 +338,7 @@ impl Watchdog {
         });
         let failure = match cause {
             _ if let Some(deadline) = missed_by_votes => {
-                // Liars decide whether there is a grace, and can have others' deadlines be an interval later.
+                // Liars can have others' deadlines be an interval and a part of the bound later.
                 let bound = self.bound(facts, now);
                 let overrun = now.duration_since(deadline + bound).unwrap_or_default();
                 let is_slow =
@@ -373,6 +348,8 @@ impl Watchdog {
             // A lane that is overdue before any deadline was passed over. A lying gateway can arrange that
             // under a long bound, and must not keep the bound long by it.
             Cause::Evicted(Some(Grievance::Overdue(_))) if old.missed_deadline.is_none() => None,
+            // Or else a row of dead leaders would raise the bound until the rest no longer seemed silent.
+            Cause::Evicted(_) if !old.was_heard => None,
             Cause::Evicted(_) => Some(Failure::Other),
             Cause::Abandoned => None,
         };
@@ -401,7 +378,7 @@ impl Watchdog {
         self.backoff.bound(self.strikes(now).max(facts.shared_strikes), facts.round_trip)
     }
 
-    /// The factor by which the engine's `timeout` outlasts a deadline and the grace after it. On a quick
+    /// The factor by which the engine's `timeout` outlasts a deadline, which allows a raised bound twice. On a quick
     /// chain it is 1, so that a dead or lying leader cannot use all of a bound that other liars have raised.
     pub fn stretch(&self, timeout: Duration, facts: &Facts, now: SystemTime) -> u32 {
         if self.backoff.is_chain_quick() {
@@ -418,24 +395,5 @@ impl Watchdog {
     /// The last few terms that ended early, oldest first.
     pub fn endings(&self) -> impl DoubleEndedIterator<Item = &Ending> {
         self.endings.iter()
-    }
-}
-
-impl fmt::Display for Cause {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Evicted(Some(Grievance::Silent)) => write!(formatter, "it was silent"),
-            Self::Evicted(Some(Grievance::ChangeOmitted)) => {
-                write!(formatter, "it did not record an approved change")
-            }
-            Self::Evicted(Some(Grievance::NoCommit)) => {
-                write!(formatter, "it committed no block in time")
-            }
-            Self::Evicted(Some(Grievance::Overdue(lane))) => {
-                write!(formatter, "it did not commit lane {}'s batches in time", lane.0)
-            }
-            Self::Evicted(None) => write!(formatter, "other validators complained"),
-            Self::Abandoned => write!(formatter, "it gave up, or its view failed"),
-        }
     }
 }

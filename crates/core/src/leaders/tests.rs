@@ -3,11 +3,14 @@ use super::{
     limits::{ALLOWANCE, GROWTH_SHORT, STRIKE_LASTS},
     *,
 };
+use crate::lanes::Owed;
 
 const VALIDATORS: usize = 10;
 const MAJORITY: usize = 6;
 const INTERVAL_MS: u64 = 500;
 const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20;
+/// The leader's part of that.
+const PART_MS: u64 = BOUND_MS * 2 / 3;
 const LANE: ValidatorIndex = ValidatorIndex(7);
 
 fn at(ms: u64) -> SystemTime {
@@ -38,7 +41,8 @@ impl Validator {
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
             complaints: 0,
-            is_block_under_way: false,
+            is_block_backed: false,
+            holds_block: true,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
             votes_heard: VotesHeard::default(),
@@ -51,10 +55,14 @@ impl Validator {
 
     fn see(&mut self, change: impl FnOnce(&mut Facts)) {
         change(&mut self.facts);
+        self.review(at(self.ms));
+    }
+
+    fn review(&mut self, now: SystemTime) {
         if self.is_leader_up {
-            self.facts.leader_heard_at = Some(at(self.ms));
+            self.facts.leader_heard_at = Some(now);
         }
-        self.decision = self.watchdog.review(&self.facts, at(self.ms));
+        self.decision = self.watchdog.review(&self.facts, now);
     }
 
     /// Runs until `ms`, or until `stop` holds, and returns the time if it did.
@@ -62,7 +70,7 @@ impl Validator {
         while !stop(self.decision) && self.ms < ms {
             self.ms += 1;
             if self.decision.review_at <= at(self.ms) {
-                self.see(|_| {});
+                self.review(self.decision.review_at);
             }
         }
         stop(self.decision).then_some(self.ms)
@@ -80,12 +88,25 @@ impl Validator {
 
     /// A block that leaves nothing owed.
     fn commit(&mut self) {
-        let since = at(self.ms);
+        self.commit_leaving(at(self.ms), None);
+    }
+
+    fn commit_leaving(&mut self, since: SystemTime, lane: Option<ValidatorIndex>) {
         self.see(|facts| {
             (facts.committed_view, facts.view) = (facts.view, facts.view + 1);
             facts.committed_height = facts.committed_height.next();
-            (facts.owed.since, facts.owed.lane) = (since, None);
+            (facts.owed.since, facts.owed.lane) = (since, lane);
+            facts.is_block_backed = false;
         });
+    }
+
+    fn back(&mut self) {
+        self.see(|facts| facts.is_block_backed = true);
+    }
+
+    /// Whether it says nothing against the leader until `ms`.
+    fn is_content_until(&mut self, ms: u64) -> bool {
+        self.run(ms, |decision| decision.stance != Stance::Content).is_none()
     }
 
     fn skip_term(&mut self) {
@@ -109,9 +130,110 @@ impl Validator {
 }
 
 #[test]
-fn the_next_commit_is_due_an_interval_and_the_bound_after_the_last() {
-    assert_eq!(Validator::new(3).complains_at(), Some((INTERVAL_MS + BOUND_MS, NoCommit)));
-    assert_eq!(Validator::new(0).complains_at(), Some((2 * INTERVAL_MS + BOUND_MS, NoCommit)));
+fn the_next_block_is_due_an_interval_and_the_leaders_part_of_the_bound_after_the_last_commit() {
+    assert_eq!(Validator::new(3).complains_at(), Some((INTERVAL_MS + PART_MS, NoCommit)));
+    assert_eq!(Validator::new(0).complains_at(), Some((2 * INTERVAL_MS + PART_MS, NoCommit)));
+}
+
+#[test]
+fn a_block_that_is_backed_in_time_has_the_whole_bound_and_seconds_more_if_nobody_complains() {
+    let short_bound_ms = (BOUND_MS as f64 * GROWTH_SHORT).ceil() as u64;
+    for (backed_after, complaints, allowed) in
+        [(PART_MS - 1, 0, short_bound_ms), (PART_MS - 1, 1, BOUND_MS), (PART_MS, 0, PART_MS)]
+    {
+        let mut validator = Validator::new(3);
+        validator.wait(INTERVAL_MS + backed_after);
+        validator.see(|facts| (facts.is_block_backed, facts.complaints) = (true, complaints));
+        assert_eq!(validator.complains_at(), Some((INTERVAL_MS + allowed, NoCommit)));
+    }
+}
+
+#[test]
+fn there_is_no_patience_once_another_complains_or_this_node_nullifies_or_lacks_the_block() {
+    let changes: [fn(&mut Facts); 3] = [
+        |facts| facts.complaints = 1,
+        |facts| facts.is_block_backed = false,
+        |facts| facts.holds_block = false,
+    ];
+    for change in changes {
+        let mut validator = Validator::new(3);
+        validator.back();
+        assert!(validator.is_content_until(1500));
+        validator.see(change);
+        assert_eq!(validator.complains_at(), Some((1500, NoCommit)));
+    }
+}
+
+/// Each batch just misses a cut, and so waits for two commits.
+#[test]
+fn a_leader_keeps_its_term_while_every_commit_takes_a_second_after_its_block_is_backed() {
+    let mut validator = Validator::new(3);
+    for _ in 0..100 {
+        let cut_ms = validator.ms;
+        assert!(validator.is_content_until(cut_ms + 40));
+        validator.back();
+        assert!(validator.is_content_until(cut_ms + 1040));
+        validator.facts.committed_age = Duration::from_millis(1040);
+        validator.commit_leaving(at(cut_ms), Some(LANE));
+    }
+}
+
+#[test]
+fn slow_commits_do_not_hide_a_batch_that_is_left_out_of_them_all() {
+    let mut validator = Validator::new(3);
+    let is_forgiven = |block: &u64| {
+        validator.see(|facts| {
+            (facts.committed_view, facts.view) = (facts.view, facts.view + 1);
+            facts.committed_height = facts.committed_height.next();
+            (facts.owed.lane, facts.is_block_backed) = (Some(LANE), true);
+        });
+        validator.is_content_until(block * 1000)
+    };
+    let blocks = (1..100).take_while(is_forgiven).count() as u64;
+    assert_eq!(blocks, (INTERVAL_MS + PART_MS).div_ceil(BOUND_MS - PART_MS));
+    assert_eq!(validator.complains_at().map(|(_, grievance)| grievance), Some(Overdue(LANE)));
+}
+
+#[test]
+fn a_slow_commit_is_excused_only_if_nobody_complains() {
+    for (complaints, excused_ms) in [(0, 100), (1, 0)] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| (facts.is_block_backed, facts.complaints) = (true, complaints));
+        validator.wait(BOUND_MS - PART_MS + 100);
+        validator.commit_leaving(at(0), Some(LANE));
+        let expected = INTERVAL_MS + PART_MS + excused_ms;
+        assert_eq!(validator.complains_at(), Some((expected, Overdue(LANE))));
+    }
+}
+
+#[test]
+fn a_validator_that_was_stalled_takes_as_long_again_or_a_bound_before_it_complains() {
+    for (stall_ms, catching_up_ms) in [(50, 50), (5000, BOUND_MS)] {
+        for is_leader_up in [true, false] {
+            let mut validator = Validator::new(3);
+            validator.is_leader_up = is_leader_up;
+            let (due_ms, grievance) = match is_leader_up {
+                true => (INTERVAL_MS + PART_MS, NoCommit),
+                false => (HEARTBEAT.as_millis() as u64 + PART_MS, Silent),
+            };
+            validator.wait(due_ms - 1);
+            validator.ms = due_ms + stall_ms;
+            validator.see(|_| {});
+            let expected = due_ms + stall_ms + catching_up_ms;
+            assert_eq!(validator.complains_at(), Some((expected, grievance)));
+        }
+    }
+}
+
+#[test]
+fn a_validator_whose_timers_are_always_late_still_complains() {
+    let mut validator = Validator::new(3);
+    for _ in 0..4 {
+        validator.ms =
+            30 + validator.decision.review_at.duration_since(at(0)).unwrap().as_millis() as u64;
+        validator.see(|_| {});
+    }
+    assert_eq!(validator.decision.stance, Stance::Complaining(Term(3)));
 }
 
 #[test]
@@ -120,16 +242,19 @@ fn commits_that_leave_a_batch_out_do_not_put_its_deadline_off() {
     validator.wait(INTERVAL_MS);
     validator.commit();
     validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(100), Some(LANE)));
-    assert_eq!(validator.complains_at(), Some((100 + INTERVAL_MS + BOUND_MS, Overdue(LANE))));
+    assert_eq!(validator.complains_at(), Some((100 + INTERVAL_MS + PART_MS, Overdue(LANE))));
     validator.evict();
     assert_eq!(validator.watchdog.strikes(at(validator.ms)), 1);
 }
 
-/// How many of 100 blocks, so far apart and each dated so much further behind, draw no complaint.
+/// How many of 100 blocks, so far apart and each dated so much further behind, draw no complaint. Each is
+/// backed as late as leaves the rest of the bound for its commit.
 fn blocks_until_complaint(spacing_ms: u64, backdating_ms: u64) -> u64 {
     let mut validator = Validator::new(3);
     let is_complaining = |decision: Decision| decision.stance != Stance::Content;
     let is_in_time = |&block: &u64| {
+        validator.wait(block * spacing_ms - (BOUND_MS - PART_MS));
+        validator.back();
         let complaint = validator.run(block * spacing_ms, is_complaining);
         validator.facts.committed_age = Duration::from_millis(block * backdating_ms);
         validator.commit();
@@ -173,11 +298,13 @@ fn a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_dat
         validator.facts.first_block_wait = Duration::from_millis(300);
         validator.skip_term();
         validator.facts.first_block_wait = Duration::ZERO;
+        validator.wait(400);
+        validator.back();
         validator.wait(425);
         validator.facts.committed_ahead = Duration::from_millis(100);
         validator.commit();
         validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(owed_ms), Some(LANE)));
-        let deadline = counts_from_ms + INTERVAL_MS + BOUND_MS;
+        let deadline = counts_from_ms + INTERVAL_MS + PART_MS;
         assert_eq!(validator.complains_at(), Some((deadline, Overdue(LANE))));
     }
 }
@@ -186,7 +313,7 @@ fn a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_dat
 fn a_silent_leader_is_complained_of_before_its_deadline_and_a_silent_successor_at_once() {
     let mut validator = Validator::new(3);
     validator.is_leader_up = false;
-    let silence_ms = HEARTBEAT.as_millis() as u64 + BOUND_MS;
+    let silence_ms = HEARTBEAT.as_millis() as u64 + PART_MS;
     assert_eq!(validator.complains_at(), Some((silence_ms, Silent)));
     validator.facts.leader_heard_at = None;
     validator.skip_term();
@@ -233,27 +360,10 @@ fn an_eviction_counts_although_others_leave_the_term_first_and_so_stop_complaini
 }
 
 #[test]
-fn a_block_under_way_has_one_more_bound_to_commit() {
-    for (commits_after, evicted_after) in [(50, 50), (1000, BOUND_MS)] {
-        let mut validator = Validator::new(3);
-        validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
-        let evicts = |decision: Decision| decision.evicts;
-        if validator.run(commits_after, evicts).is_none() {
-            validator.see(|facts| facts.is_block_under_way = false);
-        }
-        assert_eq!(validator.run(2000, evicts), Some(evicted_after));
-    }
-}
-
-/// Some have voted before they learned of the slow disks, so the block can no longer commit.
-#[test]
-fn the_grace_does_not_grow_with_the_bound() {
+fn a_majority_evicts_at_once_though_a_block_is_backed() {
     let mut validator = Validator::new(3);
-    validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
-    validator.wait(BOUND_MS - 10);
-    validator.see(|facts| facts.shared_strikes = 9);
-    assert!(validator.bound_ms() > 2000);
-    assert_eq!(validator.run(10_000, |decision| decision.evicts), Some(BOUND_MS));
+    validator.see(|facts| (facts.complaints, facts.is_block_backed) = (MAJORITY, true));
+    assert!(validator.decision.evicts);
 }
 
 #[test]
@@ -269,15 +379,6 @@ fn a_vote_to_end_the_term_keeps_its_complaint_alive_until_the_view_commits_after
 }
 
 #[test]
-fn a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace() {
-    let mut validator = Validator::new(3);
-    validator.wait(1000);
-    validator.skip_term();
-    validator.see(|facts| (facts.complaints, facts.is_block_under_way) = (MAJORITY, true));
-    assert!(validator.decision.evicts);
-}
-
-#[test]
 fn waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfilled() {
     for (overfilled_in, excused_ms) in [(Term(2), 900), (Term(3), 0)] {
         let mut validator = Validator::new(3);
@@ -288,7 +389,7 @@ fn waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfil
                 validator.see(|facts| facts.awaits_execution = awaits_execution);
             }
         }
-        let expected = INTERVAL_MS + BOUND_MS + excused_ms;
+        let expected = INTERVAL_MS + PART_MS + excused_ms;
         assert_eq!(validator.complains_at(), Some((expected, NoCommit)));
     }
 }
@@ -304,7 +405,7 @@ fn a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it() {
         validator.wait(start + 200);
         validator.see(|facts| facts.awaits_execution = false);
     }
-    assert_eq!(validator.complains_at(), Some((INTERVAL_MS + BOUND_MS + 600, Overdue(LANE))));
+    assert_eq!(validator.complains_at(), Some((INTERVAL_MS + PART_MS + 600, Overdue(LANE))));
 }
 
 #[test]
@@ -322,6 +423,15 @@ fn evictions_after_the_third_raise_the_bound_and_one_is_forgiven_each_minute() {
         validator.ms += STRIKE_LASTS.as_millis() as u64;
         assert_eq!(validator.bound_ms(), expected[9 - minutes]);
     }
+}
+
+#[test]
+fn of_a_row_of_dead_leaders_only_the_first_is_a_strike() {
+    let mut validator = Validator::new(3);
+    validator.is_leader_up = false;
+    validator.complains_at();
+    (0..10).for_each(|_| validator.evict());
+    assert_eq!((validator.causes().len(), validator.watchdog.strikes(at(validator.ms))), (10, 1));
 }
 
 #[test]
@@ -368,7 +478,7 @@ fn liars_in_a_row_that_each_use_up_a_grace_and_an_interval_skip_no_steps() {
 
 #[test]
 fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
-    let quick_ms = (BOUND_MS as f64 * GROWTH_SHORT).ceil() as u64;
+    let quick_ms = (PART_MS as f64 * GROWTH_SHORT).ceil() as u64;
     for (terms, has_late_votes, bound_ms, stretch) in
         [(3, true, BOUND_MS, 1), (11, true, 4784, 6), (20, true, 37_800, 39), (20, false, 2392, 3)]
     {
@@ -384,7 +494,7 @@ fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
         let Validator { watchdog, facts, ms, .. } = &validator;
         assert_eq!(watchdog.stretch(Duration::from_secs(2), facts, at(*ms)), stretch);
         assert_eq!(validator.bound_ms(), bound_ms);
-        let silent_at = validator.ms + 250 + if terms == 3 { BOUND_MS } else { quick_ms };
+        let silent_at = validator.ms + 250 + if terms == 3 { PART_MS } else { quick_ms };
         validator.is_leader_up = false;
         validator.commit();
         let Validator { watchdog, facts, ms, .. } = &validator;
@@ -414,7 +524,7 @@ fn a_dead_leader_is_soon_evicted_however_long_the_bound_and_its_last_block_gets_
     validator.is_leader_up = false;
     validator.see(|facts| {
         facts.shared_strikes = u32::MAX;
-        (facts.complaints, facts.is_block_under_way) = (MAJORITY - 1, true);
+        (facts.complaints, facts.is_block_backed) = (MAJORITY - 1, true);
     });
     assert!(validator.run(2700, |decision| decision.stance != Stance::Content).is_some());
     assert!(validator.decision.evicts);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use commonware_macros::select;
 use tollway_core::{
     chain::Chain,
-    voter::{Saved, Support, can_follow},
+    voter::{Proposal, Saved, Support, can_follow},
 };
 use tollway_host::Watch;
 use tollway_p2p::{PeerId, Peers};
@@ -31,8 +31,7 @@ impl Following {
 
     /// Only for a vote that came on `peer`'s own connection. False shares may open a sealed vote as anything.
     pub fn hear_vote(&self, peer: PeerId, vote: Bytes) {
-        if can_follow(self.peers.epoch())
-            && let Some(voter) = self.peers.index_of(peer)
+        if let Some(voter) = self.peers.index_of(peer)
             && let Some(vote) = Evidence::leading_vote(vote)
             && let Some(block) = vote.block_to_notarize()
         {
@@ -47,6 +46,19 @@ impl Following {
             let own_view = self.view.get();
             self.support.update_and_wake_if(|support| support.note_saved(saver, word, own_view));
         }
+    }
+
+    pub fn has_votes(&self, proposal: Proposal) -> bool {
+        self.support.read(|support| support.has_votes(proposal))
+    }
+
+    pub async fn until_has_votes(&self, proposal: Proposal) {
+        self.support.until(|support| support.has_votes(proposal)).await;
+    }
+
+    /// A majority may need this validator's own vote, which no connection brings.
+    pub fn note_own_vote(&self, vote: Bytes) {
+        self.hear_vote(self.peers.me(), vote);
     }
 
     /// Waits until `decide` gives something.

@@ -117,6 +117,10 @@ impl Lanes {
         self.0.machine.find(|machine| machine.named(&cut, parent.compact())).await
     }
 
+    pub async fn until(&self, holds: impl FnMut(&lanes::Lanes) -> bool) {
+        self.0.machine.until(holds).await;
+    }
+
     pub fn view(&self) -> Watch<u64> {
         self.0.view.clone()
     }

@@ -99,11 +99,10 @@ impl Draft {
         // Voters wait until their clocks allow this date, and the next leader waits until it has come.
         let ahead = time.max(last_moment.plus(rules.clock_tolerance()));
         match lie {
-            Lie::Stall | Lie::JustInTime => {}
+            Lie::Stall | Lie::JustInTime | Lie::LeaveOut | Lie::LeaveOutForGood => {}
             Lie::Equivocate => return self.double(),
             Lie::Late => self.cut.time = ahead,
             Lie::SlowProposal | Lie::Postpone => self.empty(ahead),
-            // The others see no block under way, so they give it no grace and cannot finalize it.
             Lie::SlowQuorum => {
                 self.empty(ahead);
                 audience =

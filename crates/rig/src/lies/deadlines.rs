@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tollway_core::leaders::limits::ALLOWANCE;
+use tollway_core::leaders::limits::{ALLOWANCE, quorums_part};
 use tollway_node::{Node, limits::VIEW_GRACE};
 
 use super::Liar;
@@ -19,7 +19,7 @@ const MARGIN: Duration = Duration::from_millis(20);
 /// The liar expects a commit to take as long as the slowest of the last so many.
 const COMMITS_TIMED: usize = 8;
 
-/// A round of votes is given the bound over this, and a whole commit twice that until one is timed.
+/// Until a commit is timed, each of its two rounds of votes is given the bound over this.
 const VOTING_DIVISOR: u32 = 3;
 
 pub struct Deadlines {
@@ -32,12 +32,12 @@ pub struct Deadlines {
 /// By the clock that never jumps.
 #[derive(Clone, Copy)]
 pub struct Moments {
-    /// The last at which a proposal is committed before anyone complains.
+    /// The last at which a proposal is backed before anyone complains.
     pub last_in_time: SystemTime,
-    /// The last at which validators can begin to vote on a block under way, and finalize it before they
-    /// vote to evict its leader.
-    pub last_to_commit: SystemTime,
-    /// The last at which they still vote to notarize it.
+    /// The last at which a proposal that a majority backs already can be shown to the rest, and be committed
+    /// before that majority complains.
+    pub last_to_complete: SystemTime,
+    /// The last at which validators can vote for a block before they complain.
     pub last_to_notarize: SystemTime,
 }
 
@@ -49,22 +49,26 @@ impl Deadlines {
     /// Call when the liar's node has made its cut.
     pub fn moments(&self) -> Moments {
         let now = self.liar.host.clock();
-        let bound = self.bound();
-        let owed = self.node.lanes().read(|lanes, _| lanes.owed());
         let due = self.node.owed_since() + self.liar.epoch().rules().block_interval();
-        let entered_at = *self.liar.term_entered_at.lock();
-        let deadline = due.max(self.leads_from()) + bound;
-        let grace = if owed.since >= entered_at { bound } else { Duration::ZERO };
         // Strikes can raise the bound past the engine's own timeout.
-        let backstop = now + VIEW_GRACE;
-        let commit = self.commit_takes();
-        let eviction = (deadline + grace).min(backstop);
+        let (backing_due, commit_due) = self.dues(due, self.leads_from(), now + VIEW_GRACE);
         Moments {
-            last_in_time: deadline.min(backstop) - commit - MARGIN,
-            last_to_commit: eviction - bound / VOTING_DIVISOR,
-            // The complaints' journey is the rest of the margin: nobody votes to evict until they arrive.
-            last_to_notarize: eviction - MARGIN,
+            last_in_time: self.last_in_time(backing_due, commit_due),
+            last_to_complete: commit_due - self.commit_takes() - MARGIN,
+            last_to_notarize: backing_due - MARGIN,
         }
+    }
+
+    /// When a block that is `due` has to be backed, and when committed if anyone complains.
+    fn dues(
+        &self,
+        due: SystemTime,
+        leads_from: SystemTime,
+        backstop: SystemTime,
+    ) -> (SystemTime, SystemTime) {
+        let bound = self.bound();
+        let after_bound = |from: SystemTime| (from.max(leads_from) + bound).min(backstop);
+        (after_bound(due - quorums_part(self.liar.epoch().rules(), bound)), after_bound(due))
     }
 
     pub fn bound(&self) -> Duration {
@@ -80,6 +84,11 @@ impl Deadlines {
         self.commits.iter().max().copied().unwrap_or(self.bound() * 2 / VOTING_DIVISOR)
     }
 
+    /// Backing takes half of a commit's delays.
+    fn last_in_time(&self, backing_due: SystemTime, commit_due: SystemTime) -> SystemTime {
+        (backing_due - self.commit_takes() / 2).min(commit_due - self.commit_takes()) - MARGIN
+    }
+
     /// Waits for the last moment at which a fresh cut is committed before anyone complains. When the
     /// chain's time is behind, the node makes its cut before the parent has settled what is owed.
     pub async fn wait_for_last_cut(&self, parent_view: u64) {
@@ -93,8 +102,8 @@ impl Deadlines {
         host.sleep(MARGIN).await;
         let owed = self.node.owed_since();
         let since = self.liar.leader.finalized.get().map_or(owed, |(_, at)| at.min(owed));
-        let deadline = (since + interval).max(leads_from) + self.bound();
-        host.sleep(self.time_until(deadline.min(backstop) - self.commit_takes() - MARGIN)).await;
+        let (backing_due, commit_due) = self.dues(since + interval, leads_from, backstop);
+        host.sleep(self.time_until(self.last_in_time(backing_due, commit_due))).await;
     }
 
     /// Waits until the block that was cut for `view` is finalized, or a later one.

@@ -111,7 +111,7 @@ impl Leader {
             let moments = deadlines.moments();
             let vote_at = match finalizing(lie, false) {
                 Finalizing::Never => moments.last_to_notarize,
-                _ => moments.last_to_commit,
+                _ => moments.last_in_time,
             };
             let last_moment = liar.host.now().plus(deadlines.time_until(vote_at));
             let falsify = move || draft.falsify(lie, &payments, last_moment);
@@ -136,17 +136,28 @@ impl Leader {
                     propose();
                 }
                 // Not at once, since the hearer may not have reached this view yet.
-                Lie::Postpone => {
+                Lie::Postpone | Lie::SlowQuorum => {
                     propose();
                     send_cuts();
-                    liar.host.sleep(deadlines.time_until(moments.last_to_commit)).await;
-                    give_up(&liar, showings[0].cut.view, liar.honest[0]);
+                    liar.host.sleep(deadlines.time_until(moments.last_in_time)).await;
+                    // A bare quorum has no vote to spare.
+                    let left_out = liar.honest.iter().find(|it| !showings[0].audience.contains(it));
+                    give_up(&liar, showings[0].cut.view, *left_out.unwrap_or(&liar.honest[0]));
                 }
                 Lie::JustInTime => {
                     liar.host.sleep(deadlines.time_until(moments.last_in_time)).await;
                     propose();
                     send_cuts();
                     deadlines.time_commit(showings[0].cut.view).await;
+                }
+                Lie::LeaveOut | Lie::LeaveOutForGood => {
+                    propose_to_too_few(&liar, &showings[0], parent_view);
+                    send_cuts();
+                    if lie == Lie::LeaveOut {
+                        liar.host.sleep(deadlines.time_until(moments.last_to_complete)).await;
+                        propose();
+                        deadlines.time_commit(showings[0].cut.view).await;
+                    }
                 }
                 _ => {
                     propose();
@@ -191,6 +202,13 @@ fn propose(liar: &Liar, lie: Lie, showings: &[Showing], parent_view: u64) {
         let audience = audience.iter().map(|peer| peer.0).collect();
         Whisper { header: header.clone(), parent_view, audience, finalizing }.spread(liar);
     }
+}
+
+/// The leader and those that it tells are one vote short of a quorum. Its allies' nodes get no proposal.
+fn propose_to_too_few(liar: &Liar, showing: &Showing, parent_view: u64) {
+    let told = liar.some_honest(0, liar.epoch().quorum() - 2);
+    let (header, audience) = (showing.header.clone(), told.iter().map(|peer| peer.0).collect());
+    Whisper { header, parent_view, audience, finalizing: Finalizing::AsUsual }.obey(liar);
 }
 
 /// A validator that hears its leader give up a view does so too, and finalizes nothing more in that term.

@@ -34,6 +34,7 @@ const CROWDING: [Lie; 2] = [CrumbFlood, DenyHoldings];
 const SIMULATED_ADOPTION: [Lie; 3] = [FalseEndorsements, FalseWriteSets, StallWriteSets];
 const SIMULATED: [Lie; 8] =
     [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize, BareMajority];
+const SIMULATED_LEADING: [Lie; 2] = [LeaveOut, LeaveOutForGood];
 const SIMULATED_SHARING: [Lie; 5] =
     [PaidFlood, HalfPaidFlood, OverfillSlightly, NoCapacity, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =
@@ -61,6 +62,7 @@ fn every_lie_is_in_some_test() {
         &slow_peers::LIES,
         &SIMULATED_ADOPTION,
         &SIMULATED,
+        &SIMULATED_LEADING,
         &SIMULATED_SHARING,
         &SIMULATED_VOTING,
     ];

@@ -60,8 +60,9 @@ impl Scene {
 
     /// How long after its date the next block is committed.
     async fn next_commit(&self, node: usize) -> Duration {
+        // The status shows a commit a moment before the tip does.
         let height = self.height(node);
-        assert!(self.within(PATIENCE, || self.height(node) > height).await);
+        assert!(self.within(PATIENCE, || self.top(node).height.0 > height).await);
         self.0.now().since(self.top(node).time)
     }
 }

@@ -94,7 +94,7 @@ impl Attacked {
     }
 }
 
-/// Each liar has a bound before the complaints, and the first has one more for its block under way.
+/// Each liar has a bound before the complaints, and the first only two thirds of one.
 /// The successor of one that leaves a block also waits for its own block's time.
 #[track_caller]
 fn assert_held_up(held_up: Duration, measured_ms: u64) {
@@ -103,9 +103,9 @@ fn assert_held_up(held_up: Duration, measured_ms: u64) {
 }
 
 #[test]
-fn a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted() {
+fn a_leader_that_stalls_holds_the_chain_up_for_a_bound_at_most_and_is_evicted() {
     let attacked = Attacked::by_evicted(Stall);
-    assert_held_up(attacked.waits().commit_gap, 1110);
+    assert_held_up(attacked.waits().commit_gap, 840);
     assert_eq!(attacked.last_blocks().len(), 1, "only the first led before the lies began");
 }
 
@@ -126,7 +126,7 @@ fn empty_blocks_that_are_committed_do_not_save_their_leader() {
     let attacked = Attacked::by(plan);
     assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64);
     attacked.assert_each_left_an_empty_block();
-    assert_held_up(attacked.waits().payment, 1924);
+    assert_held_up(attacked.waits().payment, 1563);
     assert!(attacked.waits().commit_gap < INTERVAL + 2 * BOUND_MAX, "they were not committed");
 }
 
@@ -135,7 +135,7 @@ fn blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_lon
     for lie in [Postpone, SlowQuorum] {
         let attacked = Attacked::by_evicted(lie);
         attacked.assert_each_left_an_empty_block();
-        assert_held_up(attacked.waits().commit_gap, 1960);
+        assert_held_up(attacked.waits().commit_gap, 1690);
     }
 }
 
@@ -190,6 +190,16 @@ fn a_leader_that_is_just_in_time_keeps_its_term_and_adds_less_than_the_bound() {
     let added = attacked.waits().payment - calm.waits.unwrap().payment;
     // The liars are slow gateways too, for which a client allows a fifth of an interval each way.
     assert!((ALLOWANCE * 2 / 3..BOUND_MAX + INTERVAL * 2 / 5).contains(&added), "{added:?}");
+}
+
+#[test]
+fn a_leader_that_makes_up_each_quorum_at_the_last_moment_adds_about_the_bound() {
+    let attacked = Attacked::by(plan(LeaveOut, 0));
+    assert_eq!(attacked.count("lying_leader_replaced"), 0);
+    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan(LeaveOut, 0) });
+    let added = attacked.waits().payment - calm.waits.unwrap().payment;
+    // A deadline counts from when a batch is owed, which is some frames after it was written.
+    assert!((ALLOWANCE..BOUND_MAX + INTERVAL / 10).contains(&added), "{added:?}");
 }
 
 /// `lapse` backdates until a block dated now would make every batch expire.

@@ -1,6 +1,7 @@
 //! Plans made by hand. They assert more than the verdicts do. Those in `tests/plans` need only pass.
 
 mod adoption;
+mod blame;
 mod clocks;
 mod epochs;
 mod every_answer;

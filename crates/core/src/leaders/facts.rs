@@ -1,0 +1,62 @@
+//! What a leader is judged by.
+
+use std::{
+    cmp::Ordering,
+    time::{Duration, SystemTime},
+};
+
+use tollway_protocol::Height;
+
+use crate::{lanes::Owed, term::Term};
+
+/// What a validator sees at one moment.
+#[derive(Clone, Copy, Debug)]
+pub struct Facts {
+    /// The view that its engine is in, and that of its last committed block.
+    pub view: u64,
+    pub committed_view: u64,
+    /// That block's height, and how far it is dated in the past or the future.
+    pub committed_height: Height,
+    pub committed_age: Duration,
+    pub committed_ahead: Duration,
+    /// See [`crate::proposer::first_block_wait`].
+    pub first_block_wait: Duration,
+    pub owed: Owed,
+    /// The term whose leader was sent a valid change some blocks ago, and has recorded none.
+    pub change_omitted_in: Option<Term>,
+    /// When the leader last sent a frame as a voter.
+    pub leader_heard_at: Option<SystemTime>,
+    /// How many other validators are complaining of this term.
+    pub complaints: usize,
+    /// Whether this term has an uncommitted block that a majority have voted for, and that this validator
+    /// has accepted and may still finalize.
+    pub is_block_backed: bool,
+    /// Whether it has derived or fetched an uncommitted block of this term. It may follow without one.
+    pub holds_block: bool,
+    /// Whether this node has yet to execute what it needs in order to judge the next block.
+    pub awaits_execution: bool,
+    /// How long a quorum takes to answer this node.
+    pub round_trip: Duration,
+    pub votes_heard: VotesHeard,
+    /// The most strikes that a majority say that they have. One that has restarted, or has skipped
+    /// terms, would otherwise give every term up too soon.
+    pub shared_strikes: u32,
+}
+
+/// When a vote for a block last came during its own term, and when one last came after its term had ended.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VotesHeard {
+    pub(super) in_term: Option<SystemTime>,
+    pub(super) after_term: Option<SystemTime>,
+}
+
+impl VotesHeard {
+    /// The vote need not be verified: a liar could as well send a real one late.
+    pub fn note(&mut self, vote_view: u64, own_view: u64, now: SystemTime) {
+        match Term::of(vote_view).cmp(&Term::of(own_view)) {
+            Ordering::Less => self.after_term = Some(now),
+            Ordering::Equal => self.in_term = Some(now),
+            Ordering::Greater => {}
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! With f validators down every commit needs the slowest of the rest. That costs no leader its term, and a row
+//! of dead leaders costs little.
+
+use std::time::Duration;
+
+use tollway_core::term::Term;
+use tollway_protocol::Rules;
+
+use super::{between, calm_network};
+use crate::{
+    lies::Lie,
+    simulate::{
+        Outcome, Plan,
+        plan::{Aim, Episode, Fate, Fault},
+        run::run,
+        start_time,
+    },
+};
+
+const VALIDATORS: usize = 10;
+const FAULTS: usize = 3;
+const FAIL_AT_MS: u64 = 3000;
+const ENDS_MS: u64 = 15_000;
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+fn ten(seed: u64) -> Plan {
+    let (validators, latency, storm) = (VALIDATORS, ms(13), ms(ENDS_MS));
+    Plan { validators, latency, storm, ..calm_network(seed, Rules::default()) }
+}
+
+fn crash(node: usize, at_ms: u64) -> Episode {
+    let (victim, disk) = (Aim::Machine(node), Fate::Intact);
+    between(at_ms, ENDS_MS, Fault::Crash { victim, fuse: None, loses_power: false, disk })
+}
+
+/// The first leader stays up, the last three crash, and the one before them is slow.
+fn beside_a_slow_voter(seed: u64, slowness: impl Fn(usize) -> Vec<Episode>) -> Outcome {
+    let plan = ten(seed);
+    let turns = Vec::from_iter(plan.leaders().take(VALIDATORS));
+    let mut episodes = slowness(turns[VALIDATORS - FAULTS - 1]);
+    episodes.extend(turns[VALIDATORS - FAULTS..].iter().map(|&node| crash(node, FAIL_AT_MS)));
+    let outcome = run(Plan { episodes, ..plan });
+    assert_eq!(outcome.failures, [""; 0], "seed {seed}");
+    outcome
+}
+
+fn assert_one_leader_made_every_block(outcome: &Outcome) {
+    let mut terms = Vec::from_iter(outcome.headers.iter().map(|header| Term::of(header.view)));
+    terms.dedup();
+    assert_eq!(terms.len(), 1, "seed {}: {terms:?}", outcome.seed);
+}
+
+#[test]
+fn with_f_down_a_voter_with_a_slow_disk_costs_the_leader_nothing() {
+    for (seed, sync_ms) in [(0, 80), (1, 120), (2, 200)] {
+        let slow_disk = |node| Fault::SlowDisk { machines: [node].into(), delay: ms(sync_ms) };
+        let outcome =
+            beside_a_slow_voter(seed, |node| vec![between(4000, 14_000, slow_disk(node))]);
+        assert_one_leader_made_every_block(&outcome);
+    }
+}
+
+/// The stalls begin at each part of a view in turn.
+#[test]
+fn with_f_down_a_voter_that_stalls_costs_the_leader_nothing() {
+    for seed in 0..3 {
+        let stall = |node, at_ms| between(at_ms, at_ms + 600, Fault::Pause(Aim::Machine(node)));
+        let starts = (4000 + 35 * seed..13_000).step_by(2100);
+        let outcome =
+            beside_a_slow_voter(seed, |node| starts.clone().map(|at| stall(node, at)).collect());
+        assert_one_leader_made_every_block(&outcome);
+    }
+}
+
+/// The crash comes at each part of a view in turn. A late block is dated a fifth of an interval before its cut.
+#[test]
+fn three_leaders_that_crash_together_leave_under_a_second_between_two_cuts() {
+    for crash_ms in (FAIL_AT_MS..FAIL_AT_MS + 500).step_by(50) {
+        let plan = ten(0);
+        let episodes = plan.leaders().take(FAULTS).map(|node| crash(node, crash_ms)).collect();
+        let outcome = run(Plan { episodes, ..plan });
+        assert_eq!(outcome.failures, [""; 0], "at {crash_ms} ms");
+        let end = (start_time() + ms(ENDS_MS)).into();
+        let blocks = outcome.headers.array_windows().filter(|[_, block]| block.time < end);
+        let gap = blocks.map(|[parent, block]| block.time.since(parent.time)).max().unwrap();
+        assert!(gap + ms(100) < ms(1000), "at {crash_ms} ms: {gap:?}");
+    }
+}
+
+/// Its block is backed as an honest one would be beside a slow voter. Only those left out can tell.
+#[test]
+fn leaders_that_leave_two_validators_out_get_no_patience() {
+    let (lies, lies_from) = (vec![Lie::LeaveOutForGood], Some(ms(FAIL_AT_MS)));
+    let plan = Plan { lies, lies_from, wait_max: Some(ms(2000)), ..ten(0) };
+    let outcome = run(Plan { liars: plan.leaders().take(FAULTS).collect(), ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    assert_eq!(outcome.events["lying_leader_replaced"], FAULTS as u64);
+}
