@@ -596,3 +596,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_controller_is_part_of_an_opening`, `a_controller_that_may_be_cut_or_shifted_is_refused`, and the file with a controller in `operating/bulk.rs` | Took `5,7`, `5,1` and a payer's own `1,500` under `amount,controller` | Those rows have quotes, or the controller first. `1,020` and `12,50` must be refused as amounts, and their old causes have new rows | [Such a row can be read in two ways](bugs/bug-amount-runs-into-a-later-column.md) | |
 | `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` | The folder of marks was closed to others | Others may enter it, but not list or write it, and equal terms with another key must not find the mark. Where it removes the marks, it removes those in the network's folder too | [Other users' runs must find a mark](bugs/bug-stalled-pay-after-a-moved-folder.md) | |
 | `a_private_node_leaves_the_accounts_public_keys_to_their_readers`, now `a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them` | `accounts.keys` had to stay open | It must be closed. Another user's node must say what to do, and start once that is done | [The old test demanded a leak](bugs/bug-ledger-open-to-other-users.md) | |
+| `reports_a_refusal`, which two tests of `begin` in `operating/ceremony.rs` call | Read `tollway_peers_refusing` with a credential, before the node had a block | Demands the same value on the operator's own listener | [Such a node cannot tell whether a credential has expired](bugs/bug-wiped-node-revives-a-credential.md). It failed with that fix, and the changelog has the step | |

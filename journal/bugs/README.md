@@ -39,6 +39,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-trickling-liars-time-out-reads.md](bug-trickling-liars-time-out-reads.md) | Liars that trickle timed out the Python client's reads |
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 | [bug-very-far-or-thinly-linked-node-stays-behind.md](bug-very-far-or-thinly-linked-node-stays-behind.md) | A node that is very far away, or on a thin link, may stay behind for as long as the load lasts |
+| [bug-wiped-node-revives-a-credential.md](bug-wiped-node-revives-a-credential.md) | A wiped node with a slow clock served an expired credential |
 | [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
 | [bug-batch-respells-an-id.md](bug-batch-respells-an-id.md) | An order was paid twice under two spellings of its id |
 | [bug-card-throttles-its-collector.md](bug-card-throttles-its-collector.md) | One tap let a card's holder shut its collector out of every gateway |

@@ -4,7 +4,7 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 use tollway_client::{Client, Outcome, Signer};
 use tollway_daemon::Config;
-use tollway_datadir::{Folder, credential_file};
+use tollway_datadir::Folder;
 use tollway_node::UnusedKey;
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey};
 use tollway_rig::{
@@ -123,16 +123,15 @@ impl Operators {
         }
     }
 
+    /// On the operator's own listener, since a node takes no token before it knows of a block.
     async fn reports_a_refusal(&self, operator: usize) {
-        let (root, file) = (self.root.path(), format!("monitor-{operator}.json"));
-        let issue = "credential issue --name monitor --scope metrics";
-        succeed(root, &format!("{issue} --dir {operator} --out {file}"));
-        let (credential, key) = credential_file::read(&root.join(file)).unwrap();
-        let (spec, signer) =
-            (Folder::new(root.join("public")).spec().unwrap(), Signer::holder(credential, key));
-        let probe = Probe::new(&self.apis[operator]).with_signer(spec, signer.unwrap()).unwrap();
-        let is_reported =
-            async || probe.count("tollway_peers_refusing").await.ok().filter(|&n| n == 1);
+        let is_reported = async || {
+            let log = fs::read_to_string(self.root.path().join(format!("{operator}.log"))).ok()?;
+            let serving = log.lines().rfind(|line| line.contains("serving metrics"))?;
+            let serving: Value = serde_json::from_str(serving).ok()?;
+            let probe = Probe::new(&format!("http://{}", serving["address"].as_str()?));
+            probe.count("tollway_peers_refusing").await.ok().filter(|&n| n == 1)
+        };
         eventually("the refusal is reported", is_reported).await;
     }
 

@@ -213,3 +213,48 @@ async fn a_clock_that_is_set_back_revives_no_credential_and_no_token_even_after_
         network.wait_for(0, |_| true).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_wiped_node_whose_clock_is_set_back_never_serves_an_expired_credential() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "--private").await);
+    network.wait_for(0, |status| status.executed_height > Height(30)).await.unwrap();
+    let node = network.folder().api(0).to_owned();
+    let issue = "credential issue --dir network --name brief --scope ledger,metrics --for 1ms";
+    succeed(root, &format!("{issue} --out brief.json"));
+    let [lasting, expired] = ["", "--credential brief.json"].map(|terms| {
+        succeed(root, &format!("token --dir network --node {node} --for 30min {terms}"))
+    });
+    let paid = succeed(root, "pay --dir network --from 1 --to 2 --amount 1");
+    let paid = Height(paid["position"]["height"].as_u64().unwrap());
+    for other in 1..4 {
+        network.wait_for(other, |status| status.executed_height > paid.plus(5)).await.unwrap();
+    }
+    network.kill(0);
+    network.erase(0).unwrap();
+    (1..4).for_each(|other| network.pause(other).unwrap());
+
+    fs::write(root.join("wrong"), "").unwrap();
+    let mut command = network.command(0);
+    command.env("LD_PRELOAD", preload(root, "wrong_clock")).env("WRONG_CLOCK", root.join("wrong"));
+    command.env("WRONG_CLOCK_SECONDS", "-600");
+    network.start_as(0, command).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status_of = async |path: &str, token: &serde_json::Value| {
+        let request = http.get(format!("{node}{path}"));
+        request.bearer_auth(token["token"].as_str().unwrap()).send().await.unwrap().status()
+    };
+    assert_eq!(status_of("/metrics", &expired).await, 503);
+
+    (1..4).for_each(|other| network.resume(other).unwrap());
+    eventually("it serves a credential that lasts", async || {
+        let is_serving = status_of("/metrics", &lasting).await == 200;
+        for path in ["/metrics", "/v1/blocks/1/transfers"] {
+            let status = status_of(path, &expired).await;
+            assert!(status == 401 || (status == 503 && !is_serving), "{path}: {status}");
+        }
+        is_serving.then_some(())
+    })
+    .await;
+}

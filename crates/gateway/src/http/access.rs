@@ -25,6 +25,9 @@ use crate::{Gateway, Rejection, limits::VERIFIED_TOKENS_MAX};
 const NO_TOKEN: &str = "this network is private: send a token that is signed by the account's key, \
     or by the holder of a credential";
 
+const NO_TIME: &str =
+    "this node knows of no block yet, so it cannot tell whether a token has expired";
+
 /// Checks a token's signatures once, and the operator's policy at every use.
 pub(super) struct Tokens {
     policy: Watch<Arc<Policy>>,
@@ -68,9 +71,7 @@ impl Tokens {
 
 /// The later of the clock and the chain, so that a clock which is set back revives nothing.
 fn latest_time(node: &Node) -> Timestamp {
-    let ordered = node.tip.read(|tip| tip.as_ref().map(|tip| tip.ordered.time));
-    // After a start the log is ahead of the tip.
-    ordered.max(node.store.history_reach()).unwrap_or_default().max(node.host.now())
+    node.proven_time().unwrap_or_default().max(node.host.now())
 }
 
 fn bearer_text(headers: &HeaderMap) -> Option<&[u8]> {
@@ -96,7 +97,14 @@ impl FromRequestParts<Api> for Reader {
         match api.gateway.privacy {
             Privacy::Public => Ok(Self::Anyone),
             Privacy::Private => {
-                api.tokens.admit(&api.gateway.node, &parts.headers).map(Self::Bearer)
+                // Asked first, so that the token is judged by any time that this finds.
+                let knows_time = api.gateway.node.proven_time().is_some();
+                let bearer = api.tokens.admit(&api.gateway.node, &parts.headers)?;
+                if !knows_time {
+                    let rejection = Rejection::because(Code::NotReady, NO_TIME);
+                    return Err(api.gateway.rejections.retry(rejection));
+                }
+                Ok(Self::Bearer(bearer))
             }
         }
     }

@@ -144,8 +144,13 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     conflicts.least_committee.set(setup.epochs.least_committee);
     conflicts.disown_foreign(&snapshots).await;
     let (latest, lanes) = (conflicts.finalized.clone(), Watch::new(opened.lanes.clone()));
-    let finalized =
-        Finalizations { latest, recent: Watch::default(), lanes, conflicts: conflicts.clone() };
+    let finalized = Finalizations {
+        latest,
+        recent: Watch::default(),
+        lanes,
+        conflicts: conflicts.clone(),
+        dated: Watch::default(),
+    };
     let epochs = Epochs::new(
         host.clone(),
         peers.clone(),

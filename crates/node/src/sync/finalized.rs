@@ -1,10 +1,10 @@
 //! The latest finalization that this node knows, which is how far it has to catch up.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::SystemTime};
 
 use commonware_consensus::Viewable;
 use tollway_host::Watch;
-use tollway_protocol::{EngineFinalization, Finalization, Hash, limits::SLICES};
+use tollway_protocol::{EngineFinalization, Finalization, Hash, Timestamp, limits::SLICES};
 
 use super::Conflicts;
 use crate::lanes::Lanes;
@@ -17,6 +17,8 @@ pub struct Finalizations {
     /// The sitting committee's.
     pub lanes: Watch<Lanes>,
     pub conflicts: Conflicts,
+    /// The time of the block that the node last set out to reach, and when it did, by the clock that never jumps.
+    pub dated: Watch<Option<(Timestamp, SystemTime)>>,
 }
 
 impl Finalizations {
