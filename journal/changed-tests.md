@@ -574,11 +574,11 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `every_node_tells_every_fate_truly_or_not_yet_on_seed_0` and `_1` | Asked in public or anonymously, and demanded every fate | Also asks with the card's present key, and demands every fate. Anonymously, the card's own unpaid transfers may get `wrong_key` | The same | Accepted. It is looser for an anonymous asker, only for that account's unpaid transfers, and each fate must still be told another way |
 | `a_private_node_shows_a_replaced_key_nothing_that_a_later_key_paid`, `a_replaced_key_is_told_neither_its_successors_taps_nor_where_its_payments_are` | The old key was shown a later cancel, and heard `duplicate` of a later payment's id | Only the present key or a credential is. The old key hears what it would of a free id | The same | Accepted. It still forbids an absence for a taken id, and shows the old key less |
 | `known_bug_a_first_key_is_not_named_because_a_listed_node_hangs` | Expected to fail: the key was named | Replaced by `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key`. The key is still named | [The export goes by what a transfer does](bugs/bug-first-key-named-beside-a-dead-node.md) | Accepted. It asserts the harm, which was the wrong file, and replays the export |
-| `the_next_commit_is_due_an_interval_and_the_bound_after_the_last`, now `the_next_block_is_due_an_interval_and_the_leaders_part_of_the_bound_after_the_last_commit`; `commits_that_leave_a_batch_out_do_not_put_its_deadline_off`, `a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_date`, `a_silent_leader_is_complained_of_before_its_deadline_and_a_silent_successor_at_once`, `waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfilled`, `a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it`, `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence` | The complaint came after exactly a bound | It comes after exactly two thirds of one, since no block is backed | [Blaming leaders](blaming-leaders.md) | Verdict: pending |
-| `lateness_adds_up_beyond_a_twentieth_of_the_interval_and_so_does_backdating`, `a_dead_leader_is_soon_evicted_however_long_the_bound_and_its_last_block_gets_no_grace` | Blocks committed with no votes first, or were under way | They are backed first. The numbers are the same | [Blaming leaders](blaming-leaders.md) | Verdict: pending |
-| `a_block_under_way_has_one_more_bound_to_commit`, `the_grace_does_not_grow_with_the_bound`, `a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace` | Said how long an eviction waited | `a_majority_evicts_at_once_though_a_block_is_backed` | The grace is gone | Verdict: pending |
-| `a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted`, now `a_leader_that_stalls_holds_the_chain_up_for_a_bound_at_most_and_is_evicted`; `empty_blocks_that_are_committed_do_not_save_their_leader`, `blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none` | Hold-ups of 1,110, 1,924 and 1,960 ms, within 140 either way | 840, 1,563 and 1,690, within the same. The liars of these tests, of `late` and of `just-in-time` aim at the new deadlines, and `slow-quorum` has one voter give up as `postpone` does | They failed for being too quick | Verdict: pending |
-| `with_f_down_no_commit_waits_for_the_slowest_validator_to_derive_its_block` | Waited for the status to show a commit, and then read the tip's date | Waits for the tip. The 150 ms are the same | One poll fell between the two, and so timed the parent: 528 ms, where the other 19 took 27 to 37 | Verdict: pending |
+| `the_next_commit_is_due_an_interval_and_the_bound_after_the_last`, now `the_next_block_is_due_an_interval_and_the_leaders_part_of_the_bound_after_the_last_commit`; `commits_that_leave_a_batch_out_do_not_put_its_deadline_off`, `a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_date`, `a_silent_leader_is_complained_of_before_its_deadline_and_a_silent_successor_at_once`, `waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfilled`, `a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it`, `late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence` | The complaint came after exactly a bound | It comes after exactly two thirds of one, since no block is backed | [Blaming leaders](blaming-leaders.md) | Accepted, as a changed rule. Each still demands one exact millisecond, and an earlier one. New tests pin the deadline of a backed block |
+| `lateness_adds_up_beyond_a_twentieth_of_the_interval_and_so_does_backdating`, `a_dead_leader_is_soon_evicted_however_long_the_bound_and_its_last_block_gets_no_grace` | Blocks committed with no votes first, or were under way | They are backed first. The numbers are the same | [Blaming leaders](blaming-leaders.md) | Accepted. The counts are the same, and each block is backed as late as the new rule allows |
+| `a_block_under_way_has_one_more_bound_to_commit`, `the_grace_does_not_grow_with_the_bound`, `a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace` | Said how long an eviction waited | `a_majority_evicts_at_once_though_a_block_is_backed` | The grace is gone | Accepted. The rule that they tested is gone, and the new test demands its opposite |
+| `a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted`, now `a_leader_that_stalls_holds_the_chain_up_for_a_bound_at_most_and_is_evicted`; `empty_blocks_that_are_committed_do_not_save_their_leader`, `blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none` | Hold-ups of 1,110, 1,924 and 1,960 ms, within 140 either way | 840, 1,563 and 1,690, within the same. The liars of these tests, of `late` and of `just-in-time` aim at the new deadlines, and `slow-quorum` has one voter give up as `postpone` does | They failed for being too quick | Accepted. Every upper bound fell, and the lower ones still show that each lie does harm. `slow-quorum` now differs from `postpone` only in who sees the block, so no test has it without a voter that gives up |
+| `with_f_down_no_commit_waits_for_the_slowest_validator_to_derive_its_block` | Waited for the status to show a commit, and then read the tip's date | Waits for the tip. The 150 ms are the same | One poll fell between the two, and so timed the parent: 528 ms, where the other 19 took 27 to 37 | Accepted. The test was wrong: it could time the parent. The limit and the blocks that it judges are the same |
 | Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | The wording is accepted: it excuses only damage to memory that is not yet noticed |
 | `a_network_that_0_3_0_wrote_opens_whole_and_goes_on` and `backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date`, which are new | Asserted that a founder's log was pruned as soon as it was ready | Wait until it is, before any export | Pruning now needs a fresh poll, so it comes later after a start | Accepted. The same bound must hold before any export |
 | Promise C8 | "…and makes no other." | Adds "A run that has printed its outcome has finished, even if it is then killed." | No order of steps closes that gap | Accepted. It gives up only the moment between the result and the exit. Of 30 commands that were killed twice and typed again, none paid more than that allows |
@@ -593,7 +593,9 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_new_private_node_listens_on_loopback_until_it_has_tls_or_a_listed_proxy` | A proxy on loopback had to open every interface | It must not, and one at another address must | [That was a leak](bugs/bug-plain-http-by-default.md) | Accepted as stricter. The old case demanded the leak, and both directions are now checked |
 | The timed tests, in `scripts/test` | Simulations ran beside them, at idle priority | Nothing does | [A stall failed one of them](test-schedule.md) | Found without a row. **Accepted in part.** No limit, load, seed or assertion changed, and 0.3.0 too ran its simulations first. But the change followed a failure of `a_leader_whose_blocks_would_take_too_long_to_execute_loses_its_term` whose stall was not traced, so a pass does not show that the machine was the cause |
 | The liars that ration or withhold votes, and `garbage-flood` in the simulation | Sent no word that a block is saved, since there was none. Garbage on the channel of cuts always imitated a cut | They ration or withhold that word with their votes. Among five or more, about half of that garbage imitates the word | [Following](following.md) | Found without a row. Accepted. The liars help no more than before. Damaged cuts are fewer only among five or more, and the test of garbage with real processes has four validators |
-| `a_controller_is_part_of_an_opening`, `a_controller_that_may_be_cut_or_shifted_is_refused`, and the file with a controller in `operating/bulk.rs` | Took `5,7`, `5,1` and a payer's own `1,500` under `amount,controller` | Those rows have quotes, or the controller first. `1,020` and `12,50` must be refused as amounts, and their old causes have new rows | [Such a row can be read in two ways](bugs/bug-amount-runs-into-a-later-column.md) | |
-| `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` | The folder of marks was closed to others | Others may enter it, but not list or write it, and equal terms with another key must not find the mark. Where it removes the marks, it removes those in the network's folder too | [Other users' runs must find a mark](bugs/bug-stalled-pay-after-a-moved-folder.md) | |
-| `a_private_node_leaves_the_accounts_public_keys_to_their_readers`, now `a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them` | `accounts.keys` had to stay open | It must be closed. Another user's node must say what to do, and start once that is done | [The old test demanded a leak](bugs/bug-ledger-open-to-other-users.md) | |
-| `reports_a_refusal`, which two tests of `begin` in `operating/ceremony.rs` call | Read `tollway_peers_refusing` with a credential, before the node had a block | Demands the same value on the operator's own listener | [Such a node cannot tell whether a credential has expired](bugs/bug-wiped-node-revives-a-credential.md). It failed with that fix, and the changelog has the step | |
+| `a_controller_is_part_of_an_opening`, `a_controller_that_may_be_cut_or_shifted_is_refused`, and the file with a controller in `operating/bulk.rs` | Took `5,7`, `5,1` and a payer's own `1,500` under `amount,controller` | Those rows have quotes, or the controller first. `1,020` and `12,50` must be refused as amounts, and their old causes have new rows | [Such a row can be read in two ways](bugs/bug-amount-runs-into-a-later-column.md) | Accepted as stricter. Each row that was taken is still taken in a form with one reading, and each old cause of refusal keeps a case |
+| `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` | The folder of marks was closed to others | Others may enter it, but not list or write it, and equal terms with another key must not find the mark. Where it removes the marks, it removes those in the network's folder too | [Other users' runs must find a mark](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. The mode guarded against guessing, which the test now tries itself. A mark's name needs the secret key, or the saved file, which shows the terms anyway |
+| `a_private_node_leaves_the_accounts_public_keys_to_their_readers`, now `a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them` | `accounts.keys` had to stay open | It must be closed. Another user's node must say what to do, and start once that is done | [The old test demanded a leak](bugs/bug-ledger-open-to-other-users.md) | Accepted as stricter. The node that the old test protected is covered by the new one, and the changelog has the step |
+| `reports_a_refusal`, which two tests of `begin` in `operating/ceremony.rs` call | Read `tollway_peers_refusing` with a credential, before the node had a block | Demands the same value on the operator's own listener | [Such a node cannot tell whether a credential has expired](bugs/bug-wiped-node-revives-a-credential.md). It failed with that fix, and the changelog has the step | Accepted, as a changed rule. The value and the wait are the same, and a new test demands the `not_ready` |
+| Promise C14 | A `--save` file could be moved while its `.tollway-used-UID` stayed, and only the same user's run was stopped | Any user's run is. The whole folder may be moved only if the runs share their notes | [A run with nothing else in common is a first run](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. It promises more than before, and names the one move that it does not allow. C1 is kept only because that move is ruled out: it still pays twice, and the guide says so |
+| `checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first` | Lanes of 20 batches, and checks of 16 | Lanes of 40, and checks of 32 | A check holds 2,048 transfers, where it held 1,024 | Accepted. Only the sizes follow the constant, and each order is still exact |
