@@ -109,13 +109,16 @@ impl Lanes {
 
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins
     /// two ticks before the block. Those vouches reach the voters about when the cut does.
+    ///
+    /// A slow node sends none, even for what it has had to verify. Those after it in the ring would take it to
+    /// be on duty, and stay off. Too few would then vouch in time, and everyone would verify the lane.
     pub(super) fn take_vouches(&mut self, now: SystemTime) -> Vec<Vouch> {
         let last_call = self.next_block_at - 2 * self.limits.tick();
         let pauses_to = |at: SystemTime| match at.duration_since(last_call) {
             Ok(after) => after.div_duration_f64(self.limits.report_pause()).floor(),
             Err(before) => -before.duration().div_duration_f64(self.limits.report_pause()).ceil(),
         };
-        if pauses_to(now) == pauses_to(self.vouched_at) {
+        if self.is_slow || pauses_to(now) == pauses_to(self.vouched_at) {
             return Vec::new();
         }
         let mut vouches = Vec::new();

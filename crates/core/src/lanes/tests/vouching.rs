@@ -58,6 +58,15 @@ fn the_duty_passes_over_validators_that_stop_vouching_and_no_batch_misses_its_bl
 }
 
 #[test]
+fn the_duty_passes_over_slow_validators_though_they_have_had_to_verify() {
+    let mut network = Network::new(25, 25);
+    network.verifiers_of_a_block();
+    (0..25).step_by(5).for_each(|node| network.apply(node, Event::Slow(true)));
+    let verifiers = [(); 4].map(|()| network.verifiers_of_a_block());
+    assert_eq!(verifiers[2..], [9.0; 2], "{verifiers:?}");
+}
+
+#[test]
 fn a_batch_is_checked_unverified_once_f_validators_beside_its_gateway_have_vouched() {
     let mut network = Network::off_duty();
     let batches = network.batches(1, 3, 2);
