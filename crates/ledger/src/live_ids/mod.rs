@@ -1,8 +1,10 @@
 //! The ids of committed transfers that can still keep another out: until a longest lifetime after they expire.
 //!
-//! Each block's ids stay in the list that its summary made, and are dropped together.
-//! An index of eight bytes an id points into those lists. It only suggests where to
-//! look, so it can be cleaned at leisure, and every answer is checked against the whole id.
+//! Each block has a list of its ids' *prints*, which are secret hashes, and that is dropped as a whole. An index
+//! of eight bytes an id points into those lists. It only suggests where to look, so it can be cleaned at leisure.
+//!
+//! A new id passes for a live one only if 30 bits of one hash and 63 of another agree. With ten million live,
+//! that is one look-up in 3 × 10¹⁹. No client can aim at it, and no two nodes would err alike.
 
 mod expiry;
 mod table;
@@ -11,10 +13,7 @@ use std::{
     collections::VecDeque,
     fmt,
     hash::BuildHasher,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
 };
 
 use foldhash::quality::RandomState;
@@ -41,6 +40,8 @@ pub struct Ordered {
 pub struct LiveIds {
     /// Secret, so that no client can choose ids that collide.
     hasher: RandomState,
+    /// Answers rest on this one, so it is the standard library's SipHash.
+    printer: std::hash::RandomState,
     index: Vec<RwLock<Table>>,
     blocks: RwLock<Blocks>,
     /// Every id that has been dropped or skipped expired before this time.
@@ -60,7 +61,14 @@ struct Blocks {
 struct BlockIds {
     height: Height,
     last_expiry: Timestamp,
-    ids: Arc<Vec<LiveId>>,
+    /// By index in the block.
+    ids: Vec<Kept>,
+}
+
+#[derive(Clone, Copy)]
+struct Kept {
+    print: u64,
+    expiry: CheckedExpiry,
 }
 
 impl LiveIds {
@@ -70,7 +78,12 @@ impl LiveIds {
         let ids = summary.ids();
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
         if let Some(last_expiry) = ids.iter().filter_map(|live_id| live_id.expiry.get()).max() {
-            let block = BlockIds { height: summary.height(), last_expiry, ids: ids.clone() };
+            let keep = |&LiveId { from, id, expiry }: &LiveId| Kept {
+                print: self.print(from, id),
+                expiry,
+            };
+            let kept = ids.par_iter().with_min_len(2 * TASK_ITEMS_MIN).map(keep).collect();
+            let block = BlockIds { height: summary.height(), last_expiry, ids: kept };
             let number = self.blocks.write().push(block);
             for (index, live_id) in (0..).zip(ids.iter()) {
                 let (shard, tag) = self.locate(live_id.from, live_id.id);
@@ -160,13 +173,9 @@ impl LiveIds {
         below: Height,
     ) -> Option<Ordered> {
         let confirm = |slot| {
-            let (entry, ordered) = self.blocks.read().entry(slot)?;
-            let is_it = match (entry.from == from, entry.id == id) {
-                (true, true) => true,
-                (false, false) => false,
-                // An entry that no longer has its slot's tag was damaged in memory. The tag shows what it was.
-                _ => self.locate(entry.from, entry.id).1 != tag,
-            };
+            let (print, ordered) = self.blocks.read().entry(slot)?;
+            // A bit that has flipped in memory must not free the id.
+            let is_it = (print ^ self.print(from, id)).count_ones() <= 1;
             is_it.then_some(ordered)
         };
         let found = shard.find(tag).filter_map(confirm);
@@ -190,6 +199,10 @@ impl LiveIds {
         drop(blocks);
     }
 
+    fn print(&self, from: AccountId, id: TransferId) -> u64 {
+        self.printer.hash_one((from, u128::from_le_bytes(id.0)))
+    }
+
     /// The id's shard of the index, and its tag there.
     fn locate(&self, from: AccountId, id: TransferId) -> (usize, Tag) {
         let hash = self.hasher.hash_one((from, u128::from_le_bytes(id.0)));
@@ -201,6 +214,7 @@ impl Default for LiveIds {
     fn default() -> Self {
         Self {
             hasher: RandomState::default(),
+            printer: std::hash::RandomState::new(),
             index: (0..LIVE_SHARDS).map(|_| RwLock::new(Table::with_room_for(0))).collect(),
             blocks: RwLock::default(),
             complete_from: AtomicU64::new(0),
@@ -225,13 +239,13 @@ impl Blocks {
         self.first + self.kept.len() as u64 - 1
     }
 
-    fn entry(&self, slot: Slot) -> Option<(LiveId, Ordered)> {
+    fn entry(&self, slot: Slot) -> Option<(u64, Ordered)> {
         let block = self.kept.get(slot.blocks_after(self.first))?;
-        let live_id = *block.ids.get(slot.index() as usize)?;
+        let Kept { print, expiry } = *block.ids.get(slot.index() as usize)?;
         let position = Position { height: block.height, index: slot.index() };
         // An expiry that is damaged beyond repair must not free its id early.
-        let expires_at = live_id.expiry.get().unwrap_or(block.last_expiry);
-        Some((live_id, Ordered { position, expires_at }))
+        let expires_at = expiry.get().unwrap_or(block.last_expiry);
+        Some((print, Ordered { position, expires_at }))
     }
 }
 
@@ -242,24 +256,22 @@ mod tests {
     use super::*;
 
     /// Commits one transfer, changes its entry in memory, and looks it up.
-    fn is_found_after(damage: impl FnOnce(&mut LiveId)) -> bool {
+    fn is_found_after(damage: impl FnOnce(&mut Kept)) -> bool {
         let (from, id, expires_at) = (AccountId(5), TransferId([7; 16]), Timestamp(60_000));
         let (to, amount) = (Payee::Account(AccountId(6)), Amount(1));
         let transfer = Transfer { from, to, amount, fee_limit: amount, id, expires_at };
         let live = LiveIds::default();
         live.commit(&Summary::of(Height(1), &[&transfer]), Timestamp(0));
-        damage(&mut Arc::make_mut(&mut live.blocks.write().kept[0].ids)[0]);
+        damage(&mut live.blocks.write().kept[0].ids[0]);
         live.find_expiring(from, id, expires_at).is_some()
     }
 
     #[test]
-    fn an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips() {
-        for bit in 0..128 {
-            assert!(is_found_after(|it| it.id.0[bit / 8] ^= 1 << (bit % 8)), "bit {bit}");
+    fn an_id_stays_taken_though_a_bit_of_its_print_flips() {
+        for bit in 0..64 {
+            assert!(is_found_after(|it| it.print ^= 1 << bit), "bit {bit}");
         }
-        for bit in 0..32 {
-            assert!(is_found_after(|it| it.from.0 ^= 1 << bit), "bit {bit} of the sender");
-        }
+        assert!(!is_found_after(|it| it.print = !it.print), "the tag alone must not do");
     }
 
     #[test]
