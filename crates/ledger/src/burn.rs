@@ -4,7 +4,13 @@
 //! addition. The chain's latency sets its speed, and that is six cycles on x86 processors of the
 //! last decade, whatever their caches or vector units.
 
-use std::ops::ControlFlow;
+use std::{
+    ops::ControlFlow,
+    sync::atomic::{
+        AtomicBool, AtomicU32, AtomicU64, AtomicUsize,
+        Ordering::{Acquire, Relaxed, Release},
+    },
+};
 
 use rayon::prelude::*;
 use tollway_protocol::{Hash, Payee, Transfer};
@@ -24,35 +30,115 @@ pub fn run(seed: u64, rounds: u64) -> u64 {
     (0..rounds).fold(seed, mix)
 }
 
-/// The result of every burn up to and including this block's, given that of those before it.
-pub(crate) fn chain(
+/// One block's burns, cut into short tasks that any thread may take.
+pub struct Burns {
     earlier: Hash,
     rounds: u64,
-    transfers: &[&Transfer],
-    give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
-) -> Result<Hash, Abandoned> {
-    if give_way().is_break() {
-        return Err(Abandoned { done: 0 });
+    /// Each transfer's seed and weight.
+    seeds: Vec<(u64, u32)>,
+    task_transfers: usize,
+    tasks: Vec<Task>,
+    next_task: AtomicUsize,
+    /// The weight that has been burned. Some may count twice.
+    done: AtomicU32,
+    is_abandoned: AtomicBool,
+}
+
+/// Two threads may do one task. They find the same sum, so neither has to wait for the other.
+#[derive(Default)]
+struct Task {
+    sum: AtomicU64,
+    is_done: AtomicBool,
+}
+
+impl Burns {
+    /// `earlier` is the result of every burn before this block's.
+    pub(crate) fn new(earlier: Hash, rounds: u64, transfers: &[&Transfer]) -> Self {
+        let transfers = if rounds == 0 { &[] } else { transfers };
+        // With the earlier result in every seed, no burn can be done before its block's parent is.
+        let start = absorb(0, &earlier.0);
+        let seeded = |(index, transfer): (usize, &&Transfer)| {
+            (seed(mix(start, index as u64), transfer), transfer.weight())
+        };
+        let seeds = transfers.par_iter().enumerate().with_min_len(8 * TASK_ITEMS_MIN).map(seeded);
+        let task_transfers =
+            (TASK_BURN_ROUNDS_MIN / rounds.max(1)).clamp(1, TASK_ITEMS_MIN as u64) as usize;
+        let tasks = transfers.chunks(task_transfers).map(|_| Task::default());
+        Self {
+            earlier,
+            rounds,
+            seeds: seeds.collect(),
+            task_transfers,
+            tasks: tasks.collect(),
+            next_task: AtomicUsize::new(0),
+            done: AtomicU32::new(0),
+            is_abandoned: AtomicBool::new(false),
+        }
     }
-    if rounds == 0 || transfers.is_empty() {
-        return Ok(earlier);
+
+    /// How many threads could have a task at once.
+    pub fn tasks(&self) -> usize {
+        self.tasks.len()
     }
-    // With the earlier result in every seed, no burn can be done before its block's parent is.
-    let start = absorb(0, &earlier.0);
-    let task = (TASK_BURN_ROUNDS_MIN / rounds).clamp(1, TASK_ITEMS_MIN as u64) as usize;
-    // Short tasks, or one thread that is preempted for a vote would hold up the whole block.
-    let burns = transfers.par_iter().enumerate().with_min_len(task).with_max_len(4 * task);
-    let (sum, done) = burns
-        .filter(|_| give_way().is_continue())
-        .map(|(index, transfer)| {
-            let weight = transfer.weight();
-            (run(seed(mix(start, index as u64), transfer), rounds * u64::from(weight)), weight)
-        })
-        .reduce(|| (0, 0), |one, other| (u64::wrapping_add(one.0, other.0), one.1 + other.1));
-    if done < transfers.iter().map(|transfer| transfer.weight()).sum() {
-        return Err(Abandoned { done });
+
+    /// Takes tasks until none is left. Nobody waits for this thread, so it may be kept off the cores for any time.
+    pub fn help(&self) {
+        self.take_tasks(&|| ControlFlow::Continue(()));
     }
-    Ok(Hash::tagged("tollway/burn", &(earlier, sum)))
+
+    /// The result of every burn up to and including this block's.
+    pub(crate) fn finish(
+        &self,
+        give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
+    ) -> Result<Hash, Abandoned> {
+        if self.tasks.is_empty() {
+            return Ok(self.earlier);
+        }
+        let threads = rayon::current_num_threads().min(self.tasks.len());
+        (0..threads).into_par_iter().with_max_len(1).for_each(|_| self.take_tasks(give_way));
+        let is_left = |&number: &usize| !self.tasks[number].is_done.load(Acquire);
+        if !self.is_abandoned.load(Relaxed) {
+            let with_helpers = Vec::from_iter((0..self.tasks.len()).filter(is_left));
+            with_helpers.into_par_iter().for_each(|number| self.run_task(number, give_way));
+        }
+        if (0..self.tasks.len()).any(|number| is_left(&number)) {
+            let weight = self.seeds.iter().map(|&(_, weight)| weight).sum();
+            return Err(Abandoned { done: self.done.load(Relaxed).min(weight) });
+        }
+        let sum = self.tasks.iter().map(|task| task.sum.load(Relaxed)).fold(0, u64::wrapping_add);
+        Ok(Hash::tagged("tollway/burn", &(self.earlier, sum)))
+    }
+
+    fn take_tasks(&self, give_way: &dyn Fn() -> ControlFlow<()>) {
+        while !self.is_abandoned.load(Relaxed)
+            && let number = self.next_task.fetch_add(1, Relaxed)
+            && number < self.tasks.len()
+        {
+            self.run_task(number, give_way);
+        }
+    }
+
+    fn run_task(&self, number: usize, give_way: &dyn Fn() -> ControlFlow<()>) {
+        let (task, mut sum) = (&self.tasks[number], 0_u64);
+        let seeds = self.seeds.chunks(self.task_transfers).nth(number).expect("each task has some");
+        let mut done = 0;
+        for &(seed, weight) in seeds {
+            // What another thread has done is seen from here on, as `finish` needs.
+            if task.is_done.load(Acquire) {
+                return;
+            }
+            if give_way().is_break() {
+                self.done.fetch_add(done, Relaxed);
+                self.is_abandoned.store(true, Relaxed);
+                return;
+            }
+            sum = sum.wrapping_add(run(seed, self.rounds * u64::from(weight)));
+            done += weight;
+        }
+        self.done.fetch_add(done, Relaxed);
+        task.sum.store(sum, Relaxed);
+        task.is_done.store(true, Release);
+    }
 }
 
 fn seed(start: u64, transfer: &Transfer) -> u64 {
@@ -73,4 +159,44 @@ fn absorb(state: u64, bytes: &[u8]) -> u64 {
 #[inline(always)]
 fn mix(state: u64, input: u64) -> u64 {
     (state ^ (state >> 29)).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(input)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::{AccountId, Amount, Timestamp, TransferId};
+
+    use super::*;
+
+    const ROUNDS: u64 = TASK_BURN_ROUNDS_MIN / 4;
+
+    fn transfers() -> Vec<Transfer> {
+        let (to, amount, expires_at) = (Payee::Account(AccountId(0)), Amount(1), Timestamp(0));
+        let id = TransferId([0; 16]);
+        let from = |from| Transfer { from, to, amount, fee_limit: amount, id, expires_at };
+        (1..=42).map(AccountId).map(from).collect()
+    }
+
+    #[test]
+    fn every_transfer_counts_once_whether_helpers_do_all_the_tasks_or_none_or_stall_in_some() {
+        let (transfers, start) = (transfers(), absorb(0, &Hash::ZERO.0));
+        let each =
+            (0..).zip(&transfers).map(|(index, it)| run(seed(mix(start, index), it), ROUNDS));
+        let expected = Hash::tagged("tollway/burn", &(Hash::ZERO, each.fold(0, u64::wrapping_add)));
+        let stall = |burns: &Burns| _ = burns.next_task.fetch_add(3, Relaxed);
+        for (helper, burns_left) in [(Burns::help as fn(&Burns), 0), (|_| {}, 42), (stall, 42)] {
+            let (burns, calls) =
+                (Burns::new(Hash::ZERO, ROUNDS, &Vec::from_iter(&transfers)), AtomicU32::new(0));
+            helper(&burns);
+            let give_way = || ControlFlow::Continue(_ = calls.fetch_add(1, Relaxed));
+            assert_eq!((burns.finish(&give_way), calls.load(Relaxed)), (Ok(expected), burns_left));
+        }
+    }
+
+    #[test]
+    fn helpers_take_nothing_of_an_abandoned_block() {
+        let burns = Burns::new(Hash::ZERO, ROUNDS, &Vec::from_iter(&transfers()));
+        assert_eq!(burns.finish(&|| ControlFlow::Break(())), Err(Abandoned { done: 0 }));
+        burns.help();
+        assert_eq!(burns.done.load(Relaxed), 0);
+    }
 }

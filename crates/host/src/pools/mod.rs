@@ -3,6 +3,7 @@
 //! Each pool may use every core, and the operating system decides among them. A process that is started
 //! with a negative niceness keeps it only for votes, sockets and disks, which then go ahead of signatures.
 
+mod idle;
 mod queue;
 mod right_of_way;
 
@@ -21,6 +22,7 @@ pub struct Pools {
     right_of_way: Arc<RightOfWay>,
     intake: JobQueue,
     background: rayon::ThreadPool,
+    idle: Option<JobQueue>,
 }
 
 impl Pools {
@@ -32,6 +34,7 @@ impl Pools {
         };
         let give_way = giving_way(BACKGROUND_NICENESS);
         let background = rayon("background").start_handler(move |_| give_way()).build()?;
+        let idle = idle::start(threads)?;
         #[cfg(target_os = "linux")]
         if let Err(error) = take_short_turns() {
             tracing::warn!(%error, "could not ask for short turns on the cores");
@@ -39,7 +42,7 @@ impl Pools {
         let vote = JobQueue::start("vote", threads, || {})?;
         let intake = JobQueue::start("intake", threads, giving_way(0))?;
         let (block, right_of_way) = (rayon("block").build()?, Arc::default());
-        Ok(Self { threads, vote, block, right_of_way, intake, background })
+        Ok(Self { threads, vote, block, right_of_way, intake, background, idle })
     }
 
     pub(crate) fn threads(&self) -> usize {
@@ -60,6 +63,16 @@ impl Pools {
             job();
             drop(claim);
         });
+    }
+
+    pub(crate) fn offer_to_idle_cores(
+        &self,
+        threads: usize,
+        job: impl FnOnce() + Clone + Send + 'static,
+    ) {
+        if let Some(idle) = &self.idle {
+            std::iter::repeat_n(job, threads.min(self.threads)).for_each(|job| idle.offer(job));
+        }
     }
 
     pub(crate) fn give_way(&self) {

@@ -12,6 +12,8 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::limits::TIME_SLICE;
+
 type Job = Box<dyn FnOnce() + Send>;
 
 /// Jobs start in the order of their arrival. Once it is dropped, its threads finish them and end.
@@ -43,13 +45,23 @@ impl JobQueue {
 
     pub fn push(&self, job: impl FnOnce() + Send + 'static) {
         let job = Box::new(job);
-        let mut shared = self.0.lock();
-        shared.jobs.push_back(job);
-        let idle = shared.idle.pop();
-        drop(shared);
-        if let Some(thread) = idle {
-            thread.unpark();
+        add(self.0.lock(), job);
+    }
+
+    /// Drops the job rather than wait for the queue's lock, which a thread that gets no core may hold.
+    pub fn offer(&self, job: impl FnOnce() + Send + 'static) {
+        if let Some(shared) = self.0.try_lock_for(TIME_SLICE) {
+            add(shared, Box::new(job));
         }
+    }
+}
+
+fn add(mut shared: MutexGuard<Shared>, job: Job) {
+    shared.jobs.push_back(job);
+    let idle = shared.idle.pop();
+    drop(shared);
+    if let Some(thread) = idle {
+        thread.unpark();
     }
 }
 

@@ -13,7 +13,8 @@ use super::{
     Damaged, KEY_BYTES, LEAF_KEYS, Parts, State, balance_in, hidden::Hidden, profiles::Edit,
 };
 use crate::{
-    Abandoned, Profile, burn,
+    Abandoned, Profile,
+    burn::Burns,
     limits::TASK_ITEMS_MIN,
     tree::{Leaf, Tree},
 };
@@ -62,24 +63,33 @@ impl State {
         time: Timestamp,
         transfers: &[&Transfer],
     ) -> Result<Self, Breach> {
-        let result = self.execute_giving_way(rules, time, transfers, &|| ControlFlow::Continue(()));
+        let result =
+            self.execute_giving_way(rules, time, transfers, &|| ControlFlow::Continue(()), |_| {});
         result.expect("it is never told to break")
     }
 
     /// The same. Each thread calls `give_way` between transfers, and it may block to free the core.
     /// Once it breaks, the burns that remain are left out, and there is no result.
+    ///
+    /// `call_helpers` may hand the burns to threads outside the pool, which then fill the cores that it leaves idle.
     pub fn execute_giving_way(
         &self,
         rules: &Rules,
         time: Timestamp,
         transfers: &[&Transfer],
         give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
+        call_helpers: impl FnOnce(&Arc<Burns>),
     ) -> Result<Result<Self, Breach>, Abandoned> {
+        if give_way().is_break() {
+            return Err(Abandoned { done: 0 });
+        }
         let earlier_burn = self.0.hidden.map_or(self.summary().burn, |hidden| hidden.burn);
+        let burns = Arc::new(Burns::new(earlier_burn, rules.burn_rounds, transfers));
+        call_helpers(&burns);
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
             || self.pay(rules, time, transfers, &|| _ = give_way()),
-            || burn::chain(earlier_burn, rules.burn_rounds, transfers, give_way),
+            || burns.finish(give_way),
         );
         let burn = burn?;
         Ok(parts.map(|parts| {

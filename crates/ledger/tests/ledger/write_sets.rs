@@ -99,7 +99,10 @@ fn an_abandoned_execution_gives_no_state_and_says_how_far_it_got() {
             true => ControlFlow::Continue(()),
             false => ControlFlow::Break(()),
         };
-        pool.install(|| state.execute_giving_way(&rules(), NOW, &refs(&transfers), &give_way)).err()
+        pool.install(|| {
+            state.execute_giving_way(&rules(), NOW, &refs(&transfers), &give_way, |_| {})
+        })
+        .err()
     };
     assert_eq!(stopping_after(u32::MAX), None);
     assert_eq!(stopping_after(calls_made.load(Relaxed) - 300), Some(Abandoned { done: 700 }));

@@ -29,6 +29,7 @@ use tollway_core::{
 use tollway_host::{Host, Priority, watch::or_never};
 use tollway_ledger::{
     Abandoned, Breach, State,
+    burn::Burns,
     throttle::{Pace, execution_time},
 };
 use tollway_p2p::Peers;
@@ -162,7 +163,14 @@ impl Executor {
             let signed = transfers(&source);
             let transfers = Vec::from_iter(signed.iter().map(|signed| &signed.transfer));
             let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
-            let result = before.execute_giving_way(&rules, time, &transfers, &give_way);
+            let call_helpers = |burns: &Arc<Burns>| {
+                // A helper that starts late must not keep them alive.
+                let (tasks, burns) = (burns.tasks(), Arc::downgrade(burns));
+                let help = move || burns.upgrade().iter().for_each(|burns| burns.help());
+                host.offer_to_idle_cores(tasks.saturating_sub(host.parallelism()), help);
+            };
+            let result =
+                before.execute_giving_way(&rules, time, &transfers, &give_way, call_helpers);
             let result = result.map(|it| it.map(|after| after.salted_by(rules.version, signed)));
             let write_set = match &result {
                 Ok(Ok(after)) if endorses => Some(after.write_set(&before)),
