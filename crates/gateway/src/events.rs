@@ -8,7 +8,7 @@ use std::{
 
 use commonware_macros::select;
 use futures::{StreamExt, channel::mpsc};
-use tollway_core::access::Privacy;
+use tollway_core::{access::Privacy, sync::Confirmation};
 use tollway_host::watch::or_never;
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
@@ -141,6 +141,26 @@ impl Events {
                 signers.withhold(refusals, transfers, rejections.hint_ms()).await;
             }
         }
+    }
+
+    /// Returns once the request's certificates confirm it, if they ever do. They are kept for [`Self::next`].
+    pub(super) async fn until_confirmed(&mut self, mut confirmation: Confirmation) {
+        while let Some(notice) = or_never(self.notices.as_mut().map(|inbox| inbox.next())).await {
+            let is_confirmed = match &notice {
+                Notice::Certified { event: Event::Certified { rows, inclusion }, .. } => {
+                    let (node, height) = (&self.lookup.node, inclusion.finality.header.height);
+                    let epoch = node.spec.epoch_at(height);
+                    let writer = epoch.validators()[usize::from(inclusion.entry.lane)].identity;
+                    confirmation.note(rows.len(), height, writer == node.identity.public())
+                }
+                _ => false,
+            };
+            self.take(notice);
+            if is_confirmed {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     pub(super) fn announce(&mut self, first: Event) {

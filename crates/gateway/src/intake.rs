@@ -1,21 +1,26 @@
 //! A submission's way in: from the request to the mempool, and its verdict back as the first event.
 //!
 //! A client is told that rows are accepted only once a quorum has shown that the node is within k blocks
-//! of every certificate (P4). If the quorum's promises already show that, the rows go on meanwhile.
+//! of every certificate (P4). If the quorum's promises already show that, the rows go on meanwhile, and
+//! their own certificates may [confirm](Confirmation) it before the quorum's answers do.
 
 use std::{
+    future::pending,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use futures::{FutureExt, StreamExt, channel::mpsc, future::try_join};
+use commonware_macros::select;
+use futures::{FutureExt, StreamExt, channel::mpsc};
 use prometheus_client::metrics::{counter::Counter, family::Family};
 use rand::{SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 use tollway_core::{
     Limit,
     access::Privacy,
     mempool::{Lag, Submission, Verdict, limits::SIGNATURE_BATCH_MAX},
+    sync::Confirmation,
 };
+use tollway_host::watch::or_never;
 use tollway_ledger::State;
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
@@ -74,7 +79,21 @@ impl Intake {
             check_freshness(node, node.certified_bound().await).await.map_err(reject)?;
             return offer.await.map(|(events, refused)| self.announce(events, refused));
         };
-        let (bound, (events, refused)) = try_join(node.unhurried_bound().map(Ok), offer).await?;
+        let highest = first_tip.executed.height().plus(node.spec.k());
+        let confirmation =
+            Confirmation::new(transfers.len(), self.mempool.is_lane_open().then_some(highest));
+        let round = node.unhurried_bound().shared();
+        let (mut events, refused) = select! {
+            never = round.clone().then(|_| pending()) => never,
+            offered = offer => offered?,
+        };
+        // With no certificate on its way, the round is all that the client waits for.
+        let hurried_round = (events.new_transfers == 0).then(|| node.certified_bound());
+        let bound = select! {
+            () = events.until_confirmed(confirmation) => return Ok(self.announce(events, refused)),
+            bound = round => bound,
+            bound = or_never(hurried_round) => bound,
+        };
         // Catching up during the round is too late, since the rows were judged before it.
         let judged = check_bound(node, &first_tip, bound).map_err(|_| Code::NotReady);
         match check_freshness(node, bound).await.and(judged) {

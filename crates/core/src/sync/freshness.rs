@@ -127,12 +127,15 @@ pub struct Lease {
     period: Duration,
     /// For each validator, when the latest question that it answered left, and its answer.
     latest: Vec<Option<(SystemTime, Progress)>>,
+    /// The same for its last answer with a lower height, whose promise may still bind.
+    earlier: Vec<Option<(SystemTime, Progress)>>,
 }
 
 impl Lease {
     pub fn new(rules: &Rules, quorum: usize, faults: usize) -> Self {
         let period = (rules.block_interval() * rules.k as u32).max(QUORUM_TIMEOUT);
-        Self { quorum, period, latest: vec![None; quorum + faults] }
+        let latest = vec![None; quorum + faults];
+        Self { quorum, period, earlier: latest.clone(), latest }
     }
 
     pub fn period(&self) -> Duration {
@@ -140,14 +143,21 @@ impl Lease {
     }
 
     /// The longest time from one round of questions to the next.
-    pub fn renewal_interval(&self) -> Duration {
-        self.period / LEASE_ROUNDS_A_PERIOD
+    pub fn renewal_interval(&self, rules: &Rules) -> Duration {
+        let (usual, term) = (self.period / LEASE_ROUNDS_A_PERIOD, super::promise::term(rules));
+        // Or an idle gateway's promises would lapse, and its next fare could miss a slice for a round trip.
+        if rules.slices() > 1 && !term.is_zero() { usual.min(term * 2 / 3) } else { usual }
     }
 
     pub fn record(&mut self, validator: ValidatorIndex, asked_at: SystemTime, answer: Progress) {
         let latest = &mut self.latest[validator.index()];
         if latest.is_none_or(|(earlier, _)| earlier < asked_at) {
-            *latest = Some((asked_at, answer));
+            let last = latest.replace((asked_at, answer));
+            if last.is_some_and(|(_, last)| last.voted < answer.voted) {
+                // No promise binds a committee's successors.
+                self.earlier[validator.index()] =
+                    last.filter(|_| answer.voted < VotedHeight::HANDED_OVER);
+            }
         }
     }
 
@@ -161,7 +171,9 @@ impl Lease {
     /// term, from when the question left, so it holds while the clocks' rates are within 6%.
     pub fn promised_bound(&self, rules: &Rules, now: SystemTime) -> Option<Height> {
         let term = super::promise::term(rules) * 15 / 16;
-        let binding = self.latest.iter().flatten().filter(|(asked, _)| now < *asked + term);
+        let binding = self.earlier.iter().zip(&self.latest).filter_map(|(earlier, latest)| {
+            earlier.iter().chain(latest).find(|(asked, _)| now < *asked + term)
+        });
         let mut voted = Vec::from_iter(binding.map(|(_, answer)| answer.voted));
         voted.sort_unstable();
         voted
@@ -267,6 +279,20 @@ mod tests {
         }
         let period = |k| Lease::new(&Rules { k, ..Rules::default() }, 3, 1).period();
         assert_eq!([0, 3].map(period), [1000, 1500].map(Duration::from_millis));
+    }
+
+    #[test]
+    fn a_promise_counts_until_it_ends_though_a_higher_answer_has_come() {
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let rules = Rules::default();
+        let mut lease = Lease::new(&rules, 3, 1);
+        for (ms, voted) in [(0, 50), (250, 50), (500, 51), (750, 51)] {
+            for validator in (0..3).map(ValidatorIndex) {
+                lease.record(validator, at(ms), Progress { voted: Height(voted), ..VOTER });
+            }
+        }
+        let bounds = [950, 960, 1450, 1460].map(|ms| lease.promised_bound(&rules, at(ms)));
+        assert_eq!(bounds, [Some(52), Some(53), Some(53), None].map(|bound| bound.map(Height)));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod catch_up;
 mod choice;
 mod condition;
+mod confirmation;
 mod conflict;
 mod fence;
 pub mod fetch;
@@ -23,6 +24,7 @@ pub use self::{
     catch_up::{CatchUp, is_snapshot_due},
     choice::Choice,
     condition::{Activity, Condition},
+    confirmation::Confirmation,
     conflict::Conflict,
     fence::{
         BLANK_TERMS, Fence, FenceAction, FenceEvent, HeldVotes, PeerStatus, SealedVote, Sealer,

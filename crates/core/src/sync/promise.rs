@@ -1,10 +1,10 @@
 //! What a validator promises with each answer about its progress, so that a gateway can send a transfer
 //! on before a quorum has answered.
 //!
-//! One that says "I have voted to finalize nothing above h" does not vote above h + 2 for the next one and
-//! a half intervals. A healthy chain takes two, so nobody waits. A gateway that holds a quorum's promises
-//! then knows a height that no certificate is above, as long as its own clock has not stopped. It may
-//! have, so no answer to a client rests on this.
+//! One that says "I have voted to finalize nothing above h" does not vote above h + 2 for a while that a
+//! healthy chain takes anyway, so nobody waits. A gateway that holds a quorum's promises then knows a height
+//! that no certificate is above, as long as its own clock has not stopped. It may have, so no answer to a
+//! client rests on this.
 
 use std::time::{Duration, SystemTime};
 
@@ -12,9 +12,17 @@ use tollway_protocol::{Height, Rules};
 
 use super::limits::PROMISED_BLOCKS;
 
-/// How long a promise binds. With a smaller k it would seldom let a gateway go ahead, so none is made.
+/// How long a promise binds. Gateways count on it, so only a new protocol version may shorten it.
 pub(super) fn term(rules: &Rules) -> Duration {
-    if rules.k > PROMISED_BLOCKS { rules.block_interval() * 3 / 2 } else { Duration::ZERO }
+    if rules.k <= PROMISED_BLOCKS {
+        // It would seldom let a gateway go ahead.
+        Duration::ZERO
+    } else if rules.slices() > 1 {
+        // A block with no slices is just over an interval before the first slice of the next but one.
+        rules.block_interval()
+    } else {
+        rules.block_interval() * 3 / 2
+    }
 }
 
 /// The heights that this validator has lately stopped answering with, and when their promises end.
@@ -34,14 +42,31 @@ impl Promises {
         if height > voted {
             self.0.push((voted, now + term(rules)));
         }
-        let binding = self.0.iter().rfind(|&&(said, _)| height.above(said) > PROMISED_BLOCKS);
-        binding.and_then(|(_, end)| end.duration_since(now).ok()).unwrap_or_default()
+        let binding = self.0.iter().filter(|&&(said, _)| height.above(said) > PROMISED_BLOCKS);
+        binding.filter_map(|(_, end)| end.duration_since(now).ok()).max().unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tollway_protocol::Version;
+
     use super::*;
+
+    #[test]
+    fn no_slice_waits_after_a_block_that_had_none() {
+        let (rules, mut promises) =
+            (Rules { version: Version::SLICES, ..Rules::default() }, Promises::default());
+        let close = SystemTime::UNIX_EPOCH;
+        let mut delay =
+            |height: u64, now| promises.delay(&rules, Height(height - 1), Height(height), now);
+        assert_eq!(delay(11, close), Duration::ZERO);
+        assert_eq!(delay(12, close + rules.slice_spacing()), Duration::ZERO);
+        assert_eq!(
+            delay(13, close + rules.block_interval() + rules.slice_spacing()),
+            Duration::ZERO
+        );
+    }
 
     #[test]
     fn a_vote_waits_only_if_it_is_over_two_above_a_recent_answer() {

@@ -3,6 +3,7 @@
 mod adoption;
 mod blame;
 mod clocks;
+mod confirmations;
 mod epochs;
 mod every_answer;
 mod far_nodes;
