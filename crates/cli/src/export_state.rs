@@ -38,6 +38,9 @@ pub struct Exported {
     settled_height: Height,
     /// The later blocks that `--through` can include.
     left_out: Vec<LeftOut>,
+    /// If the last block that the node holds was never closed: the number of its last final slice.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    open_slice: Option<u8>,
     /// The highest block that the node knows to be committed.
     committed_height: Height,
     /// Whether it has seen a later block finalized, and does not hold it.
@@ -61,6 +64,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         openings,
         settled_height,
         later_blocks,
+        open_slice,
         committed_height,
         lacks_later_block,
     } = last_state::read(&dir, &config.network, config.choice, through.map(Height))?;
@@ -114,6 +118,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         state_root: state.summary().root(),
         settled_height,
         left_out: left_out.collect(),
+        open_slice: open_slice.and_then(|header| header.slice()),
         committed_height,
         lacks_later_block,
     })
@@ -141,6 +146,13 @@ impl fmt::Display for Exported {
                 "Left out: blocks {} to {held}, with {transfers} certified transfers. To include \
                  them, add --through {held}.",
                 height.next()
+            )?;
+        }
+        if let Some(slice) = self.open_slice {
+            writeln!(
+                formatter,
+                "Block {held} is open here, and ends with its slice {slice}. If another node has a later \
+                 slice or the whole block, export from that."
             )?;
         }
         if *committed_height > held {

@@ -40,7 +40,7 @@ pub struct Proof {
     pub state: StateSummary,
     /// Proves the block that carries `state`. Null if no committed block does.
     pub carrier: Option<Hex<Finality>>,
-    /// Proves the last block included.
+    /// Proves the last block included, or its last final slice if it was never closed.
     pub block: Option<Hex<Finality>>,
     /// Whether the node knew of a later committed block that has transfers, or that it lacked.
     /// Older programs did not say.
@@ -180,7 +180,10 @@ impl Proof {
             anchor = Some(carrier.header.clone());
         }
         if let Some(Hex(block)) = &self.block {
-            ensure!(block.verify(spec)?.height == self.state.height, "it proves another block");
+            ensure!(
+                block.verify_prefix(spec)?.height == self.state.height,
+                "it proves another block"
+            );
             anchor = Some(block.header.clone());
         }
         Ok(Included { anchor: anchor.context("it proves no block")?, last: self.state.height })
@@ -212,7 +215,7 @@ impl Proof {
         if StateSummary::hash_receipts(rules, openings) == self.state.openings {
             return Some(true);
         }
-        let is_empty = self.block.as_ref().is_some_and(|Hex(block)| block.header.transfers == 0);
+        let is_empty = self.block.as_ref().is_some_and(|Hex(block)| block.header.count() == 0);
         if self.openings.is_some() || is_empty { Some(false) } else { None }
     }
 

@@ -33,7 +33,7 @@ pub struct Client {
     pub(crate) reader: Arc<Reader>,
     pub(crate) page_size: Arc<PageSize>,
     driver: Arc<PerRuntime<Handle>>,
-    latest: Arc<PerRuntime<Arc<Mutex<Option<Latest>>>>>,
+    latest: Arc<PerRuntime<Arc<LatestByKind>>>,
     pub(crate) absences: Arc<Absences>,
     pub(crate) named_keys: Arc<NamedKeys>,
     /// What validators must sign for a transfer to end as [`Outcome::Expired`].
@@ -45,6 +45,9 @@ struct Latest {
     asked_at: Instant,
     header: Header,
 }
+
+/// A whole block, and what may be a slice.
+type LatestByKind = [Mutex<Option<Latest>>; 2];
 
 impl Client {
     /// Connects to nothing yet.
@@ -273,13 +276,22 @@ impl Client {
     /// A committed block that is no lower than any certificate that existed when the call began, on
     /// the signed word of a quorum. Concurrent calls share a request.
     pub async fn latest_block(&self, timeout: Duration) -> Result<Header, Error> {
+        self.latest(crate::node::Latest::Whole, timeout).await
+    }
+
+    pub(crate) async fn latest(
+        &self,
+        wanted: crate::node::Latest,
+        timeout: Duration,
+    ) -> Result<Header, Error> {
         let (began_at, latest) = (Instant::now(), self.latest.get_or_make(Arc::default));
-        let latest = tokio::time::timeout(timeout, latest.lock()).await;
+        let wanted = wanted.on(self.spec());
+        let latest = tokio::time::timeout(timeout, latest[wanted as usize].lock()).await;
         let mut latest = latest.map_err(|_| Error::TimedOut)?;
         if let Some(latest) = latest.as_ref().filter(|latest| latest.asked_at > began_at) {
             return Ok(latest.header.clone());
         }
-        let read = |node: Node| async move { node.latest_block().await };
+        let read = |node: Node| async move { node.latest(wanted).await };
         let (asked_at, left) = (Instant::now(), timeout.saturating_sub(began_at.elapsed()));
         let header = self.ask_any(left, read).await?;
         *latest = Some(Latest { asked_at, header: header.clone() });

@@ -17,6 +17,7 @@ use tollway_protocol::{
 use crate::{
     Client, Error, Node, Policy, Signer,
     limits::{BULK_READS_MAX, WITNESS_PATIENCE, WITNESS_PATIENCE_AMONG_FEW},
+    node::Latest,
 };
 
 /// The keys that recent signers had to name. To forget one only costs time.
@@ -44,17 +45,22 @@ impl Client {
     ///
     /// It fails without a fresh block, and one node's proof that no change up to that block is left out.
     pub async fn learn_epochs(&self, timeout: Duration) -> Result<(), Error> {
-        self.catch_up(timeout).await.map(drop)
+        self.catch_up_with(Latest::OrSlice, timeout).await.map(drop)
     }
 
     /// As [`Self::learn_epochs`], and returns the fresh block.
     pub async fn catch_up(&self, timeout: Duration) -> Result<Header, Error> {
+        self.catch_up_with(Latest::Whole, timeout).await
+    }
+
+    async fn catch_up_with(&self, wanted: Latest, timeout: Duration) -> Result<Header, Error> {
         let began_at = Instant::now();
-        let latest = self.latest_block(timeout).await?;
+        let latest = self.latest(wanted, timeout).await?;
         if !self.spec().is_marked(&latest) {
             return Ok(latest);
         }
-        let height = latest.height;
+        // Only a close records a change.
+        let height = if latest.is_slice() { latest.height.minus(1) } else { latest.height };
         let read = |node: Node| async move {
             let listing = node.list_epochs().await?;
             if listing.is_proved && listing.height >= height {

@@ -74,6 +74,21 @@ impl<'a, Q: Serialize> Read<'a, Q> {
     }
 }
 
+/// What will do as the latest block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Latest {
+    Whole,
+    /// It comes up to an interval sooner, but its hash is not its block's.
+    OrSlice,
+}
+
+impl Latest {
+    /// Where the rules have no slices, a node may be too old to be asked for one.
+    pub fn on(self, spec: &ChainSpec) -> Self {
+        if spec.begun_epoch().rules().slices() > 1 { self } else { Self::Whole }
+    }
+}
+
 impl Node {
     fn new(url: &Url, route: Arc<Route>, verifier: Arc<Verifier>) -> Self {
         let single_use_permits =
@@ -260,11 +275,17 @@ impl Node {
     /// A committed block that is no lower than any certificate that existed when the call began.
     /// All of that is verified.
     pub async fn latest_block(&self) -> Result<Header, Error> {
+        self.latest(Latest::Whole).await
+    }
+
+    pub(crate) async fn latest(&self, wanted: Latest) -> Result<Header, Error> {
         let (nonce, drawn_at) = (Nonce::random(), std::time::Instant::now());
-        let request = Read::short("freshness", api::FreshnessQuery { nonce });
+        let slices = wanted.on(self.spec()) == Latest::OrSlice;
+        let request = Read::short("freshness", api::FreshnessQuery { nonce, slices });
         let api::Freshness { proof: Hex(mut proof), .. } = self.json(request).await?;
         self.verifier.prepare(&mut proof.finality).await?;
-        let header = proof.verify(self.spec(), nonce)?.clone();
+        let header = proof.verify_prefix(self.spec(), nonce)?.clone();
+        require(slices || !header.is_slice(), "it gives a slice for a block")?;
         let mut fresh_at = self.verifier.fresh_at.lock().expect("nothing panics under it");
         *fresh_at = Some(drawn_at).max(*fresh_at);
         Ok(header)
@@ -365,9 +386,21 @@ impl Node {
 
     /// A block's transfers by index, on the node's word.
     pub async fn block_transfers(&self, height: Height) -> Result<Vec<SignedTransfer>, Error> {
+        self.transfers_at(height, "transfers").await
+    }
+
+    /// Those of the node's newest final slice of a block that is open, on its word.
+    pub(crate) async fn slice_transfers(
+        &self,
+        height: Height,
+    ) -> Result<Vec<SignedTransfer>, Error> {
+        self.transfers_at(height, "slice").await
+    }
+
+    async fn transfers_at(&self, height: Height, part: &str) -> Result<Vec<SignedTransfer>, Error> {
         let transfers_max = self.spec().epoch_at(height).rules().block_transfers_max as usize;
         let bytes_max = size_of::<u32>() + transfers_max * TRANSFER_BYTES_MAX;
-        Ok(decode(&self.download(&format!("blocks/{height}/transfers"), bytes_max).await?)?)
+        Ok(decode(&self.download(&format!("blocks/{height}/{part}"), bytes_max).await?)?)
     }
 
     /// The feed's page at `cursor`. Its block is verified as in [`Self::block`], and it is checked

@@ -12,7 +12,7 @@ use std::{
 use tollway_protocol::{
     ChainSpec, Code, Hash, Header, Height, Order, Position, PublicKey, SignedTransfer, Timestamp,
     Transfer,
-    api::{Block, Problem},
+    api::{Block, Hex, Problem},
 };
 
 use crate::{Client, Error, Node, Outcome, Payment, limits::READ_TIMEOUT};
@@ -26,7 +26,8 @@ pub enum Unpaid {
     InNoBlock,
 }
 
-/// The blocks up to `last`, on the chain of `anchor`, which is that block or a later one.
+/// The blocks up to `last`, on the chain of `anchor`, which is that block or a later one. If `anchor` is a final
+/// slice, it stands for its block.
 #[derive(Clone, Debug)]
 pub struct Included {
     pub anchor: Header,
@@ -114,12 +115,15 @@ impl Client {
         let (times, patience) = (sought.times(self.spec()), patience.max(READ_TIMEOUT));
         let mut hash = anchor.hash();
         for height in (1..=anchor.height.0).rev().map(Height) {
-            let read = |node| block_of_chain(node, height, hash);
-            let block = self.reader.any(patience, Some(Code::Pruned), read).await?;
-            if block.time_ms < *times.start() {
+            let read = |node| header_of_chain(node, height, hash);
+            let block = match height == anchor.height && anchor.is_slice() {
+                true => anchor.clone(),
+                false => self.reader.any(patience, Some(Code::Pruned), read).await?,
+            };
+            if block.time < *times.start() {
                 break;
             }
-            if height <= *last && times.contains(&block.time_ms) && block.transfers > 0 {
+            if height <= *last && times.contains(&block.time) && block.count() > 0 {
                 // Another of the listed nodes might answer for another chain.
                 let read = |node| proved_transfers(self.through(&node), block.clone(), patience);
                 let payments = self.reader.any(patience, Some(Code::Pruned), read).await?;
@@ -135,9 +139,11 @@ impl Client {
 }
 
 /// It says `pruned` if the node will never have that block.
-async fn block_of_chain(node: Node, height: Height, hash: Hash) -> Result<Block, Error> {
+async fn header_of_chain(node: Node, height: Height, hash: Hash) -> Result<Header, Error> {
     let (code, why) = match node.block(height).await {
-        Ok(block) if block.hash == hash => return Ok(block),
+        Ok(Block { finality: Some(Hex(proof)), .. }) if proof.header.hash() == hash => {
+            return Ok(proof.header);
+        }
         Ok(_) => (Code::Pruned, format!("its block {height} is of another chain")),
         Err(error) => match error.code() {
             Some(code @ (Code::Pruned | Code::NotFound | Code::NotReady)) => {
@@ -153,11 +159,14 @@ async fn block_of_chain(node: Node, height: Height, hash: Hash) -> Result<Block,
 /// `alone` lists one node.
 async fn proved_transfers(
     alone: Client,
-    block: Block,
+    block: Header,
     timeout: Duration,
 ) -> Result<Vec<Payment>, Error> {
-    let height = block.height;
-    let transfers = alone.nodes()[0].block_transfers(height).await?;
+    let (node, height, hash) = (&alone.nodes()[0], block.height, block.hash());
+    let transfers = match block.is_slice() {
+        true => node.slice_transfers(height).await?,
+        false => node.block_transfers(height).await?,
+    };
     let outcomes = alone.resolve(&transfers, timeout).await;
     let certified = |(signed, outcome)| match outcome {
         Outcome::Certified { position, certificate } => {
@@ -166,7 +175,7 @@ async fn proved_transfers(
         _ => None,
     };
     let payments = Vec::from_iter(transfers.into_iter().zip(outcomes).filter_map(certified));
-    let expected = (0..block.transfers).map(|index| (block.hash, Position { height, index }));
+    let expected = (0..block.count()).map(|index| (hash, Position { height, index }));
     if !payments.iter().map(place).eq(expected) {
         return Err(Error::Contradiction("it does not prove all of a block"));
     }

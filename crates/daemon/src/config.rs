@@ -298,8 +298,11 @@ impl fmt::Display for Config {
             }
         };
         let choice = match self.choice {
-            Some(Choice { number, height, hash, .. }) => {
-                format!("choice = {{ number = {number}, height = {height}, hash = \"{hash}\" }}")
+            Some(Choice { number, height, hash, slice, .. }) => {
+                let slice = slice.map(|it| format!(", slice = \"{it}\"")).unwrap_or_default();
+                format!(
+                    "choice = {{ number = {number}, height = {height}, hash = \"{hash}\"{slice} }}"
+                )
             }
             None => r#"# choice = { number = 1, height = 1234, hash = "9f86…" }"#.into(),
         };

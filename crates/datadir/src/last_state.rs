@@ -17,20 +17,17 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use commonware_consensus::Viewable;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
-use tollway_core::{
-    chain::unsigned,
-    sync::{Choice, Conflict},
-};
+use tollway_core::sync::{Choice, Conflict};
 use tollway_history::{OfflineShares, lineage::header_file_ends};
 use tollway_host::{Host, Pools, Priority, Workers, data_files, os};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_node::{
     epochs::{self, files::Files},
-    sync::{Journal, Snapshots},
+    sync::{Journal, OpenSlice, Snapshots},
 };
 use tollway_protocol::{
     Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash,
-    Header, Height,
+    Header, Height, Prefix, Proposed,
 };
 use tollway_store::Store;
 
@@ -43,7 +40,7 @@ pub struct LastState {
     pub state: State,
     /// The block that carries the state's root. Genesis has none, nor has a state that is not settled.
     pub carrier: Option<Finality>,
-    /// The block that the state comes after, if the node has it.
+    /// The block that the state comes after, if the node has it, or the slice that stands for it.
     pub block: Option<Finality>,
     /// The indexes of that block's transfers that opened accounts, if the node has them.
     pub openings: Option<Vec<u32>>,
@@ -51,10 +48,21 @@ pub struct LastState {
     pub settled_height: Height,
     /// The later blocks that the node could execute, each with its number of transfers.
     pub later_blocks: Vec<(Height, u32)>,
+    /// If the last block that it could execute is still open: its last final slice, which counts as that block.
+    pub open_slice: Option<Header>,
     /// The highest block that the node knows to be committed, whether or not it can execute it.
     pub committed_height: Height,
     /// Whether it has seen a later block committed, of which it lacks the contents or the proof.
     pub lacks_later_block: bool,
+}
+
+impl LastState {
+    fn falls_short_of(&self, choice: Choice) -> bool {
+        let lacks_slice =
+            choice.slice.is_some() && self.open_slice.as_ref().map(Header::hash) != choice.slice;
+        choice.height > self.committed_height
+            || (choice.height == self.committed_height && lacks_slice)
+    }
 }
 
 /// The state after the block `through`, or else the last settled one. `network` and `choice` are as in `node.toml`.
@@ -111,11 +119,15 @@ pub fn read(
             for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
                 proofs.add_saved(&store, proof).await;
             }
+            let open = OpenSlice::load(&host, &spec, &store, folder_of(OpenSlice::PARTITION)).await;
+            if let Some(open) = open.get().filter(|it| it.finality.verify_prefix(&spec).is_ok()) {
+                proofs.add_slice(open.finality);
+            }
             let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
             let mut shares = shares.await.context("cannot list the node's shares")?;
             let mut passed_over = None;
             if let Some(choice) = choice {
-                ensure_chosen(choice, &store, start.1.as_ref()).await?;
+                ensure_chosen(choice, &store, &open, start.1.as_ref()).await?;
                 passed_over = shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
             }
             let sealed = shares.compare_with(&store).await;
@@ -133,7 +145,7 @@ pub fn read(
                 }
             }
             last.lacks_later_block |= sealed.unverified_height > last.committed_height;
-            last.lacks_later_block |= choice.is_some_and(|it| it.height > last.committed_height);
+            last.lacks_later_block |= choice.is_some_and(|it| last.falls_short_of(it));
             if let Some(name) = passed_over.filter(|it| it.segment.last > last.committed_height) {
                 bail!(
                     "shares/{name} goes beyond block {0}, and nothing here links it to the `choice` in \
@@ -157,6 +169,11 @@ pub fn read(
                     last.settled_height,
                     height.0
                 );
+            }
+            // Up to here that height was of whole blocks.
+            if let Some(slice) = &last.open_slice {
+                last.lacks_later_block |= last.committed_height >= slice.height;
+                last.committed_height = last.committed_height.max(slice.height);
             }
             Ok(last)
         };
@@ -188,7 +205,9 @@ async fn cut_off_transfers(store: &Store, header: Option<Header>, proved: Height
 struct Proofs {
     /// The stored blocks that the log has no proof of.
     of_stored: BTreeMap<Height, Finality>,
-    /// The highest block that they prove, stored or not.
+    /// Final slices, stored or not, by view.
+    slices: BTreeMap<u64, Finality>,
+    /// The highest whole block that they prove, stored or not.
     height: Height,
     /// The latest view that finalized a block which is not stored.
     lacking_view: Option<u64>,
@@ -208,11 +227,31 @@ impl Proofs {
                 continue;
             };
             self.add_stored(store, hash, VecDeque::new(), &finalization).await?;
-            if self.of_stored.is_empty() {
+            if self.of_stored.is_empty() && self.slices.is_empty() {
                 self.lacking_view.get_or_insert(decoded.view().get());
             }
         }
         ControlFlow::Continue(())
+    }
+
+    fn add_slice(&mut self, proof: Finality) {
+        self.height = self.height.max(proof.header.height.minus(1));
+        self.slices.insert(proof.header.view, proof);
+    }
+
+    /// The latest of the child of `parent` that the log has.
+    async fn slice_after(&self, parent: &Header, store: &Store) -> Option<(Proposed, &Finality)> {
+        for proof in self.slices.values().rev().filter(|it| it.header.parent == parent.hash()) {
+            if let Some(slice) = store.slice(proof.header.hash()).await {
+                return Some((Proposed::Slice(slice), proof));
+            }
+        }
+        None
+    }
+
+    /// Whether they show a finalization after this view, of a slice or of what is not stored.
+    fn go_beyond(&self, view: u64) -> bool {
+        self.lacking_view.max(self.slices.keys().next_back().copied()) > Some(view)
     }
 
     /// For a verified proof from `data/epochs` or a snapshot.
@@ -246,6 +285,10 @@ impl Proofs {
                 descendants: descendants.iter().cloned().collect(),
                 finalization: finalization.clone(),
             };
+            if header.is_slice() {
+                self.add_slice(finality);
+                break;
+            }
             self.of_stored.insert(header.height, finality);
             self.height = self.height.max(header.height);
             hash = header.parent;
@@ -276,11 +319,17 @@ fn learn_change(spec: &ChainSpec, checkpoint: &ChainSpec, block: &CompactBlock) 
 }
 
 /// The node itself refuses to start on such blocks.
-async fn ensure_chosen(choice: Choice, store: &Store, carrier: Option<&Finality>) -> Result<()> {
+async fn ensure_chosen(
+    choice: Choice,
+    store: &Store,
+    open: &OpenSlice,
+    carrier: Option<&Finality>,
+) -> Result<()> {
     let top = store.history().map_or(Height::GENESIS, |kept| *kept.end());
     let stored = store.header(top).await.map(|(header, _)| header);
     let mut committed = stored.iter().chain(carrier.map(|proof| &proof.header));
-    if let Some(header) = committed.find(|header| choice.abandons(header)) {
+    let slice = open.abandoned_by(choice).await;
+    if let Some(header) = committed.find(|header| choice.abandons(header)).or(slice.as_ref()) {
         bail!(
             "`data` has block {}, which the `choice` in node.toml gives up. Use a node of the chosen \
              chain. To export this one all the same, remove that line",
@@ -364,13 +413,7 @@ async fn replay(
             has_changes,
             "data/epochs lacks a change that block {height} has recorded. Try another node"
         );
-        let rules = *spec.epoch_at(height).rules();
-        let execute = move || {
-            let after = state.execute(&rules, block.header().time, &unsigned(&block));
-            after.map(|after| after.salted_by(rules.version, block.transfers()))
-        };
-        let after = host.compute(Priority::Background, execute).await;
-        state = after.with_context(|| format!("cannot execute block {height}"))?;
+        state = execute(host, &spec, state, Proposed::Whole(block)).await?;
         executed.push((height, header.transfers));
         last = Some(header.clone());
         unsettled.push_back((state.clone(), finality.clone()));
@@ -395,21 +438,47 @@ async fn replay(
          later ones, add --through {last_height}",
         last_height.next()
     );
+    let open = match &last {
+        Some(parent) => proofs.slice_after(parent, store).await,
+        None => None,
+    };
+    if let Some((slice, proof)) = &open {
+        executed.push((slice.height(), slice.header().count()));
+        if through == Some(slice.height()) {
+            let carried = unsettled.front().map(|(state, _)| *state.summary());
+            ensure!(
+                carried.is_none_or(
+                    |it| it.height != proof.header.carried.height || it == proof.header.carried
+                ),
+                "block {} carries another root",
+                slice.height()
+            );
+            wanted = Some((execute(host, &spec, state, slice.clone()).await?, None));
+            wanted_block_proof = Some(Finality::clone(proof));
+        }
+    }
     let stored = store.history().map(|kept| *kept.end());
     let committed_height = stored.max(settled.1.as_ref().map(|carrier| carrier.header.height));
-    let last_view = last.map_or(0, |header| header.view);
+    let open_slice = open.as_ref().map(|(slice, _)| slice.header().clone());
+    let (last_view, held) =
+        open_slice.as_ref().or(last.as_ref()).map_or((0, last_height), |it| (it.view, it.height));
     let (state, carrier) = match through {
         None => settled,
         Some(_) => wanted.with_context(|| {
-            format!("this node has the states after blocks {first_height} to {last_height} only")
+            format!("this node has the states after blocks {first_height} to {held} only")
         })?,
     };
     executed.retain(|&(height, _)| height > state.height());
+    let included = match open.filter(|(slice, _)| slice.height() == state.height()) {
+        Some((slice, _)) => Some(slice),
+        None => store.block_at(state.height()).await.map(Proposed::Whole),
+    };
     Ok(LastState {
         block: if through.is_some() { wanted_block_proof } else { settled_block_proof },
         committed_height: committed_height.unwrap_or_default().max(proofs.height).max(last_height),
-        lacks_later_block: proofs.lacking_view.is_some_and(|view| view > last_view),
-        openings: store.block_at(state.height()).await.map(|block| openings_in(&block)),
+        lacks_later_block: proofs.go_beyond(last_view),
+        openings: included.map(|block| openings_in(&block)),
+        open_slice,
         later_blocks: executed,
         settled_height,
         carrier,
@@ -418,7 +487,20 @@ async fn replay(
     })
 }
 
-fn openings_in(block: &Block) -> Vec<u32> {
+/// A slice gives the state that its block would, if that were closed with nothing added.
+async fn execute(host: &Host, spec: &ChainSpec, state: State, block: Proposed) -> Result<State> {
+    let height = block.height();
+    let rules = *spec.epoch_at(height).rules();
+    let execute = move || {
+        let transfers = Vec::from_iter(block.transfers().map(|signed| &signed.transfer));
+        let after = state.execute(&rules, block.header().time, &transfers);
+        after.map(|after| after.salted_by(rules.version, block.transfers()))
+    };
+    let after = host.compute(Priority::Background, execute).await;
+    after.with_context(|| format!("cannot execute block {height}"))
+}
+
+fn openings_in(block: &Prefix) -> Vec<u32> {
     let openings = (0..).zip(block.transfers()).filter(|(_, it)| it.transfer.opens_account());
     openings.map(|(index, _)| index).collect()
 }

@@ -10,7 +10,7 @@ use commonware_macros::select;
 use futures::{StreamExt, channel::mpsc};
 use tollway_core::{access::Privacy, sync::Confirmation};
 use tollway_host::watch::or_never;
-use tollway_node::{Node, Tip};
+use tollway_node::{Node, Tip, sync::ProvedSlice};
 use tollway_protocol::{
     Code, Height, Question, SignedTransfer,
     stream::{Event, Refusal, Row},
@@ -51,7 +51,7 @@ pub struct Events {
     was_validator: bool,
     /// About the rows that the gateway holds for this request, while there are any.
     notices: Option<mpsc::UnboundedReceiver<Notice>>,
-    /// The other rows. The request looks them up itself after each block, so that they cost the
+    /// The other rows. The request looks them up itself after each block or slice, so that they cost the
     /// write path nothing.
     watched: Vec<Asked>,
     watched_permit: Option<Permit>,
@@ -62,6 +62,8 @@ pub struct Events {
     unchecked_from: Option<u32>,
     /// The last block after which all of `watched` were looked up.
     looked: Option<Height>,
+    /// The view of the newest final slice at that time.
+    looked_in_view: Option<u64>,
     deadline: SystemTime,
 }
 
@@ -88,6 +90,7 @@ impl Events {
             is_look_up: false,
             unchecked_from: None,
             looked: None,
+            looked_in_view: None,
         }
     }
 
@@ -201,12 +204,16 @@ impl Events {
             // Each row is looked up at least once, however short the wait.
             let may_look = is_watching && (looked.is_none() || !left.is_zero());
             let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.ordered.height) > looked;
+            let (slices, looked_in_view) =
+                (&self.lookup.node.open_slice().newest, self.looked_in_view);
+            let is_new_slice = |newest: &_| view_of(newest) > looked_in_view;
             select! {
                 notice = or_never(self.notices.as_mut().map(|inbox| inbox.next())) => match notice {
                     Some(notice) => self.take(notice),
                     None => self.notices = None,
                 },
                 _ = or_never(may_look.then(|| tip.until(is_new))) => self.look().await,
+                _ = or_never(may_look.then(|| slices.until(is_new_slice))) => self.look().await,
                 _ = async { host.sleep(left).await } => return None,
             }
         }
@@ -239,8 +246,9 @@ impl Events {
                 self.announce(Event::Refused(forged));
             }
         }
+        let view = self.lookup.node.open_slice().newest.read(view_of);
         let (height, outcome) = self.lookup.locate(&self.watched, self.question, &self.asker).await;
-        (self.watched, self.looked) = (Vec::new(), height);
+        (self.watched, self.looked, self.looked_in_view) = (Vec::new(), height, view);
         self.record(outcome);
     }
 
@@ -263,4 +271,8 @@ impl Events {
             self.announce(Event::Refused(rows.into_iter().map(refusal).collect()));
         }
     }
+}
+
+fn view_of(newest: &Option<ProvedSlice>) -> Option<u64> {
+    newest.as_ref().map(|open| open.finality.header.view)
 }

@@ -8,10 +8,10 @@ use std::{
 use rangemap::RangeSet;
 use tollway_history::old_blocks::{BlockPart, entries_holding};
 use tollway_host::{Priority, turns::Turns};
-use tollway_node::{Commit, Node, Tip};
+use tollway_node::{Commit, Node, Tip, sync::ProvedSlice};
 use tollway_protocol::{
-    Batch, Block, Code, Entry, Finality, Height, Inclusion, Position, Rules, SignedTransfer,
-    StateSummary, Timestamp, Transfer, api::Gap,
+    Batch, Block, Code, Entry, Finality, Height, Inclusion, Position, Prefix, Rules,
+    SignedTransfer, StateSummary, Timestamp, Transfer, api::Gap,
 };
 use tollway_store::Search;
 
@@ -187,6 +187,16 @@ impl History {
         indexes: &[u32],
         extract: impl FnOnce(Vec<Excerpt>) -> T + Send + 'static,
     ) -> Result<T, Rejection> {
+        if let Some(ProvedSlice { finality, slice: Some(slice) }) =
+            self.node.open_slice().newest.get()
+            && slice.height() == height
+            && height > self.node.store.proved()
+            && indexes
+                .iter()
+                .all(|&index| index < slice.header().count() && slice.is_intact(index..index + 1))
+        {
+            return Ok(extract(Excerpt::all_holding(&slice, &finality, indexes)));
+        }
         self.require_proved(height).await?;
         let mut commit = self.in_memory(height).await;
         let is_damaged = |Commit { block, .. }: &mut Commit| {
@@ -202,12 +212,7 @@ impl History {
             });
             return read.await.ok_or_else(|| self.why_missing(height));
         };
-        let excerpt = |number: u32| {
-            let blank = block.prove(finality.clone(), number as usize, Vec::new());
-            Excerpt::new(block.batches()[number as usize].clone(), blank)
-        };
-        let numbers = entries_holding(&block.compact().entries, indexes);
-        Ok(extract(numbers.into_iter().map(excerpt).collect()))
+        Ok(extract(Excerpt::all_holding(&block, &finality, indexes)))
     }
 
     /// A transfer that the chain's time has not passed is [`Finding::NotYet`].
@@ -385,6 +390,14 @@ async fn read_excerpts<T: Send + 'static>(
 }
 
 impl Excerpt {
+    fn all_holding(block: &Prefix, finality: &Finality, indexes: &[u32]) -> Vec<Self> {
+        let excerpt = |number: u32| {
+            let blank = block.prove(finality.clone(), number as usize, Vec::new());
+            Self::new(block.batches()[number as usize].clone(), blank)
+        };
+        entries_holding(&block.compact().entries, indexes).into_iter().map(excerpt).collect()
+    }
+
     fn new(batch: Arc<Batch>, blank: Inclusion) -> Self {
         Self { batch, blank }
     }

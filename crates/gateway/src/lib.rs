@@ -15,6 +15,7 @@ mod intake;
 pub mod limits;
 mod lookup;
 mod mempool;
+mod open_slice;
 mod quota;
 mod read_limiter;
 mod receipts;
@@ -30,8 +31,8 @@ pub use tollway_core::{Caller, Source, access::Privacy};
 use tollway_ledger::State;
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Nonce, Position, PublicKey, Question, SignedTransfer,
-    Timestamp, Transfer, TransferId, api,
+    AccountId, Block, Code, Height, Position, PublicKey, Question, SignedTransfer, Timestamp,
+    Transfer, TransferId, api,
 };
 
 pub use self::{events::Events, quota::Holder, rejection::Rejection, signers::Asker};
@@ -205,8 +206,8 @@ impl Gateway {
         self.hinted(Err(Code::NotReady))
     }
 
-    pub async fn freshness(&self, nonce: Nonce) -> Result<api::Freshness, Rejection> {
-        let proof = self.hinted(tips::prove_fresh(&self.node, nonce).await)?;
+    pub async fn freshness(&self, query: api::FreshnessQuery) -> Result<api::Freshness, Rejection> {
+        let proof = self.hinted(tips::prove_fresh(&self.node, query).await)?;
         Ok(api::Freshness { height: proof.finality.header.height, proof: api::Hex(proof) })
     }
 

@@ -313,8 +313,8 @@ impl Task {
         let (now, committed_at) = (host.now(), host.clock());
         let work = move || {
             let Update { commit, slice, tip, .. } = update;
-            if let Some(FinalSlice { slice, finality }) = &slice {
-                mempool.follow_slice(slice, &task.nobody, |notice| {
+            if let Some(last @ FinalSlice { slice, finality, .. }) = &slice {
+                mempool.follow_slice(last, &task.nobody, |notice| {
                     if let mempool::Notice::Ordered { entry, transfers } = notice {
                         task.send_certificates((slice, finality), entry, transfers, committed_at);
                     }

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use tollway_node::{Node, Tip};
-use tollway_protocol::{Code, FreshnessProof, Height, Nonce};
+use commonware_macros::select;
+use tollway_host::watch::or_never;
+use tollway_node::{Node, Tip, sync::ProvedSlice};
+use tollway_protocol::{Code, FreshnessProof, Height, api::FreshnessQuery};
 
 use super::Rejection;
 use crate::limits::READ_WAIT_MAX;
@@ -40,17 +42,26 @@ pub async fn caught_up_with_itself(node: &Node) -> Result<Arc<Tip>, Code> {
     wait_for(node, |tip| tip.executed.height() >= floor).await
 }
 
-/// A fresh block, proved so to the client that drew `nonce`. Its carried state can be read here.
-pub async fn prove_fresh(node: &Node, nonce: Nonce) -> Result<FreshnessProof, Code> {
+/// A fresh block, proved so to the client that drew `nonce`. A whole one's carried state can be proved here.
+///
+/// A client that has not asked for slices would take one's hash for its block's.
+pub async fn prove_fresh(node: &Node, query: FreshnessQuery) -> Result<FreshnessProof, Code> {
     current(node)?;
     let prove = async {
-        let survey = node.survey(nonce).await?;
+        let survey = node.survey(query.nonce).await?;
         let bound = survey.bound();
         let high_finality = |tip: &Option<Arc<Tip>>| {
             let (_, finality) = tip.as_ref()?.settled.as_ref()?;
             (finality.header.height >= bound).then(|| finality.clone())
         };
-        Some(FreshnessProof { finality: node.tip.find(high_finality).await, survey })
+        let high_slice = |newest: &Option<ProvedSlice>| {
+            newest.as_ref().map(|it| it.finality.clone()).filter(|it| it.header.height >= bound)
+        };
+        let finality = select! {
+            whole = node.tip.find(high_finality) => whole,
+            slice = or_never(query.slices.then(|| node.open_slice().newest.find(high_slice))) => slice,
+        };
+        Some(FreshnessProof { finality, survey })
     };
     node.host.timeout(READ_WAIT_MAX, prove).await.flatten().ok_or(Code::NotReady)
 }

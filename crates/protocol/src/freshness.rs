@@ -107,10 +107,19 @@ pub struct FreshnessProof {
 }
 
 impl FreshnessProof {
+    /// A [slice](crate::Slice) is refused.
     pub fn verify(&self, spec: &ChainSpec, nonce: Nonce) -> Result<&Header, ProofError> {
+        if self.finality.header.is_slice() {
+            return Err(ProofError::Slice);
+        }
+        self.verify_prefix(spec, nonce)
+    }
+
+    /// The header may be a final slice's. A certificate may then be of a later slice of the same block.
+    pub fn verify_prefix(&self, spec: &ChainSpec, nonce: Nonce) -> Result<&Header, ProofError> {
         if self.finality.header.height < self.survey.verify(spec, nonce)? {
             return Err(ProofError::Stale);
         }
-        self.finality.verify(spec)
+        self.finality.verify_prefix(spec)
     }
 }

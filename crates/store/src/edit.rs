@@ -28,6 +28,10 @@ pub enum Change {
         has_finalization: bool,
     },
     Fingerprinted(Table),
+    /// The edit's block is a slice, which is final.
+    SliceProved {
+        proof: Address,
+    },
 }
 
 /// The highest block that these edits commit with a finalization of its own.

@@ -46,7 +46,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tollway_host::{
     Host, Runtime, Watch,
-    disk::{self, Disk},
+    disk::{self, Cache, Disk},
     disk_waits::DiskWaits,
 };
 use tollway_protocol::{
@@ -61,7 +61,7 @@ use self::{
     load::Leftovers,
     log::{Log, Sizes},
     open::OpenError,
-    record::Commit,
+    record::{Commit, Kind},
     staging::Staging,
     state::State,
     writer::{Job, Writer},
@@ -320,6 +320,17 @@ impl Store {
         room.send(Job::Commit(commit));
     }
 
+    /// Durably records that a slice is final, and makes every commit so far durable.
+    pub async fn keep_slice_proof(&self, finality: &Finality) {
+        self.until_done(|done| Job::SliceProof(Box::new(finality.clone()), done)).await;
+    }
+
+    /// The newest that was kept, whether or not its block has been closed since.
+    pub async fn slice_proof(&self) -> Option<Finality> {
+        let (_, address) = self.log.state.lock().index.slice_proof?;
+        self.log.read(&[address], Cache::Keep).await?[0].decode(Kind::SliceProof)
+    }
+
     /// Makes every commit so far outlast the process, though not yet a power cut.
     pub async fn flush(&self) {
         self.until_done(Job::Flush).await;
@@ -330,7 +341,7 @@ impl Store {
         self.until_done(Job::Sync).await;
     }
 
-    async fn until_done(&self, job: fn(oneshot::Sender<()>) -> Job) {
+    async fn until_done(&self, job: impl FnOnce(oneshot::Sender<()>) -> Job) {
         let (done, outcome) = oneshot::channel();
         let _ = self.jobs.send(job(done)).await;
         if outcome.await.is_err() {

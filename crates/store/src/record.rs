@@ -39,6 +39,8 @@ pub enum Kind {
     Catalogue = 6,
     /// The catalogue's address. It ends a sealed segment.
     Seal = 7,
+    /// The `Finality` of a slice.
+    SliceProof = 8,
 }
 
 /// A compact block, and where the batch of each entry is.

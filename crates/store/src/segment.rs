@@ -135,6 +135,7 @@ impl<'a> Scan<'a> {
                 .and_then(|found| decode::<Contents>(found.body).ok())
                 .is_some_and(|contents| contents.batches.iter().all(is_intact)),
             Change::Committed { commit, .. } => is_intact(commit),
+            Change::SliceProved { proof } => is_intact(proof),
             // Whoever finds a page damaged builds the table again.
             Change::Fingerprinted(_) => true,
         });
@@ -148,6 +149,7 @@ fn by_address(edit: Edit) -> (Address, Edit) {
         Change::Stored { contents, .. } => *contents,
         Change::Committed { commit, .. } => *commit,
         Change::Fingerprinted(table) => table.pages,
+        Change::SliceProved { proof } => *proof,
     };
     (address, edit)
 }

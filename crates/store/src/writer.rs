@@ -10,7 +10,7 @@ use tollway_host::{
     Host,
     disk::{self, Cache, DiskError},
 };
-use tollway_protocol::{Hash, Height, Prefix, Proposed, encode};
+use tollway_protocol::{Finality, Hash, Height, Prefix, Proposed, encode};
 
 use super::{
     edit::{Change, Edit, highest_finalized},
@@ -29,6 +29,7 @@ const PAGE_CACHE_PAGE_BYTES: u32 = 4096;
 pub enum Job {
     Put(Proposed, oneshot::Sender<()>),
     Commit(Arc<Commit>),
+    SliceProof(Box<Finality>, oneshot::Sender<()>),
     /// Makes every earlier job outlast the process, though not yet a power cut.
     Flush(oneshot::Sender<()>),
     /// Makes every earlier job durable.
@@ -169,6 +170,12 @@ impl Writer {
                     Change::Committed { commit: record, time, transfers, has_finalization };
                 group.edit(header.height, header.hash(), change);
                 group.commits.push(commit);
+            }
+            Job::SliceProof(finality, done) => {
+                let proof = group.append.push(Kind::SliceProof, encode(&*finality));
+                let header = &finality.header;
+                group.edit(header.height, header.hash(), Change::SliceProved { proof });
+                group.waiting.push(done);
             }
             Job::Fingerprints { height, block, seed, pages } => {
                 let pages = pages.into_iter().map(|page| group.append.push(Kind::Page, page));

@@ -78,8 +78,13 @@ pub fn choose(root: &Path, height: u64) {
     let Hex::<Finality>(block) = serde_json::from_value(proof["block"].clone()).unwrap();
     let (folder, hash) = (root.join("network/node-0"), block.header.hash());
     let mut config = Config::read(&folder).unwrap();
-    config.choice =
-        Some(Choice { number: NonZeroU8::MIN, height: Height(height), hash, handover_view: None });
+    config.choice = Some(Choice {
+        number: NonZeroU8::MIN,
+        height: Height(height),
+        hash,
+        slice: None,
+        handover_view: None,
+    });
     config.write(&folder).unwrap();
 }
 

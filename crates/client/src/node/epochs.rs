@@ -83,7 +83,7 @@ impl Node {
     pub(crate) async fn confirm_committee(&self, moment: Instant) -> Result<(), Error> {
         let fresh_at = *self.verifier.fresh_at.lock().expect("nothing panics under it");
         if fresh_at < Some(moment) {
-            self.latest_block().await?;
+            self.latest(super::Latest::OrSlice).await?;
         }
         Ok(())
     }

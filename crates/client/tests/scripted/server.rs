@@ -313,7 +313,7 @@ async fn answer(
 
 async fn freshness(
     State((stage, node)): State<(Stage, usize)>,
-    Query(api::FreshnessQuery { nonce }): Query<api::FreshnessQuery>,
+    Query(api::FreshnessQuery { nonce, .. }): Query<api::FreshnessQuery>,
 ) -> Response {
     let script = stage.world().scripts[node];
     let (nonce, height) = match script {

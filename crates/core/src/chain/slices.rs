@@ -29,6 +29,8 @@ pub enum Valid {
 pub struct FinalSlice {
     pub slice: Arc<Slice>,
     pub finality: Finality,
+    /// Together they cover its transfers.
+    pub summaries: Vec<Arc<Summary>>,
 }
 
 /// What a cut goes on from.
@@ -77,10 +79,10 @@ impl Slices {
         {
             return false;
         }
-        let slice = valid.slice.clone();
+        let ValidSlice { slice, summaries } = valid.clone();
         self.insert(valid);
         self.notarize(slice.hash());
-        self.last_final = Some(FinalSlice { slice, finality });
+        self.last_final = Some(FinalSlice { slice, finality, summaries });
         true
     }
 

@@ -63,7 +63,7 @@ pub use self::{
 use crate::{
     Caller, Roster, Source,
     access::Privacy,
-    chain::Tip,
+    chain::{FinalSlice, Tip},
     lanes::{LaneLimits, Load, Offer, Queued, Writer},
 };
 
@@ -90,8 +90,8 @@ pub struct Mempool<R> {
     roster: Roster,
     /// The last committed block that was followed.
     height: Option<Height>,
-    /// The height of the last slice that was followed, and how many entries it had.
-    sliced: (Height, usize),
+    /// The last slice that was followed, until its block is.
+    open: Option<FinalSlice>,
 }
 
 impl<R: Clone> Mempool<R> {
@@ -104,7 +104,7 @@ impl<R: Clone> Mempool<R> {
             outlet: Outlet::new(seed),
             roster,
             height: None,
-            sliced: Default::default(),
+            open: None,
         }
     }
 
@@ -235,6 +235,10 @@ impl<R: Clone> Mempool<R> {
                     verdict.repeat(row, signed, outcome);
                     continue;
                 }
+                if self.is_in_slice(&signed.transfer) {
+                    verdict.repeat(row, signed, Ok(()));
+                    continue;
+                }
                 let expires_at = signed.transfer.expires_at;
                 let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
                 let judged =
@@ -337,6 +341,7 @@ impl<R: Clone> Mempool<R> {
                 self.backlog.pending.doubt_all();
             }
             self.height = Some(block.height());
+            self.open.take_if(|open| open.slice.height() <= block.height());
             self.outlet.follow(&mut self.backlog, block);
             self.end_expired(block.header().time, &mut notify);
             self.backlog.pass_block();

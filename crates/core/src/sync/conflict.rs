@@ -1,6 +1,8 @@
 //! Telling that two finalized blocks are not on one chain.
 
-use tollway_protocol::{Epoch, Finality, Finalization, Header, Height, ValidatorIndex};
+use tollway_protocol::{
+    CompactBlock, Entry, Epoch, Finality, Finalization, Header, Height, ValidatorIndex,
+};
 
 use crate::chain::ancestry::finality;
 
@@ -34,6 +36,13 @@ impl Conflict {
             || sitting.count() > current.faults().max(signing.faults())
     }
 
+    /// Whether a block or slice does not begin with the entries of an earlier `slice` of its height. Headers alone
+    /// cannot show that.
+    pub fn in_entries(slice: &Header, later: &CompactBlock) -> bool {
+        let first = later.entries.get(..slice.entries as usize);
+        first.is_none_or(|entries| Entry::tree(entries).root() != slice.entries_root)
+    }
+
     /// Holds each of `ours`, the nearest first, against the nearest of `theirs`, which are
     /// consecutive and have the highest first.
     pub fn find(mut ours: Vec<Header>, theirs: &[(Header, Option<Finalization>)]) -> Option<Self> {
@@ -52,22 +61,31 @@ impl Conflict {
 
 /// Along a chain, every block has a later view and a later time than its parent.
 fn are_in_conflict(one: &Header, other: &Header) -> bool {
-    let [lower, upper] = if one.height <= other.height { [one, other] } else { [other, one] };
+    let place = |header: &Header| (header.height, header.view);
+    let [lower, upper] = if place(one) <= place(other) { [one, other] } else { [other, one] };
     match upper.height.above(lower.height) {
-        // Only their entries could show more.
-        0 if lower.is_slice() || upper.is_slice() => {
-            (lower.parent, lower.time, lower.carried) != (upper.parent, upper.time, upper.carried)
-        }
-        0 => lower != upper,
-        1 if lower.is_slice() => upper.view <= lower.view || upper.time <= lower.time,
-        1 => upper.parent != lower.hash(),
+        0 => !may_begin(lower, upper),
+        1 if !lower.is_slice() => upper.parent != lower.hash(),
         blocks => upper.view < lower.view.saturating_add(blocks) || upper.time <= lower.time,
     }
 }
 
+/// Whether `earlier` is `later`, or for all that their headers show, an earlier slice of it.
+pub(super) fn may_begin(earlier: &Header, later: &Header) -> bool {
+    let Some(number) = earlier.slice().filter(|_| earlier.view < later.view) else {
+        return earlier == later;
+    };
+    let fixed = |header: &Header| (header.height, header.parent, header.time, header.carried);
+    let has_same_entries = earlier.entries_root == later.entries_root;
+    fixed(earlier) == fixed(later)
+        && later.slice().is_none_or(|later| number < later)
+        && (earlier.entries < later.entries || has_same_entries)
+        && earlier.count() <= later.count()
+}
+
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Hash, Timestamp};
+    use tollway_protocol::{Hash, StateSummary, Timestamp};
 
     use super::*;
     use crate::chain::tests::Node;
@@ -95,6 +113,53 @@ mod tests {
             ("a possible ancestor", header(5, 15, 500, any), false),
             ("lower, in the same view", header(5, 20, 500, any), true),
             ("lower, but later", header(5, 7, 9000, any), true),
+        ] {
+            let both_ways = [are_in_conflict(&ours, &theirs), are_in_conflict(&theirs, &ours)];
+            assert_eq!(both_ways, [expected; 2], "{case}");
+        }
+    }
+
+    #[test]
+    fn a_slice_conflicts_with_a_header_of_its_height_unless_one_could_begin_the_other() {
+        let genesis = Node::new(0).spec.genesis_header();
+        // It has one entry for each transfer. The number of a whole block is 0.
+        let header = |view, number: u32, count: u32| Header {
+            height: Height(10),
+            view,
+            time: Timestamp(1000),
+            transfers: number << 24 | count,
+            entries: count,
+            entries_root: Hash::tagged("entries", &count),
+            ..genesis.clone()
+        };
+        let (ours, close) = (header(20, 3, 5), header(24, 0, 9));
+        let at = |height, view, time| Header {
+            height: Height(height),
+            time: Timestamp(time),
+            ..header(view, 0, 0)
+        };
+        let carried = StateSummary { accounts: 7777, ..ours.carried };
+        for (case, theirs, expected) in [
+            ("the same slice", ours.clone(), false),
+            ("an earlier slice", header(19, 2, 4), false),
+            ("a later slice", header(21, 5, 6), false),
+            ("its close", close.clone(), false),
+            ("a close that adds nothing", header(21, 0, 5), false),
+            (
+                "as many other entries",
+                Header { entries_root: Hash::ZERO, ..header(21, 0, 5) },
+                true,
+            ),
+            ("a close with less", header(21, 0, 4), true),
+            ("a block that was closed before", header(19, 0, 9), true),
+            ("another in its view", header(20, 4, 6), true),
+            ("a later one with the same number", header(21, 3, 6), true),
+            ("another parent", Header { parent: ours.hash(), ..close.clone() }, true),
+            ("another time", Header { time: Timestamp(1001), ..close.clone() }, true),
+            ("another state", Header { carried, ..close.clone() }, true),
+            ("the next block", Header { parent: close.hash(), ..at(11, 25, 1500) }, false),
+            ("the next block, but no later", at(11, 25, 1000), true),
+            ("not its parent", at(9, 15, 500), true),
         ] {
             let both_ways = [are_in_conflict(&ours, &theirs), are_in_conflict(&theirs, &ours)];
             assert_eq!(both_ways, [expected; 2], "{case}");

@@ -5,11 +5,12 @@ use std::{
     ops::Range,
 };
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tollway_host::data_files::{self, HEADER_BYTES, body_of};
-use tollway_protocol::{EpochMark, Hash, Height, Timestamp, decode};
+use tollway_protocol::{EpochMark, Hash, Header, Height, Timestamp, decode};
 use tollway_store::{
     edit::{Change, Edit},
     name::SegmentName,
@@ -79,12 +80,14 @@ impl Blocks {
                     committed.push(height);
                     continue;
                 }
-                Change::Fingerprinted(_) => continue,
+                Change::Fingerprinted(_) | Change::SliceProved { .. } => continue,
             };
             let others = segments.iter().filter(|&&other| other != segment);
             blocks.needs.extend(others.clone().map(|other| other.number));
             let is_abandoned = hashes.get(&height).is_some_and(|hash| *hash != block);
-            if is_abandoned {
+            let header = Header::deserialize(&mut { scan.records.get(&contents)?.body }).ok()?;
+            // A slice must not pass for its block, which a later file may have lost.
+            if is_abandoned || header.is_slice() {
                 continue;
             }
             stored.push(height);
@@ -137,9 +140,9 @@ pub(super) fn name_in(body: &[u8]) -> Option<SegmentName> {
     let records = record::scan(SegmentName { number: 0, salt }, body);
     let edits = records.filter(|found| found.kind == Kind::Edit as u8);
     edits.filter_map(|found| decode::<Edit>(found.body).ok()).find_map(|edit| match edit.change {
-        Change::Stored { contents: own, .. } | Change::Committed { commit: own, .. } => {
-            Some(SegmentName { number: own.segment, salt })
-        }
+        Change::Stored { contents: own, .. }
+        | Change::Committed { commit: own, .. }
+        | Change::SliceProved { proof: own } => Some(SegmentName { number: own.segment, salt }),
         Change::Fingerprinted(_) => None,
     })
 }

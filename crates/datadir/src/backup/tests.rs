@@ -7,8 +7,9 @@ use tollway_host::{
     testing::Testbed,
 };
 use tollway_node::UnusedKey;
-use tollway_protocol::{Block, ChainSpec, Header, Height, PublicKey, Timestamp, encode};
+use tollway_protocol::{Block, ChainSpec, Header, Height, PublicKey, Slice, Timestamp, encode};
 use tollway_store::{
+    edit::{Change, Edit},
     name::SegmentName,
     record::{Append, Kind},
 };
@@ -143,6 +144,21 @@ fn log_file(spec: &ChainSpec, number: u32) -> (String, Vec<u8>) {
         hex::encode(name.to_bytes(spec.id())),
         [data_files::header(), append.into_parts().concat()].concat(),
     )
+}
+
+#[test]
+fn a_slice_does_not_pass_for_its_block() {
+    let (name, parent) = (SegmentName { number: 0, salt: 7 }, examiner().spec.genesis_header());
+    let slice = Slice::of(child(&parent, 1), 3);
+    for (compact, is_stored) in [(slice.compact(), false), (child(&parent, 1).compact(), true)] {
+        let mut append = Append::new(name, 0);
+        let contents = append.push(Kind::Contents, encode(&(compact, 0_u32)));
+        let change = Change::Stored { contents, segments: vec![name] };
+        let edit = Edit { height: Height(1), block: compact.header.hash(), change };
+        append.push(Kind::Edit, encode(&edit));
+        let found = Blocks::of(name, &append.into_parts().concat()).unwrap();
+        assert_eq!(!found.stored.is_empty(), is_stored);
+    }
 }
 
 fn without_record(file: &[u8], record: usize) -> Bytes {

@@ -1,6 +1,6 @@
 //! The ledger in order: committed blocks, their transfers, the feed, and statements.
 
-use std::{convert::Infallible, sync::Arc};
+use std::convert::Infallible;
 
 use axum::{
     Extension, Json,
@@ -16,7 +16,7 @@ use futures::stream::iter;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tollway_protocol::{
-    AccountId, Code, Height, Position,
+    AccountId, Code, Height, Position, Proposed,
     access::Scope,
     api::{
         Block, BlockTransfers, Entries, EntriesQuery, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX,
@@ -73,7 +73,11 @@ pub(super) async fn transfers(
     if accept.is_some_and(|accept| accept.contains(stream::CONTENT_TYPE)) {
         let permit = api.take(&api.quotas.downloads, &holder, 1)?;
         let block = api.gateway.block_contents(height).await?;
-        return Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], binary(block, permit)).into_response());
+        return Ok((
+            [(CONTENT_TYPE, stream::CONTENT_TYPE)],
+            binary(block.map(Proposed::Whole), permit),
+        )
+            .into_response());
     }
     let gateway = api.gateway.clone();
     let make = move || async move {
@@ -86,6 +90,30 @@ pub(super) async fn transfers(
         Ok(BlockTransfers { height, start, transfers, next })
     };
     page(api, holder, make).await
+}
+
+/// The transfers so far of a block that is open at this node
+///
+/// They are those of its newest final slice, in their binary encoding. `not_found` means that the node has no
+/// slice of that block, or has the whole of it. On a private network they need the scope `ledger`.
+#[utoipa::path(
+    get, path = "/v1/blocks/{height}/slice", params(("height" = u64, Path)),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The transfers", content_type = "application/octet-stream"), Problems),
+)]
+pub(super) async fn slice(
+    State(api): State<Api>,
+    reader: Reader,
+    Segments(height): Segments<Height>,
+    _: NoParameters,
+    holder: Holder,
+) -> Result<Response, Rejection> {
+    reader.require(Scope::Ledger)?;
+    let open = api.gateway.node.open_slice().get().and_then(|open| open.slice);
+    let lacking = || Rejection::because(Code::NotFound, format!("block {height} is not open here"));
+    let slice = open.filter(|slice| slice.height() == height).ok_or_else(lacking)?;
+    let body = binary(Some(Proposed::Slice(slice)), api.take(&api.quotas.downloads, &holder, 1)?);
+    Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
 }
 
 /// Makes a page in one of the turns for that, and writes it as JSON.
@@ -112,9 +140,9 @@ async fn page<T: Serialize + Send + 'static, F: Future<Output = Result<T, Reject
 
 /// Encodes a few entries at a time, as the client takes them. A piece for each entry could be tiny
 /// or empty, and HTTP/2 clients take many such frames for an attack.
-fn binary(block: Option<Arc<tollway_protocol::Block>>, permit: Permit) -> Body {
+fn binary(block: Option<Proposed>, permit: Permit) -> Body {
     let Some(block) = block else { return encode(&0_u32).into() };
-    let mut bytes = encode(&block.header().transfers);
+    let mut bytes = encode(&block.header().count());
     let mut numbers = 0..block.batches().len();
     let pieces = std::iter::from_fn(move || {
         permit.renew();
@@ -231,6 +259,8 @@ fn elsewhere() -> Rejection {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use futures::{TryStreamExt, executor::block_on};
     use tollway_core::Limit;
     use tollway_host::testing::Samples;
@@ -264,7 +294,7 @@ mod tests {
         let transfers: Vec<_> = block.transfers().copied().collect();
 
         let body = binary(
-            Some(Arc::new(block)),
+            Some(Proposed::Whole(Arc::new(block))),
             Quota::new(Limit::Downloads, 2).take(&Holder::default(), 1).unwrap(),
         );
         let frames: Vec<_> = block_on(body.into_data_stream().try_collect()).unwrap();

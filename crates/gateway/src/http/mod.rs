@@ -72,6 +72,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(reads::activity))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::transfers))
+        .routes(routes!(blocks::slice))
         .routes(routes!(blocks::statement))
         .routes(routes!(blocks::statement_line))
         .routes(routes!(epochs::epochs))

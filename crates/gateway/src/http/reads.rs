@@ -102,7 +102,7 @@ pub(super) async fn freshness(
     State(api): State<Api>,
     Parameters(query): Parameters<FreshnessQuery>,
 ) -> Result<Json<Freshness>, Rejection> {
-    api.gateway.freshness(query.nonce).await.map(Json)
+    api.gateway.freshness(query).await.map(Json)
 }
 
 /// A transfer's status, certificate and receipt

@@ -21,6 +21,7 @@ use tollway_store::Search;
 use self::findings::{Candidate, Duplicate, Findings};
 use super::{
     History, ReadLimiter, Rejections,
+    open_slice::SliceIndex,
     signers::{Asker, Keys, Signers, Verdict, sender_of},
 };
 use crate::limits::CERTIFIED_AT_ONCE_MAX;
@@ -34,6 +35,7 @@ pub struct Lookup {
     pub signers: Signers,
     history: Arc<History>,
     limiter: ReadLimiter,
+    slice_index: SliceIndex,
     certificates: Counter,
     expired: Counter,
 }
@@ -67,7 +69,16 @@ impl Lookup {
         let certificates =
             node.host.metric("gateway_looked_up_certificates", help, Counter::default());
         let signers = Signers::start(history.clone());
-        Self { node, rejections, signers, history, limiter, certificates, expired }
+        Self {
+            node,
+            rejections,
+            signers,
+            history,
+            limiter,
+            slice_index: SliceIndex::default(),
+            certificates,
+            expired,
+        }
     }
 
     /// The time of the last block that can bear on the answer.
@@ -97,7 +108,7 @@ impl Lookup {
             Privacy::Public => rows,
             Privacy::Private => &self.screen(&tip, rows, (question, asker), &mut findings).await,
         };
-        let mut expired = Vec::new();
+        let (mut expired, mut unordered) = (Vec::new(), Vec::new());
         for &asked @ (_, SignedTransfer { transfer, .. }) in rows {
             // The live ids may be one block ahead of the tip. What that block adds is left for the
             // next look, and what it made them drop is searched for in the store.
@@ -108,15 +119,17 @@ impl Lookup {
             let may_be_taken_yet = question == Question::Vacancy
                 && tip.ordered.time <= self.decided_at(&asked, question);
             if may_be_taken_yet && ordered.is_none() {
-                findings.unordered.push(asked);
+                unordered.push(asked);
             } else if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
             } else if let Some(ordered) = ordered {
                 findings.locate(ordered.position, asked);
             } else {
-                findings.unordered.push(asked);
+                unordered.push(asked);
             }
         }
+        let unordered = self.locate_in_slice(unordered, &mut findings).await;
+        findings.unordered.extend(unordered);
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
@@ -130,8 +143,36 @@ impl Lookup {
         })
     }
 
+    /// Returns the rows that the newest final slice does not decide.
+    async fn locate_in_slice(&self, rows: Vec<Asked>, findings: &mut Findings) -> Vec<Asked> {
+        // Even if the store has its whole block by now, the tip may not.
+        let newest = self.node.open_slice().newest.get().and_then(|open| open.slice);
+        let ordered = self.node.tip.get().map(|tip| tip.ordered.height);
+        let Some(slice) = newest.filter(|it| !rows.is_empty() && Some(it.height()) > ordered)
+        else {
+            return rows;
+        };
+        let (index, time) = (self.slice_index.clone(), slice.header().time);
+        let sought = Vec::from_iter(rows.iter().map(|(_, signed)| signed.transfer));
+        let holders = self.limiter.compute(move || index.find(&slice, &sought)).await;
+        let (lifetime, mut undecided) = (self.node.spec.longest_lifetime(), Vec::new());
+        for (asked @ (_, SignedTransfer { transfer, .. }), holder) in rows.into_iter().zip(holders)
+        {
+            // What the id's use after a row's expiry means for that row depends on whole blocks.
+            let decides = |&(_, expiry): &_| {
+                time <= transfer.expires_at && transfer.overlaps(expiry, lifetime)
+            };
+            match holder.filter(decides) {
+                Some((position, _)) => findings.locate(position, asked),
+                None => undecided.push(asked),
+            }
+        }
+        undecided
+    }
+
     /// A node that has not caught up can prove what its blocks hold, but rule nothing out.
     async fn locate_on_disk(&self, rows: &[Asked], findings: &mut Findings) {
+        let rows = self.locate_in_slice(rows.to_vec(), findings).await;
         let transfers: Vec<_> = rows.iter().map(|(_, signed)| signed.transfer).collect();
         for (&asked, found) in rows.iter().zip(self.node.old_blocks.find(&transfers).await) {
             match found {

@@ -23,6 +23,8 @@ impl Node {
         let ordered = ordered_height(&chain, &self.store);
         let condition = self.condition(&chain, ordered);
         let proved = ordered.min(self.store.proved());
+        let open = self.open_slice().get().map(|open| open.finality.header);
+        let open = open.filter(|header| header.height == proved.next());
         let now = self.host.now();
         let describe = |(validator, peer): (ValidatorIndex, _)| {
             let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
@@ -53,6 +55,8 @@ impl Node {
             protocol_version: self.spec.version_at(ordered.next()),
             validator: seat.validator,
             ordered_height: proved,
+            open_slice: open
+                .and_then(|it| Some(api::OpenSlice { number: it.slice()?, hash: it.hash() })),
             executed_height: executed.unwrap_or_default().min(proved),
             settled_height: settled.unwrap_or_default().min(proved),
             adopted_blocks: self.executor.adopted_blocks(),

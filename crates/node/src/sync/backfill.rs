@@ -284,6 +284,7 @@ mod tests {
             Testbed::run(4, 3, async |bed| {
                 let (chain, other) = (bed.headers(400, 0), bed.headers(held, fork));
                 let choice = Choice {
+                    slice: None,
                     handover_view: None,
                     number: NonZeroU8::MIN,
                     height: Height(390),

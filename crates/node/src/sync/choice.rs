@@ -33,10 +33,12 @@ use tollway_host::{
     watch::or_never,
 };
 use tollway_p2p::{Request, Response};
-use tollway_protocol::{ChainSpec, EngineFinalization, Finalization, Header, Height, VoteScheme};
+use tollway_protocol::{
+    ChainSpec, EngineFinalization, Finalization, Header, Height, Slice, VoteScheme,
+};
 use tollway_store::Store;
 
-use super::{BlockSource, Finalizations, Snapshots, Witness, fence::Evidence};
+use super::{BlockSource, Finalizations, OpenSlice, Snapshots, Witness, fence::Evidence};
 use crate::{epochs::FOREIGN, limits};
 
 type Finalize = types::Finalize<VoteScheme, sha256::Digest>;
@@ -46,11 +48,11 @@ type Finalize = types::Finalize<VoteScheme, sha256::Digest>;
 pub async fn stop_if_abandoned(
     choice: Choice,
     host: &Host,
-    spec: &ChainSpec,
+    spec: &Arc<ChainSpec>,
     store: &Store,
     snapshots: &Snapshots,
     handover: Option<Header>,
-    folder: impl FnOnce(&'static str) -> Box<dyn Disk>,
+    folder: impl Fn(&'static str) -> Box<dyn Disk>,
 ) {
     let top = store.history().map(|kept| *kept.end()).unwrap_or_default();
     let stored = store.header(top).await.map(|(header, _)| header);
@@ -81,6 +83,8 @@ pub async fn stop_if_abandoned(
         ));
         pending().await
     }
+    let open = OpenSlice::load(host, spec, store, folder(OpenSlice::PARTITION)).await;
+    open.stop_if_abandoned(choice).await;
     // A change that the spec lacks is fetched again.
     if let Some(block) =
         OptionFuture::from(top_hash.map(|hash| store.compact(hash))).await.flatten()
@@ -155,7 +159,7 @@ impl Resumer {
     /// Signs only on top of a block that this node has committed and executed, so a mistaken or false
     /// hash in the configuration gets no vote. Never returns.
     async fn sign(&self, choice: Choice) {
-        let BlockSource { host, spec, store, chain, .. } = &self.source;
+        let BlockSource { host, spec, store, chain, conflicts, .. } = &self.source;
         let Some(signer) = &self.signer else { return pending().await };
         let with_base = |chain: &Chain| {
             let chosen = chain.ordered().filter(|header| header.hash() == choice.hash)?;
@@ -166,11 +170,18 @@ impl Resumer {
             (is_sound && chosen.height == choice.height).then(|| (chosen.clone(), base.clone()))
         };
         let (chosen, base) = chain.find(with_base).await;
+        let is_chosen = |slice: &Arc<Slice>| {
+            Some(slice.hash()) == choice.slice && slice.header().parent == choice.hash
+        };
+        let chosen_slice =
+            conflicts.open_slice.newest.find(|it| it.as_ref()?.slice.clone().filter(is_chosen));
+        let slice = OptionFuture::from(choice.slice.map(|_| chosen_slice)).await;
+        let last_view = slice.as_ref().map_or(chosen.view, |slice| slice.header().view);
         let epoch = spec.epoch_at(choice.height.next());
         if epoch.committee() != spec.sitting().committee() {
             return pending().await;
         }
-        if chosen.view >= choice.view() {
+        if last_view >= choice.view() {
             host.fail(
                 "the chosen block is beyond the views of this `choice`: give it a higher number",
             );
@@ -182,9 +193,9 @@ impl Resumer {
         let carried = move || if rules.k == 0 { base.execute(&rules, time, &[]) } else { Ok(base) };
         let carried = host.compute(Priority::Background, carried).await;
         let carried = carried.expect("an empty block touches no account");
-        let block = choice.next_block(spec, &chosen, *carried.summary());
+        let block = choice.next_block(spec, &chosen, slice.as_deref(), *carried.summary());
         let round = epoch.round(choice.view());
-        let proposal = Proposal::new(round, epoch.round(chosen.view).view(), block.hash().into());
+        let proposal = Proposal::new(round, epoch.round(last_view).view(), block.hash().into());
         store.put(block.into()).await;
         self.vote.set(Finalize::sign(signer, proposal));
         if choice.handover_view.is_none() {

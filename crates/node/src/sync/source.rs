@@ -70,8 +70,12 @@ impl BlockSource {
         header: &Header,
         urgency: Urgency,
     ) -> impl Future<Output = Option<ValidBlock>> + use<> {
-        let (store, header) = (self.store.clone(), header.clone());
+        let (store, conflicts, header) =
+            (self.store.clone(), self.conflicts.clone(), header.clone());
         let save = async move |valid: ValidBlock| {
+            if !conflicts.keeps_open_slice(valid.block.compact()) {
+                return None;
+            }
             store.put(valid.block.clone()).await;
             Some(valid)
         };
@@ -103,6 +107,9 @@ impl BlockSource {
             }
         };
         let Valid::Slice(valid) = valid else { return None };
+        if !self.conflicts.keeps_open_slice(valid.slice.compact()) {
+            return None;
+        }
         self.store.put_proposed(Proposed::Slice(valid.slice.clone())).await;
         Some(valid)
     }

@@ -11,6 +11,7 @@
 //! | `GET /v1/freshness?`[`FreshnessQuery`] | [`Freshness`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |
+//! | `GET /v1/blocks/{height}/slice` | Binary: the transfers so far of a block that is open |
 //! | `GET /v1/entries?`[`EntriesQuery`] | [`Entries`] |
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
 //! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |

@@ -138,6 +138,9 @@ pub struct FreshnessQuery {
     /// Drawn at random for this read. The proof shows nothing if anyone knew it before.
     #[param(inline)]
     pub nonce: Nonce,
+    /// Whether a final slice's header will do. Otherwise the answer waits for an open block to be closed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub slices: bool,
 }
 
 /// A committed block that is no lower than any certificate that existed when the nonce was drawn.

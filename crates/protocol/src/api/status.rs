@@ -19,6 +19,9 @@ pub struct Status {
     pub validator: Option<u16>,
     /// The highest committed block that the node knows.
     pub ordered_height: Height,
+    /// The last final slice of the block after that, if it has begun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_slice: Option<OpenSlice>,
     /// The highest committed block that it has executed.
     pub executed_height: Height,
     /// The highest block whose root is in a committed block.
@@ -62,6 +65,12 @@ pub struct Status {
     /// this and `peers` are empty without the scope `metrics`.
     pub evictions: Vec<Eviction>,
     pub peers: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenSlice {
+    pub number: u8,
+    pub hash: Hash,
 }
 
 /// A term that ended before its last view.

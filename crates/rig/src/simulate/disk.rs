@@ -101,6 +101,21 @@ impl Image {
         self.files(partition).any(|file| file.windows(wanted.len()).any(|bytes| bytes == wanted))
     }
 
+    #[cfg(test)]
+    pub fn all_files(&self) -> impl Iterator<Item = (&Path, &[u8])> {
+        self.0.iter().map(|(path, file)| (path, &file[..]))
+    }
+
+    /// Ends each of the partition's files where it first has these bytes.
+    #[cfg(test)]
+    pub fn cut_before(mut self, partition: &str, wanted: &[u8]) -> Self {
+        for (_, file) in self.0.iter_mut().filter(|(path, _)| path.0 == partition) {
+            let found = file.windows(wanted.len()).position(|bytes| bytes == wanted);
+            file.truncate(found.unwrap_or(file.len()));
+        }
+        self
+    }
+
     /// Flips a bit in a few files, or cuts them short.
     pub fn corrupt(&mut self, rng: &mut ChaCha8Rng) {
         let mut files: Vec<_> = self.0.values_mut().filter(|file| !file.is_empty()).collect();

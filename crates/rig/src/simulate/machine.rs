@@ -149,6 +149,12 @@ impl Machine {
         *self.running.lock() = Some(Running { process, gateway, main });
     }
 
+    /// A copy of its disk, as the node runs on.
+    #[cfg(test)]
+    pub fn image(&self) -> Image {
+        self.process().expect("it runs").disk.lock().image()
+    }
+
     /// Kills the node if it still lives, and returns what is left on its disk.
     pub fn stop(&self, world: &World, loses_power: bool) -> Image {
         let Running { process, gateway, main } =

@@ -546,6 +546,7 @@ async fn too_low_a_choice_is_refused_though_the_later_blocks_are_missing() -> Re
     nodes.grow(1, 10).await?;
     let (number, height) = (1.try_into()?, Height(2));
     let choice = Choice {
+        slice: None,
         handover_view: None,
         number,
         height,
@@ -863,7 +864,7 @@ impl Nodes {
             tokio::time::sleep(Duration::from_secs(2)).await;
         };
         let hash = self.network.probe(node).block(height).await?.hash;
-        Ok(Choice { handover_view: None, number: number.try_into()?, height, hash })
+        Ok(Choice { slice: None, handover_view: None, number: number.try_into()?, height, hash })
     }
 
     fn configure(&self, node: usize, choice: Choice) -> Result<()> {

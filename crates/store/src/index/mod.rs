@@ -50,6 +50,8 @@ pub struct Index {
     pages: Pages,
     /// The highest height ever committed. Neither damage nor pruning lowers it.
     top: Height,
+    /// The last proof that was written of a slice of the highest block that has had any.
+    pub slice_proof: Option<(Height, Address)>,
 }
 
 struct SegmentInfo {
@@ -147,6 +149,7 @@ impl Index {
                 Change::Stored { contents, .. } => contents,
                 Change::Committed { commit, .. } => commit,
                 Change::Fingerprinted(table) => &mut table.pages,
+                Change::SliceProved { proof } => proof,
             };
             announced.segment = number;
             self.apply(&edit);
@@ -159,6 +162,7 @@ impl Index {
             _ if self.pages.is_closed(edit.height) => false,
             Change::Committed { .. } => self.committed(edit.height).is_none(),
             Change::Stored { .. } | Change::Fingerprinted(_) => self.block(edit.block).is_none(),
+            Change::SliceProved { .. } => true,
         });
         self.load(name, length, &edits);
     }
@@ -208,6 +212,10 @@ impl Index {
             Change::Fingerprinted(table) => {
                 self.pin(table.pages.segment, height);
                 self.blocks.entry(block).and_modify(|stored| stored.table = Some(table));
+            }
+            Change::SliceProved { proof } => {
+                self.pin(proof.segment, height);
+                self.slice_proof = self.slice_proof.max(Some((height, proof)));
             }
         }
     }

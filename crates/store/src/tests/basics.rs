@@ -2,7 +2,7 @@ use std::{sync::Arc, time::Duration};
 
 use commonware_runtime::Supervisor;
 use tollway_host::{disk, testing::Samples};
-use tollway_protocol::{Batch, Block, Hash, Height, Proposed, Slice, Timestamp};
+use tollway_protocol::{Batch, Block, Finality, Hash, Height, Proposed, Slice, Timestamp};
 
 use super::{
     Machine, TINY,
@@ -317,5 +317,28 @@ fn a_missing_block_is_taken_for_older_than_a_time_only_if_it_must_be() {
         store.keep(&[2, 10, 11].map(|index| blocks[index].clone())).await;
         let lowest = [1, 3, 4, 9, 11, 12, 13].map(|height| store.lowest_since(time(height)).0);
         assert_eq!(lowest, [1, 1, 4, 4, 4, 12, 13]);
+    });
+}
+
+#[test]
+fn the_newest_proof_of_a_slice_outlasts_a_power_cut_and_commits_nothing() {
+    let (mut machine, parent, all) = (Machine::new(), spec().genesis_header(), batches(1, 4, 50));
+    let proofs = [1, 2].map(|number| {
+        let so_far = child(&parent, number as u64, all[..number].to_vec());
+        let finalization = finalization(&so_far);
+        let header = Slice::of(Arc::into_inner(so_far).unwrap(), number as u8).header().clone();
+        Finality { header, descendants: [].into(), finalization }
+    });
+    let mut newest = None;
+    for proof in proofs {
+        machine.run(async |store| {
+            assert_eq!(store.slice_proof().await, newest);
+            store.keep_slice_proof(&proof).await;
+        });
+        newest = Some(proof);
+    }
+    machine.run(async |store| {
+        assert_eq!(store.slice_proof().await, newest);
+        assert_eq!((store.history(), store.proved()), (None, Height::GENESIS));
     });
 }

@@ -100,7 +100,7 @@ impl Conflicts {
     /// Halts if a block that a peer shows is finalized and conflicts, unless that is
     /// [no reason to](Self::may_halt_for). The proof is checked only for a block that would conflict.
     async fn check_shown(&self, peer: PeerId, theirs: Finality) -> Result<(), Unproven> {
-        let conflict = self.find(&[(theirs.header.clone(), None)]).await;
+        let conflict = self.find_shown(&theirs.header).await;
         let Some(conflict) = conflict.filter(|_| !self.is_halted()) else { return Ok(()) };
         if !self.may_halt_for(&theirs) {
             return self.report_abandoned(peer, theirs).await;
@@ -129,7 +129,7 @@ impl Conflicts {
 
     async fn verified(&self, proof: Finality) -> Result<Finality, Unproven> {
         let signing = self.committee_of(&proof).ok_or(Unproven::UnknownCommittee)?.clone();
-        let verify = move || match proof.verify_by(&signing) {
+        let verify = move || match proof.verify_prefix_by(&signing) {
             Ok(()) => Ok(proof),
             Err(_) if signing.committee() == 0 => Err(Unproven::Forged),
             Err(_) => Err(Unproven::UnknownCommittee),

@@ -22,12 +22,14 @@ use tollway_host::{
 };
 use tollway_p2p::{PeerId, Peers, Request, Response};
 use tollway_protocol::{
-    ChainSpec, EngineFinalization, Finality, Finalization, Hash, Header, Height, decode, encode,
+    ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash, Header, Height,
+    Slice, decode, encode,
 };
 use tollway_store::Store;
 
 use self::past::Past;
 pub use self::snapshots::{NO_HEADERS, Untied};
+use super::{OpenSlice, ProvedSlice};
 use crate::{chain::ChainHandle, limits};
 
 const FIRST_BLOCK_PARTITION: &str = "first-block";
@@ -48,6 +50,7 @@ pub struct Conflicts {
     /// differ there, so it shows one to the other without any search.
     pub first_block: Watch<Option<Finality>>,
     pub lineage: Lineage,
+    pub open_slice: OpenSlice,
     /// A height of this node's, and the last block far above it that was found to descend from it.
     descendant: Watch<Option<(Height, Header)>>,
     /// The last block whose descent no peer let this node finish, and the lowest ancestor that it reached.
@@ -92,6 +95,7 @@ impl Conflicts {
             evidence: folder(Self::PARTITION).into(),
             first_block: Watch::default(),
             lineage: Lineage::start(host, spec, peers, store, folder(lineage::PARTITION)).await,
+            open_slice: OpenSlice::load(host, spec, store, folder(OpenSlice::PARTITION)).await,
             descendant: Watch::default(),
             unfinished: Watch::default(),
             past: Arc::default(),
@@ -177,8 +181,36 @@ impl Conflicts {
         self.find(ancestry).await.map(|conflict| self.report(conflict)).is_none()
     }
 
-    /// Proof of the block at `height`, or else of the nearest below it that this node can prove.
+    /// Makes a final slice that the log has outlast a power cut. Call it before any client hears of the slice.
+    pub async fn keep_slice(&self, slice: Arc<Slice>, finality: &Finality) {
+        self.open_slice.keep(slice, finality).await;
+        // At the start the node may have lacked the chosen slice, which shows that its own is a later one.
+        if let Some(choice) = self.operators_choice {
+            self.open_slice.stop_if_abandoned(choice).await;
+        }
+    }
+
+    /// Whether a proven block or slice may be on this node's chain, as far as its entries show. If it cannot be,
+    /// the node halts. Call it before that is stored.
+    pub fn keeps_open_slice(&self, theirs: &CompactBlock) -> bool {
+        let Some(ours) = self.open_slice.get().map(|open| open.finality.header) else {
+            return true;
+        };
+        let is_later = theirs.header.height == ours.height && theirs.header.view > ours.view;
+        let differs = is_later && Conflict::in_entries(&ours, theirs);
+        if differs {
+            self.report(Conflict { ours, theirs: theirs.header.clone(), proof: None });
+        }
+        !differs
+    }
+
+    /// Proof of the block at `height` or of its last slice, or else of the nearest below that this node can prove.
     pub async fn own_finality(&self, height: Height) -> Option<Finality> {
+        if let Some(ProvedSlice { finality, slice: Some(_) }) = self.open_slice.get()
+            && finality.header.height <= height.min(self.store.next_height())
+        {
+            return Some(finality);
+        }
         self.stored_finality(height).await.or_else(|| self.first_block.get())
     }
 
@@ -207,7 +239,25 @@ impl Conflicts {
             }
         }
         ours.extend(self.first_block.read(|first| Some(first.as_ref()?.header.clone())));
+        ours.extend(self.open_slice.get().map(|open| open.finality.header));
         Conflict::find(ours, theirs)
+    }
+
+    /// As [`Self::find`], for one proof. If that is of a slice, this node may have the entries that it must begin.
+    async fn find_shown(&self, theirs: &Header) -> Option<Conflict> {
+        let found = self.find(&[(theirs.clone(), None)]).await;
+        if found.is_some() || !theirs.is_slice() {
+            return found;
+        }
+        let open = self.open_slice.get().map(|open| open.finality.header);
+        let ours = match open.filter(|open| open.height == theirs.height) {
+            Some(open) => open,
+            None => self.store.header(theirs.height).await?.0,
+        };
+        let _hold = self.store.hold(ours.height).await;
+        let compact = self.store.compact(ours.hash()).await?;
+        let differs = theirs.view < ours.view && Conflict::in_entries(theirs, &compact);
+        differs.then(|| Conflict { ours, theirs: theirs.clone(), proof: None })
     }
 
     /// This must not be `async`. Only the first to halt saves the evidence, so if its caller could

@@ -35,6 +35,7 @@ impl Disk for Slow {
 fn after_a_choice_an_empty_node_takes_no_snapshot_from_before_it() {
     Testbed::run(4, 3, async |bed| {
         let choice = Choice {
+            slice: None,
             handover_view: None,
             number: NonZeroU8::MIN,
             height: Height(10),
@@ -166,6 +167,7 @@ fn blocks_from_before_a_choice_are_tied_to_the_chosen_chain_by_their_hashes() {
         Testbed::run(4, 3, async |bed| {
             let mut chain = bed.headers(91, 0);
             let choice = Choice {
+                slice: None,
                 handover_view: None,
                 number: NonZeroU8::MIN,
                 height: Height(90),

@@ -87,7 +87,8 @@ impl Scene {
         let (last, _) = store.header(*store.history().unwrap().end()).await.unwrap();
         let (number, height, hash) = (NonZeroU8::MIN, last.height, last.hash());
         for machine in &self.0.machines {
-            *machine.choice.lock() = Some(Choice { number, height, hash, handover_view: None });
+            *machine.choice.lock() =
+                Some(Choice { number, height, hash, slice: None, handover_view: None });
         }
     }
 

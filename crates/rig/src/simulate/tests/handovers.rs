@@ -248,7 +248,8 @@ fn no_node_takes_a_handover_from_the_chain_that_the_operators_gave_up() {
         let last = scene.gateway(0).node.tip.get().expect("it is current").ordered.clone();
         let (number, height, hash) = (NonZeroU8::MIN, last.height, last.hash());
         for machine in chosen.map(|node| &world.machines[node]) {
-            *machine.choice.lock() = Some(Choice { number, height, hash, handover_view: None });
+            *machine.choice.lock() =
+                Some(Choice { number, height, hash, slice: None, handover_view: None });
             machine.start(world, machine.stop(world, false));
         }
         [1, 4].iter().for_each(|&node| world.machines[node].start(world, after[node].clone()));

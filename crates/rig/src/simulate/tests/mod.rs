@@ -18,6 +18,7 @@ mod lying_voters;
 mod nullifying;
 mod old_disk;
 mod one_fault;
+mod open_blocks;
 mod power_cut;
 mod replaced_keys;
 mod restarts;
