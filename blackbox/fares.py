@@ -26,7 +26,7 @@ import wire
 from check import Verdicts
 from cluster import Cluster
 from privacy import eventually
-from terms import ACTIONS, Terms, tap_message
+from terms import ACTIONS, OF_VERSION_5, OPENINGS, Terms, tap_message
 
 NODES, LIAR = 7, 6
 LIES = "equivocate,unpayable,repeated,false-certificates"
@@ -243,7 +243,7 @@ class Trial:
             )
         for claim, holds, transfers in self.claims:
             self.verdicts(claim, holds(), [self.ledger.get(it.raw) for it in transfers])
-        untried = set(ACTIONS) - {"open", "unfreeze"} - set(kinds)
+        untried = set(ACTIONS) - {*OPENINGS, "unfreeze", *OF_VERSION_5} - set(kinds)
         self.verdicts("rig: every kind that was sent was ordered", not untried, sorted(untried))
         return kinds
 

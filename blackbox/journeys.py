@@ -1,4 +1,4 @@
-"""Clients that race splits, holds, lost cards, cancels and taps, by docs/use/fares.md."""
+"""Clients that race splits, holds, lost cards, cancels, taps and draws, by docs/use/fares.md."""
 
 import asyncio
 import random
@@ -36,14 +36,18 @@ class Journeys:
             self.clients.every(0.1, self.read),
             *[self.lose(card) for card in LOST],
             *[self.overspend(card) for card in POOR],
+            *(self.of_mandates() if self.clients.net.version >= 5 else ()),
         ]
+
+    def of_mandates(self) -> list[Any]:
+        return [self.charge(CARDS[0]), *[self.redraw(it) for it in (CARDS[1], *LOST, *POOR)]]
 
     def sign(self, sender: int, to: Terms, amount: int = 0, life: float = 0, **fields: Any) -> Any:
         named, secret = fields.pop("key", None) or self.keys[to.by or sender]
         is_plain = to.kind == "pay" and not named and not to.reference
         payee = to.to if is_plain else to._replace(key=named)
         life = life or self.clients.life
-        fields["fee_limit"] = self.clients.net.opening_fee if to.kind == "open" else None
+        fields["fee_limit"] = self.clients.net.opening_fee if to.kind in terms.OPENINGS else None
         return self.clients.sign("terms", sender, payee, amount, life, key=secret, **fields)
 
     def tap(
@@ -179,6 +183,36 @@ class Journeys:
             await self.insist(card, Terms("freeze", account=card))
             await self.insist(ISSUER, Terms("unfreeze", account=card))
             await self.insist(card, Terms("open", owner=thief[0], controller=ISSUER), 5)
+
+    async def charge(self, card: int) -> None:
+        """A draw that is well within its cap is owed a place."""
+        ample: dict[str, Any] = {"to": GATES[0], "cap": 10**9, "period_ms": DAY_MS}
+        await self.insist(card, Terms("mandate", account=card, **ample))
+        await self.insist(ISSUER, Terms("open_with_mandate", owner=self.spare_key(), **ample), 5)
+        while self.clients.running:
+            await self.race("F13", self.sign(GATES[0], Terms("draw", payer=card, lasts_ms=0), 250))
+
+    def spare_key(self) -> bytes:
+        return bytes(crypto_sign_seed_keypair(self.random.randbytes(32))[0])
+
+    async def redraw(self, card: int) -> None:
+        """Draws race for one cap, beside changes to it, periods' ends and the card's own story."""
+        gate, stranger = GATES[2:4]
+        draw = Terms("draw", payer=card, lasts_ms=0)
+        while self.clients.running:
+            cap = self.random.choice([0, 300, 600, 600, 900])
+            period_ms = self.random.choice([2500, 7000, 7000]) if cap else 0
+            mandate = Terms("mandate", account=card, to=gate, cap=cap, period_ms=period_ms)
+            giver = self.random.choice([card, ISSUER]) if card in LOST else card
+            lasts_ms = self.random.choice([2000, 20_000])
+            hold = self.sign(gate, draw._replace(lasts_ms=lasts_ms), 250, BRIEF_S)
+            rivals = [self.sign(by, draw, 250, BRIEF_S) for by in (gate, gate, stranger)]
+            split = draw._replace(legs=((gate, 200), (stranger, 50)))
+            rivals += [hold, self.sign(gate, split, 250, BRIEF_S)]
+            await self.send(self.sign(giver, mandate, 0, BRIEF_S), *self.random.sample(rivals, 5))
+            if hold.raw in self.clients.places:
+                capture = Terms("capture", payer=card, hold=self.clients.places[hold.raw])
+                await self.send(self.sign(gate, capture, 100, BRIEF_S))
 
     async def insist(self, sender: int, to: Terms, amount: int = 0) -> None:
         while not await self.race("F3", self.sign(sender, to, amount)):

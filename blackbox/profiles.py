@@ -4,8 +4,9 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import terms
+from mandates import Mandates
 
-HOLDS_MAX, TAP_WINDOW = 16, 128
+HOLDS_MAX, DRAWN_HOLDS_MAX, TAP_WINDOW = 16, 4, 128
 TAP_LIFE_MS = 7 * 24 * 3600 * 1000
 
 Op = dict[str, Any]
@@ -17,6 +18,7 @@ class Hold(NamedTuple):
     to: int
     amount: int
     ends_at: int
+    is_drawn: bool
 
 
 class Profile(NamedTuple):
@@ -35,6 +37,7 @@ class Profiles:
     def __init__(self, k: int, keys: list[bytes], verdict: Any) -> None:
         self.lag, self.keys, self.verdict = max(k, 1), keys, verdict
         self.after: list[dict[int, Profile]] = [{}]
+        self.mandates = Mandates(self.lag, verdict)
 
     def at(self, height: int, account: int) -> Profile:
         return self.after[max(0, height)].get(account, Profile())
@@ -49,18 +52,35 @@ class Profiles:
     def add_block(self, time: int, transfers: list[Any], version: int) -> None:
         height, controls = len(self.after), []
         self.after.append(dict(self.after[-1]))
+        self.mandates.begin_block(time)
+        self.end_holds(time)
+        opened = len(self.keys)
         for index, transfer in enumerate(transfers):
             kind, place = terms.kind_of(transfer), (height, index)
             if kind or transfer.sender in self.after[-1]:
                 self.check_key(terms.signer(transfer), transfer.to.key if kind else None, place)
-            if kind in ("hold", "capture", "tap"):
+            if kind in terms.OF_VERSION_5:
+                self.verdict("F14 mandates need version 5", version >= 5, place)
+            if kind in ("hold", "capture", "tap", "draw"):
                 getattr(self, kind)(transfer, place, time)
-            elif kind in terms.CONTROLS:
-                controls.append((transfer.sender != transfer.to.account, place, transfer))
+            elif kind in (*terms.CONTROLS, "mandate"):
+                turn = transfer.sender != transfer.to.account, kind != "mandate"
+                controls.append((turn, place, transfer))
+            elif kind == "open_with_mandate":
+                self.mandates.give(opened, transfer, time)
+            if kind in terms.OPENINGS or isinstance(transfer.to, bytes):
+                opened += 1
         for _, place, transfer in sorted(controls):
-            self.control(transfer, place, version)
+            self.control(transfer, place, time, version)
+        self.mandates.forget_ended()
+
+    def end_holds(self, time: int) -> None:
         for account, profile in self.after[-1].items():
-            self.alter(account, holds=frozenset(it for it in profile.holds if it.ends_at >= time))
+            over = {hold for hold in profile.holds if hold.ends_at < time}
+            self.alter(account, holds=profile.holds - over)
+            for hold in over:
+                self.mandates.end_hold((account, hold.to), hold.place, 0)
+        self.mandates.forget_ended()
 
     def check_key(self, account: int, key: bytes | None, place: Place) -> None:
         first = self.keys[account]
@@ -69,11 +89,25 @@ class Profiles:
         self.verdict("F3 nothing of a frozen account or an old key is ordered", is_free, place)
 
     def hold(self, transfer: Any, place: Place, time: int) -> None:
-        holds = self.at(place[0], transfer.sender).holds
-        counted = holds - self.at(place[0], transfer.sender).inherited
+        is_drawn = transfer.to.kind == "draw"
+        payer = transfer.to.payer if is_drawn else transfer.sender
+        payee = transfer.sender if is_drawn else transfer.to.to
+        holds = self.at(place[0], payer).holds
+        counted = holds - self.at(place[0], payer).inherited
         self.verdict("F2 an account has at most 16 holds", len(counted) < HOLDS_MAX, place)
-        hold = Hold(place, transfer.to.to, transfer.amount, time + transfer.to.lasts_ms)
-        self.alter(transfer.sender, holds=holds | {hold})
+        if is_drawn:
+            drawn = [hold for hold in counted if hold.is_drawn and hold.to == payee]
+            self.verdict("F13 a payee draws at most 4 holds", len(drawn) < DRAWN_HOLDS_MAX, place)
+        hold = Hold(place, payee, transfer.amount, time + transfer.to.lasts_ms, is_drawn)
+        self.alter(payer, holds=holds | {hold})
+
+    def draw(self, transfer: Any, place: Place, time: int) -> None:
+        recent = [self.at(place[0] - back, transfer.to.payer) for back in range(1, self.lag + 1)]
+        is_free = not any(it.frozen for it in recent)
+        self.verdict("F14 nothing is drawn from a frozen account", is_free, place)
+        self.mandates.draw(transfer, place)
+        if transfer.to.lasts_ms:
+            self.hold(transfer, place, time)
 
     def capture(self, transfer: Any, place: Place, time: int) -> None:
         holds = self.at(place[0], transfer.to.payer).holds
@@ -84,6 +118,7 @@ class Profiles:
             is_timely = hold.place[0] <= place[0] - self.lag and time <= hold.ends_at
             is_right = is_covered and is_timely
             self.verdict("F2 by its payee, within its amount and time", is_right, place)
+            self.mandates.end_hold((transfer.to.payer, hold.to), hold.place, transfer.amount)
         self.alter(transfer.to.payer, holds=holds - named)
 
     def tap(self, transfer: Any, place: Place, time: int) -> None:
@@ -97,7 +132,7 @@ class Profiles:
         self.verdict("F5 within its window and its time", is_near and is_timely, place)
         self.alter(tap.card, taps=paid | {tap.counter})
 
-    def control(self, transfer: Any, place: Place, version: int) -> None:
+    def control(self, transfer: Any, place: Place, time: int, version: int) -> None:
         kind, account = transfer.to.kind, transfer.to.account
         base, now = self.at(place[0] - self.lag, account), self.at(place[0], account)
         own = {"unfreeze": False, "set_controller": base.controller is None}.get(kind, True)
@@ -107,7 +142,10 @@ class Profiles:
             self.alter(account, frozen=True, controller=now.controller or 0)
         elif kind == "unfreeze":
             self.alter(account, frozen=False)
+        elif kind == "mandate":
+            self.mandates.give(account, transfer, time)
         elif kind == "replace_key":
+            self.mandates.replace_key(account)
             self.alter(account, frozen=False, key=transfer.to.owner)
             if version >= 4 and transfer.sender != account:
                 self.alter(account, inherited=now.holds)
@@ -126,6 +164,8 @@ def judge_profile(ledger: Any, op: Op, verdict: Any) -> None:
     key = (true.key or ledger.keys[account]).hex()
     are_same = control == (key, true.frozen, true.controller)
     verdict("F3 a node shows the key, the freeze and the controller", are_same, op)
+    are_same = ledger.profiles.mandates.are_shown(account, height, shown.get("mandates", []))
+    verdict("F13 a node shows each mandate and what it has used", are_same, op)
     reserves = [ledger.reserve(account, height + 1 + ahead) for ahead in range(ledger.net.k + 1)]
     is_within = int(said["spendable"]) <= max(0, *reserves)
     verdict("F2 what is on hold is not spendable", is_within, reserves, op)
@@ -151,7 +191,8 @@ def judge(
 ) -> None:
     if ledger.args.get("journeys"):
         ordered = {terms.kind_of(transfer) for block in ledger.txs for transfer in block}
-        verdict("rig: every kind was ordered", ordered >= set(terms.ACTIONS), str(ordered))
+        sent = set(terms.ACTIONS) - set(terms.OF_VERSION_5 if ledger.net.version < 5 else ())
+        verdict("rig: every kind was ordered", ordered >= sent, str(ordered))
     for op in ops:
         if op["op"] == "race":
             rivals = [txs[number] for number in op["rivals"]]

@@ -18,6 +18,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
 | [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
 | [fares.md](fares.md) | Splits, holds, lost cards, cancels and offline taps: their encoding, their state, and what they cost |
+| [mandates.md](mandates.md) | Charging a rider within a cap: all that a mandate meets, draws judged by payer, and what they cost |
 | [state-tree.md](state-tree.md) | A copy-on-write tree, and what having no rollback code costs |
 | [adoption.md](adoption.md) | Taking a slow validator's execution off its vote: write sets, whom to trust, and when to rest |
 | [throttle.md](throttle.md) | Five laws for shrinking blocks when execution lags |

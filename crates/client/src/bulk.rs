@@ -8,8 +8,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tollway_protocol::{
-    AccountId, Action, Amount, Certificate, Height, Order, OrderError, Position, PublicKey,
-    Receipt, SecretKey, SignedTransfer, Timestamp,
+    AccountId, Action, Amount, Certificate, Height, Mandate, Order, OrderError, Position,
+    PublicKey, Receipt, SecretKey, SignedTransfer, Timestamp,
     api::{BALANCES_MAX, Balance},
     limits::LEAF_BALANCES,
 };
@@ -20,7 +20,7 @@ use crate::{
     updates::outcomes_among,
 };
 
-/// An account for [`Client::open_accounts`] to open. A key and an amount make one with no controller.
+/// An account for [`Client::open_accounts`] to open. A key and an amount make one with no controller or mandate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NewAccount {
     pub owner: PublicKey,
@@ -28,11 +28,13 @@ pub struct NewAccount {
     pub amount: Amount,
     /// The account that may freeze it and replace its key, such as a card's issuer.
     pub controller: Option<AccountId>,
+    /// One that it has given from the start. A new key does not end it.
+    pub mandate: Option<Mandate>,
 }
 
 impl From<(PublicKey, Amount)> for NewAccount {
     fn from((owner, amount): (PublicKey, Amount)) -> Self {
-        Self { owner, amount, controller: None }
+        Self { owner, amount, controller: None, mandate: None }
     }
 }
 
@@ -64,8 +66,9 @@ impl Client {
             }
         }
         let (began_at, key) = (Instant::now(), Arc::new(key.clone()));
-        let order = |&NewAccount { owner, amount, controller }: &NewAccount| {
-            let (id, to) = (format!("{batch_id}/{owner}"), Action::Open { owner, controller });
+        let order = |&NewAccount { owner, amount, controller, mandate }: &NewAccount| {
+            let (id, to) =
+                (format!("{batch_id}/{owner}"), Action::open(owner, controller, mandate));
             Ok((Order::new(&id, placed_at, sponsor, to.into(), amount)?, key.clone()))
         };
         let orders = accounts.iter().map(order).collect::<Result<_, _>>()?;

@@ -231,6 +231,18 @@ impl Client {
         self.reader.any(timeout, Some(Code::UnknownAccount), read).await
     }
 
+    /// The payer's mandate for the payee, and what it has left, on one node's word. Either may ask.
+    pub async fn mandate(
+        &self,
+        payer: AccountId,
+        payee: AccountId,
+        timeout: Duration,
+    ) -> Result<api::MandateReport, Error> {
+        let read =
+            |node: Node| async move { node.mandate([payer, payee], Default::default()).await };
+        self.reader.any(timeout, Some(Code::UnknownAccount), read).await
+    }
+
     /// How far a transfer has come, verified as [`Node::transfer`] says. It has a receipt only once
     /// that is proved. Only [`Self::resolve`] can say for certain that it is not in the ledger.
     pub async fn transfer(

@@ -107,5 +107,8 @@ pub(crate) fn is_decline(code: Code) -> bool {
             | Code::NotController
             | Code::TapUsed
             | Code::TapExpired
+            | Code::NoMandate
+            | Code::OverCap
+            | Code::TooManyMandates
     )
 }

@@ -30,6 +30,11 @@ impl Client {
         self.new_transfer(hold.payee, hold.capture(), amount)
     }
 
+    /// For the payee of the payer's mandate to sign. [`Action::Draw`] can also be split, or be a hold.
+    pub fn new_draw(&self, payer: AccountId, payee: AccountId, amount: Amount) -> Transfer {
+        self.new_transfer(payee, Action::draw(payer).into(), amount)
+    }
+
     /// For the tap's payee to sign.
     pub fn new_collection(&self, signed: &SignedTap) -> Transfer {
         self.new_transfer(signed.tap.to, signed.present(), signed.tap.amount)

@@ -258,6 +258,19 @@ impl Node {
         Ok(account)
     }
 
+    /// Nothing in it is verified.
+    pub async fn mandate(
+        &self,
+        [payer, payee]: [AccountId; 2],
+        query: api::MandateQuery,
+    ) -> Result<api::MandateReport, Error> {
+        let path = format!("accounts/{payer}/mandates/{payee}");
+        let report: api::MandateReport = self.json(Read::short(&path, query)).await?;
+        require((report.payer, report.payee) == (payer, payee), "it is about other accounts")?;
+        require(Some(report.height) >= query.min_height, "it is older than was asked for")?;
+        Ok(report)
+    }
+
     /// The signature is verified, but one validator may lie. A follower says `not_found`.
     pub async fn attested_account(
         &self,

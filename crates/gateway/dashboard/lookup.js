@@ -135,18 +135,19 @@ async function order(payer, placedAt, name) {
 
 function describeReport(from, id, { status, transfer, position, receipt }) {
   const to = transfer?.to;
-  const payee = receipt?.opened ?? to?.to ?? to;
+  const payee = receipt?.opened ?? (to?.cap ? null : to?.to) ?? to;
   const leg = ({ to, amount }) => element("li", "", `${grouped(amount)} to `, accountLink(to));
   return {
     Status: stage(status),
-    Kind: ["cancel", "decline"].includes(to?.kind) ? "A cancel: the payment with this id was not made" : to?.kind?.replace("_", " "),
+    Kind: ["cancel", "decline"].includes(to?.kind) ? "A cancel: the payment with this id was not made" : to?.kind?.replaceAll("_", " "),
     Amount: transfer && element("b", "", grouped(transfer.amount)),
-    // A capture or a tap is sent by its payee.
+    // A capture, a tap or a draw is sent by its payee.
     From: accountLink(to?.payer ?? to?.card ?? from),
     To: to?.legs?.length ? element("ul", "", ...to.legs.map(leg))
-      : ["capture", "tap"].includes(to?.kind) ? accountLink(from)
+      : ["capture", "tap", "draw"].includes(to?.kind) ? accountLink(from)
       : Number.isInteger(payee) ? accountLink(payee)
-      : (to?.new || to?.kind === "open") && "a new account",
+      : (to?.new || to?.kind?.startsWith("open")) && "a new account",
+    Mandate: to?.cap && (to.cap === "0" ? "Revoked" : [accountLink(to.to), ` may draw ${grouped(to.cap)} per ${grouped(to.period_ms / 1000)} s`]),
     Concerns: Number.isInteger(to?.account) && accountLink(to.account),
     Reference: to?.reference && shown(to.reference),
     Fee: transfer && (receipt ? grouped(receipt.fee) : `at most ${grouped(transfer.fee_limit)}`),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_ledger::{Hold, Profile, State};
+use tollway_ledger::{GivenMandate, Hold, Profile, State};
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
     AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId, PublicKey,
@@ -80,7 +80,7 @@ async fn fresh_state(
 }
 
 fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
-    let hold = |&Hold { position, payee, amount, until, is_inherited }| api::Hold {
+    let hold = |&Hold { position, payee, amount, until, is_inherited, .. }| api::Hold {
         hold: HoldId { payer, payee, position },
         amount,
         until,
@@ -92,7 +92,27 @@ fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
         key_replaced: profile.key.is_some(),
         tap_counter: profile.taps.highest,
         holds: profile.holds.iter().map(hold).collect(),
+        mandates: profile.mandates.iter().filter(|it| it.is_live()).map(describe_mandate).collect(),
     }
+}
+
+fn describe_mandate(given: &GivenMandate) -> api::Mandate {
+    let GivenMandate { payee: to, cap, period_ms, resets_at, used, is_by_key } = *given;
+    api::Mandate { to, cap, period_ms, resets_at, used, ends_with_key: is_by_key }
+}
+
+/// The payer's mandate for the payee, and the height that it is from.
+pub async fn read_mandate(
+    node: &Node,
+    [payer, payee]: [AccountId; 2],
+    min_height: Option<Height>,
+) -> Result<(Option<api::Mandate>, Height), Code> {
+    let (_, state, _) = fresh_state(node, AccountQuery { min_height, proof: false }).await?;
+    if payer.max(payee).0 >= state.accounts() {
+        return Err(Code::UnknownAccount);
+    }
+    let profile = state.profile(payer).map_err(|damage| damaged(node, damage))?;
+    Ok((profile.mandate(payee).map(describe_mandate), state.height()))
 }
 
 /// Whether `key` is the account's, as far as any block that this node could tell of. Only a fresh state can show

@@ -227,6 +227,9 @@ fn rests_on_an_account(code: Code) -> bool {
             | Code::OverHold
             | Code::TapUsed
             | Code::TapTooEarly
+            | Code::NoMandate
+            | Code::OverCap
+            | Code::TooManyMandates
     )
 }
 

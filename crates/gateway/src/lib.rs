@@ -185,6 +185,18 @@ impl Gateway {
         self.account_at_tip(account, query).await.map(|(answer, _)| answer)
     }
 
+    pub async fn mandate(
+        &self,
+        pair @ [payer, payee]: [AccountId; 2],
+        query: api::MandateQuery,
+    ) -> Result<api::MandateReport, Rejection> {
+        let (mandate, height) =
+            self.hinted(accounts::read_mandate(&self.node, pair, query.min_height).await)?;
+        let left =
+            self.hinted(self.mempool.left_to_draw(vec![pair]).await.ok_or(Code::NotReady))?;
+        Ok(api::MandateReport { payer, payee, height, mandate, left: left[0] })
+    }
+
     pub async fn balances(&self, query: api::BalancesQuery) -> Result<api::Balances, Rejection> {
         self.hinted(accounts::read_many(&self.node, &self.limiter, query).await)
     }

@@ -52,6 +52,7 @@ enum Request {
     Submit { submission: Submission<Arc<Submitter>>, _place: Permit },
     Get(AccountId, TransferId, oneshot::Sender<Option<SignedTransfer>>),
     Debits(AccountId, Height, oneshot::Sender<Option<Amount>>),
+    LeftToDraw(Vec<[AccountId; 2]>, oneshot::Sender<Option<Vec<Amount>>>),
 }
 
 #[expect(clippy::large_enum_variant, reason = "only one exists at a time")]
@@ -122,6 +123,11 @@ impl MempoolHandle {
     /// another block, since a debit would then count twice or not at all.
     pub async fn debits(&self, account: AccountId, ordered: Height) -> Option<Amount> {
         self.ask(|answer| Request::Debits(account, ordered, answer)).await
+    }
+
+    /// What each payer's mandate has left for the payee beside it.
+    pub async fn left_to_draw(&self, pairs: Vec<[AccountId; 2]>) -> Option<Vec<Amount>> {
+        self.ask(|answer| Request::LeftToDraw(pairs, answer)).await
     }
 
     /// Accepted transfers that are neither ordered nor expired.
@@ -250,6 +256,10 @@ impl Task {
                 Input::Request(Request::Get(from, id, to)) => _ = to.send(mempool.get(from, id)),
                 Input::Request(Request::Debits(account, ordered, to)) => {
                     _ = to.send(mempool.debits(account, ordered))
+                }
+                Input::Request(Request::LeftToDraw(pairs, to)) => {
+                    let left = |[payer, payee]: [AccountId; 2]| mempool.left_to_draw(payer, payee);
+                    _ = to.send(pairs.into_iter().map(left).collect())
                 }
                 Input::Checked(done) => decided = mempool.accept(done, &load(&seat), host.now()),
                 Input::Batched(_) if is_batching_stale => {

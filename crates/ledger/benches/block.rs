@@ -4,13 +4,13 @@
 //! `RAYON_NUM_THREADS=1 cargo bench -p tollway-ledger` gives core time. Every iteration has a fresh
 //! block, since one that was used before would find its accounts in the cache.
 
-use std::{collections::VecDeque, hint::black_box, sync::Arc};
+use std::{collections::VecDeque, hint::black_box, sync::Arc, time::Duration};
 
 use criterion::{BatchSize::PerIteration, Criterion, SamplingMode, Throughput};
 use tollway_ledger::{LiveIds, Reserve, State, Summary, burn};
 use tollway_protocol::{
-    AccountId, Action, Amount, Height, HoldId, Payee, Position, Rules, Timestamp, Transfer,
-    TransferId,
+    AccountId, Action, Amount, Height, HoldId, Mandate, Payee, Position, Rules, Timestamp,
+    Transfer, TransferId, Version,
 };
 
 /// The allocator of the `tollway` program.
@@ -34,6 +34,7 @@ fn main() {
     execute(&mut criterion, genesis());
     write_sets(&mut criterion, genesis());
     holds(&mut criterion, genesis());
+    draws(&mut criterion, genesis());
     commit(&mut criterion);
     criterion.final_summary();
 }
@@ -124,6 +125,46 @@ fn holds(criterion: &mut Criterion, mut state: State) {
         let reserve = Reserve::new(rules, height, state.clone(), Vec::new(), Arc::default());
         assert_eq!(reserve.admit(time(0), &Vec::from_iter(block)).refused, []);
     });
+}
+
+/// Every rider has given one operator a mandate. `draws` are all by that operator, and `fares` are the
+/// same payments by the riders themselves, on the same state.
+fn draws(criterion: &mut Criterion, mut state: State) {
+    let (rules, operator) =
+        (Rules { version: Version::MANDATES, ..Rules::default() }, AccountId(2));
+    let template = block(HISTORY, 1)[0];
+    let by = |from, to: Payee| Transfer { from, to, id: TransferId::random(), ..template };
+    let mandate = Mandate::new(operator, Amount(99_999), Duration::from_secs(86_400));
+    let execute = |state: &State, block: &[Transfer]| {
+        state.execute(&rules, time(HISTORY), &Vec::from_iter(block)).expect("it is within the caps")
+    };
+    for riders in Vec::from_iter((1000..ACCOUNTS).map(AccountId)).chunks(200_000) {
+        let give = |&account: &AccountId| Transfer {
+            amount: Amount::ZERO,
+            ..by(account, Action::Mandate { account, mandate }.into())
+        };
+        state = execute(&state, &Vec::from_iter(riders.iter().map(give)));
+    }
+    let draw = |rider| by(operator, Action::draw(rider).into());
+    let fare = |rider| by(rider, Payee::Account(operator));
+    let live = Arc::new(live_ids());
+    for (name, make) in [("fares", &fare as &dyn Fn(_) -> _), ("draws", &draw)] {
+        let block = |size| {
+            Vec::from_iter((0..size).map(|_| make(AccountId(rand::random_range(1000..ACCOUNTS)))))
+        };
+        let summary =
+            |above| Summary::of(state.height().plus(above), &Vec::from_iter(&block(PEAK)));
+        let (height, ancestors) = (state.height().plus(3), [2, 1].map(summary).map(Arc::new));
+        let reserve = Reserve::new(rules, height, state.clone(), ancestors.into(), live.clone());
+        by_size(criterion, &format!("{name}/admit"), block, |block| {
+            assert_eq!(reserve.admit(time(HISTORY), &Vec::from_iter(block)).refused, []);
+        });
+        let mut states = VecDeque::from(vec![state.clone(); 4]);
+        by_size(criterion, &format!("{name}/execute"), block, |block| {
+            states.push_back(execute(&states[3], block));
+            states.pop_front();
+        });
+    }
 }
 
 fn commit(criterion: &mut Criterion) {

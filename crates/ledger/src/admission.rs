@@ -3,11 +3,11 @@
 //! What grants counts only from the base, which is the state after block n - k. What takes away counts at once.
 
 use tollway_protocol::{
-    Action, Amount, Code, Rules, Timestamp, Transfer, Version,
-    limits::{ACCOUNTS_MAX, HOLDS_MAX, TAP_LIFETIME_MAX},
+    AccountId, Action, Amount, Code, Rules, Timestamp, Transfer,
+    limits::{ACCOUNTS_MAX, DRAWN_HOLDS_MAX, HOLDS_MAX, MANDATES_MAX, TAP_LIFETIME_MAX},
 };
 
-use crate::Profile;
+use crate::{Profile, summary::MandateNote};
 
 /// What the chain before a transfer in block n says about it. "Before" takes in the block's own
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
@@ -47,8 +47,8 @@ pub(crate) enum KeyStatus {
     Unknown,
 }
 
-/// The account that a transfer acts on: the payer of a hold or a tap, the sender of what is declined, or the
-/// one that is controlled.
+/// The account that a transfer acts on: the payer of a hold, a tap or a draw, the sender of what is declined,
+/// or the one that is controlled.
 #[derive(Clone, Debug)]
 pub(crate) struct Subject {
     pub party: Party,
@@ -56,6 +56,11 @@ pub(crate) struct Subject {
     pub profile: Profile,
     /// Whether a transfer since then has made the same [`Claim`](tollway_protocol::Claim).
     pub is_claimed: bool,
+    /// Whether its key has been replaced since then, and how many mandates it has given.
+    pub is_key_replaced: bool,
+    pub grants: u32,
+    /// What has happened since then to its mandate for a draw's signer.
+    pub mandate: MandateNote,
 }
 
 /// The signer's worst-case debit if a block of this `time` may hold the transfer, or else the first reason
@@ -74,7 +79,7 @@ pub(crate) fn decide(
     if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
         return Err(Code::ExpiryTooFar);
     }
-    if transfer.action().is_some() && rules.version < Version::FARES {
+    if transfer.action().is_some_and(|action| rules.version < action.version()) {
         return Err(Code::NotEnabled);
     }
     if transfer.last_account().0 >= facts.accounts {
@@ -111,9 +116,10 @@ fn decide_action(
     action: &Action,
     facts: &Facts,
 ) -> Result<(), Code> {
-    let Some(Subject { party, profile, is_claimed }) = facts.subject.as_deref() else {
+    let Some(subject @ Subject { party, profile, is_claimed, .. }) = facts.subject.as_deref()
+    else {
         let is_hold = matches!(action, Action::Hold { .. });
-        return require(!is_hold || (facts.signer.holds as usize) < HOLDS_MAX, Code::TooManyHolds);
+        return require(!is_hold || facts.signer.has_room_for_hold(), Code::TooManyHolds);
     };
     let signer = transfer.signer();
     let is_controller = profile.controller == Some(signer);
@@ -136,6 +142,26 @@ fn decide_action(
             party.may_sign()?;
             party.can_pay(transfer.amount)
         }
+        Action::Draw { lasts_ms, .. } => {
+            // Any account can sign a draw, so this comes before all else that tells of the payer.
+            let left = subject.left_to_draw(signer).ok_or(Code::NoMandate)?;
+            require(!party.is_frozen, Code::Frozen)?;
+            require(transfer.amount <= left, Code::OverCap)?;
+            if lasts_ms > 0 {
+                let drawn = profile.drawn_holds(signer) + subject.mandate.holds as usize;
+                require(party.has_room_for_hold() && drawn < DRAWN_HOLDS_MAX, Code::TooManyHolds)?;
+            }
+            party.can_pay(transfer.amount)
+        }
+        Action::Mandate { account, mandate } => {
+            control(is_controller || signer == account)?;
+            let is_new = !mandate.is_revocation() && profile.mandate(mandate.to).is_none();
+            let live = profile.mandates.iter().filter(|given| given.is_live()).count();
+            require(
+                !is_new || live + (subject.grants as usize) < MANDATES_MAX,
+                Code::TooManyMandates,
+            )
+        }
         Action::Decline { .. } => require(party.key == KeyStatus::Current, Code::WrongKey),
         Action::Freeze { account } => {
             control(is_controller || (signer == account && profile.unfreezer() != account))
@@ -147,13 +173,33 @@ fn decide_action(
         }
         Action::Pay { .. }
         | Action::Open { .. }
+        | Action::OpenWithMandate { .. }
         | Action::Split { .. }
         | Action::Hold { .. }
         | Action::Cancel => unreachable!("it has no subject"),
     }
 }
 
+impl Subject {
+    /// `None` without a mandate. A new key stops all draws until the base shows which mandates it has ended.
+    ///
+    /// A period that has begun since the base does not count yet, so the draws of two periods may be held
+    /// to one cap. Those of one period never exceed it.
+    #[inline]
+    pub fn left_to_draw(&self, payee: AccountId) -> Option<Amount> {
+        let given = self.profile.mandate(payee).filter(|_| !self.is_key_replaced)?;
+        let cap = given.cap.min(self.mandate.lowest_cap);
+        let used = given.used.saturating_add(self.mandate.drawn);
+        (cap > Amount::ZERO).then(|| cap.checked_sub(used).unwrap_or_default())
+    }
+}
+
 impl Party {
+    #[inline]
+    fn has_room_for_hold(&self) -> bool {
+        (self.holds as usize) < HOLDS_MAX
+    }
+
     #[inline]
     fn may_sign(&self) -> Result<(), Code> {
         require(self.key == KeyStatus::Current, Code::WrongKey)?;

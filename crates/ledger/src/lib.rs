@@ -11,6 +11,7 @@ mod admission;
 pub mod burn;
 mod limits;
 mod live_ids;
+mod mandate;
 mod prefetch;
 mod profile;
 mod reserve;
@@ -22,7 +23,8 @@ mod verified;
 
 pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
-pub use profile::{Hold, Profile, Taps};
+pub use mandate::GivenMandate;
+pub use profile::{Hold, HoldOrigin, Profile, Taps};
 pub use reserve::{Admission, Funds, Reserve};
 pub use state::{
     BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, ProvedProfiles,

@@ -1,5 +1,7 @@
 //! Finds what the admission rule needs to know, along one chain of ancestors.
 
+mod draws;
+
 use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
@@ -7,11 +9,12 @@ use tollway_protocol::{
     AccountId, Amount, Claim, Code, Height, Rules, Signatory, SignedTransfer, Timestamp, Transfer,
 };
 
+use self::draws::Draws;
 use crate::{
     LiveIds, Ordered, Profile, State, Summary,
     admission::{Facts, KeyStatus, Party, Subject, decide},
     limits::TASK_ITEMS_MIN,
-    summary::{LiveId, Note, Shard, add_spanning, by_sender, second_account, shard_in},
+    summary::{MandateNote, Note, Shard, add_spanning, by_home, second_account, shard_in},
 };
 
 /// Judges transfers for the block at one height of one chain. It is derived and never mutated: a
@@ -118,6 +121,16 @@ impl Reserve {
         Some(party.available())
     }
 
+    /// What the payer's mandate lets `payee` draw in this block, whatever the payer can spend. `None` if there is none.
+    pub fn left_to_draw(&self, payer: AccountId, payee: AccountId) -> Option<Amount> {
+        let in_base = (self.base.balance(payer)?, self.base.unconfirmed_profile(payer));
+        let mut subject = self.subject(Signatory { account: payer, key: None }, in_base);
+        for block in self.ancestors.iter().filter(|block| self.is_above_base(block)) {
+            subject.include(block.shard(payer), payer, Some(payee));
+        }
+        subject.left_to_draw(payee)
+    }
+
     /// The transfer's worst-case debit, if a block of this `time` may hold it after its sender has
     /// `spent_earlier` in the same block. The signature is not checked.
     ///
@@ -162,15 +175,15 @@ impl Reserve {
     /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
     /// refused.
     ///
-    /// Senders are judged in parallel. So the transfers that take from a second account come after all others.
+    /// Senders are judged in parallel. So the transfers that take from a second account come after all others,
+    /// with the draws first among them.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
-        let mut ids = LiveId::of_each(transfers);
-        let (mut shards, judged) = by_sender(transfers, &ids, |earlier, indexes, transfers| {
+        let (mut ids, mut shards, judged) = by_home(transfers, |earlier, indexes, transfers| {
             // The lookups are the slow part, and need no order. So they are spread over the cores even
             // when one sender fills the block.
             let tasks = transfers.par_chunks(2 * TASK_ITEMS_MIN);
             let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
-            let (mut refused, mut spanning) = (Vec::new(), Vec::new());
+            let (mut refused, mut spanning, mut draws) = (Vec::new(), Vec::new(), Draws::default());
             for ((&index, transfer), mut facts) in
                 indexes.iter().zip(transfers).zip(all_facts.into_iter().flatten())
             {
@@ -179,17 +192,24 @@ impl Reserve {
                     facts.include(|_| earlier, transfer, true);
                 }
                 match self.decide(time, transfer, &facts) {
+                    Ok(_) if transfer.drawn_from().is_some() => {
+                        draws.push(index as usize, transfer, facts)
+                    }
                     Ok(_) if is_spanning => spanning.push((index as usize, facts)),
                     Ok(_) => earlier.add(transfer),
                     Err(code) => refused.push((index as usize, code)),
                 }
             }
-            (refused, spanning)
+            (refused, spanning, draws)
         });
-        let (refused, spanning): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
+        let (refused, spanning, draws): (Vec<_>, Vec<_>, Vec<_>) = judged.into_iter().collect();
         let mut refused = refused.concat();
         let mut spanning = Vec::from_iter(spanning.into_iter().flatten());
-        spanning.sort_unstable_by_key(|&(index, _)| index);
+        for judged in self.admit_draws(time, transfers, &mut shards, draws) {
+            refused.extend(judged.refused);
+            spanning.extend(judged.entangled);
+        }
+        spanning.sort_by_cached_key(|&(index, _)| (transfers[index].drawn_from().is_none(), index));
         for (index, mut facts) in spanning {
             facts.include(|account| shard_in(&shards, account), transfers[index], true);
             match self.decide(time, transfers[index], &facts) {
@@ -272,10 +292,9 @@ impl Reserve {
         (balance, profile): (Amount, Option<Profile>),
         subject: Option<(Amount, Option<Profile>)>,
     ) -> Facts {
-        let subject = transfer.subject().zip(subject).map(|(account, (balance, profile))| {
+        let subject = transfer.subject().zip(subject).map(|(account, in_base)| {
             let signatory = transfer.cosignatory().unwrap_or(Signatory { account, key: None });
-            let party = self.party(signatory, balance, profile.as_ref());
-            Box::new(Subject { party, profile: profile.unwrap_or_default(), is_claimed: false })
+            Box::new(self.subject(signatory, in_base))
         });
         Facts {
             debit: transfer.debit_if_key_is_sound(&self.rules),
@@ -283,6 +302,22 @@ impl Reserve {
             id_taken_until: committed.map(|ordered| ordered.expires_at),
             signer: self.party(transfer.signatory(), balance, profile.as_ref()),
             subject,
+        }
+    }
+
+    #[inline]
+    fn subject(
+        &self,
+        signatory: Signatory,
+        (balance, profile): (Amount, Option<Profile>),
+    ) -> Subject {
+        Subject {
+            party: self.party(signatory, balance, profile.as_ref()),
+            profile: profile.unwrap_or_default(),
+            is_claimed: false,
+            is_key_replaced: false,
+            grants: 0,
+            mandate: MandateNote::default(),
         }
     }
 
@@ -354,13 +389,41 @@ impl Facts {
             debits = shard.debits(signer);
         }
         self.signer.include(debits, shard.note(signer));
+        self.include_subject(shard_of, transfer);
+    }
+
+    /// The part of that which is about the account that it acts on, for a block above the base.
+    #[inline]
+    fn include_subject<'a>(
+        &mut self,
+        shard_of: impl Fn(AccountId) -> &'a Shard,
+        transfer: &Transfer,
+    ) {
         if let Some(subject) = &mut self.subject
             && let Some(account) = transfer.subject()
         {
-            let shard = shard_of(account);
-            subject.party.include(shard.debits(account), shard.note(account));
+            subject.include(
+                shard_of(account),
+                account,
+                transfer.drawn_from().and(Some(transfer.from)),
+            );
             subject.is_claimed |=
                 Claim::of(transfer).is_some_and(|claim| shard_of(claim.home()).has(claim));
+        }
+    }
+}
+
+impl Subject {
+    /// Takes in its shard of a block above the base. `payee` is a draw's signer.
+    #[inline]
+    fn include(&mut self, shard: &Shard, account: AccountId, payee: Option<AccountId>) {
+        let note = shard.note(account);
+        self.party.include(shard.debits(account), note);
+        let Some(note) = note else { return };
+        self.is_key_replaced |= note.is_key_replaced;
+        self.grants += note.grants;
+        if let Some(taken) = payee.and_then(|payee| shard.mandate(account, payee)) {
+            self.mandate.include(taken);
         }
     }
 }

@@ -53,7 +53,7 @@ codes! {
     FeeRaised "fee_raised" "the fee has been raised above the fee limit"
     BadChange "bad_change" "the change cannot be recorded"
     BadTerms "bad_terms" "the terms contradict each other or the amount"
-    NotEnabled "not_enabled" "this kind of transfer needs version 2 of the protocol, which is not in force"
+    NotEnabled "not_enabled" "this kind of transfer needs a later version of the protocol than is in force"
     WrongKey "wrong_key" "the key is not the one that the account has now"
     Frozen "frozen" "the account is frozen"
     TooManyHolds "too_many_holds" "the account has as many holds open as it may"
@@ -64,6 +64,9 @@ codes! {
     TapUsed "tap_used" "the card's counter is used, or has been left too far behind"
     TapTooEarly "tap_too_early" "the tap's counter or validity is too far ahead"
     TapExpired "tap_expired" "the tap is no longer valid"
+    NoMandate "no_mandate" "the payer has no mandate for this payee: it was never given, is too new, or has ended"
+    OverCap "over_cap" "the amount is more than the mandate has left in this period"
+    TooManyMandates "too_many_mandates" "the account has given as many mandates as it may"
 }
 
 impl utoipa::ToSchema for Code {}
@@ -154,6 +157,9 @@ impl Code {
                 | Self::ControlPending
                 | Self::TapTooEarly
                 | Self::NotEnabled
+                | Self::NoMandate
+                | Self::OverCap
+                | Self::TooManyMandates
         )
     }
 }

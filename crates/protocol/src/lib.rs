@@ -63,7 +63,7 @@ pub use per_process::PerProcess;
 pub use rules::{Fees, Rules};
 pub use slice::{Proposed, Slice};
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
-pub use terms::{Action, ActionKind, HoldId, Leg, Legs, Reference, SignedTap, Tap, Terms};
+pub use terms::{Action, ActionKind, HoldId, Leg, Legs, Mandate, Reference, SignedTap, Tap, Terms};
 pub use transfer::{Payee, Posting, Signatory, SignedTransfer, Transfer, TransferId};
 pub use units::{AccountId, Amount, Height, Position, Timestamp};
 pub use validator::{Validator, ValidatorIndex, ValidatorSecret};

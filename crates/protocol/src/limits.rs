@@ -28,6 +28,12 @@ pub const HOLDS_MAX: usize = 16;
 /// The most holds of an account's earlier keys that do not count towards [`HOLDS_MAX`]. All must be counted in a byte.
 pub const INHERITED_HOLDS_MAX: usize = 14 * HOLDS_MAX;
 
+/// The open holds that one payee has drawn from one payer. They count towards [`HOLDS_MAX`] too.
+pub const DRAWN_HOLDS_MAX: usize = 4;
+
+/// The mandates that one account has given, and that have not ended.
+pub const MANDATES_MAX: usize = 32;
+
 /// How far past a block's time a tap in it may be valid.
 pub const TAP_LIFETIME_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 

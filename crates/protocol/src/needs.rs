@@ -6,7 +6,7 @@ use crate::{AccountId, Action, Amount, Position, Transfer};
 pub struct Needs {
     /// The fee limit, and the amount if that is the signer's money. A capture's was set aside already.
     pub signer: Debit,
-    /// The amount of a tap.
+    /// The amount of a tap or a draw.
     pub card: Option<Debit>,
     pub claim: Option<Claim>,
 }
@@ -24,6 +24,7 @@ pub enum Claim {
     Capture { payee: AccountId, hold: Position },
     Tap { card: AccountId, counter: u64 },
     Control { account: AccountId, signer: AccountId },
+    Mandate { account: AccountId, signer: AccountId, payee: AccountId },
 }
 
 impl Transfer {
@@ -31,7 +32,9 @@ impl Transfer {
     pub fn needs(&self) -> Needs {
         let amount = self.signers_amount().saturating_add(self.fee_limit);
         let card = match self.action() {
-            Some(&Action::Tap { card, .. }) => Some(Debit { account: card, amount: self.amount }),
+            Some(&(Action::Tap { card: account, .. } | Action::Draw { payer: account, .. })) => {
+                Some(Debit { account, amount: self.amount })
+            }
             _ => None,
         };
         Needs { signer: Debit { account: self.signer(), amount }, card, claim: Claim::of(self) }
@@ -55,6 +58,9 @@ impl Claim {
         Some(match *transfer.action()? {
             Action::Capture { hold, .. } => Self::Capture { payee: transfer.from, hold },
             Action::Tap { card, counter, .. } => Self::Tap { card, counter },
+            Action::Mandate { account, mandate } => {
+                Self::Mandate { account, signer: transfer.from, payee: mandate.to }
+            }
             ref other => Self::Control { account: other.controlled()?, signer: transfer.from },
         })
     }
@@ -64,7 +70,8 @@ impl Claim {
     pub fn home(self) -> AccountId {
         let (Self::Capture { payee: account, .. }
         | Self::Tap { card: account, .. }
-        | Self::Control { account, .. }) = self;
+        | Self::Control { account, .. }
+        | Self::Mandate { account, .. }) = self;
         account
     }
 }

@@ -149,31 +149,51 @@ impl Transfer {
         Some(Signatory { account, key: key.as_ref() })
     }
 
+    /// The account that it draws from, if it is a draw.
+    #[inline]
+    pub fn drawn_from(&self) -> Option<AccountId> {
+        match self.action()? {
+            Action::Draw { payer, .. } => Some(*payer),
+            _ => None,
+        }
+    }
+
+    /// The account beside its signer that has agreed to it, by a signature or a mandate, and can still make it fail.
+    #[inline]
+    pub fn consenter(&self) -> Option<AccountId> {
+        self.cosignatory().map(|signatory| signatory.account).or(self.drawn_from())
+    }
+
     /// The highest account among those whose signatures it bears.
     #[inline]
     pub fn last_signer(&self) -> AccountId {
         self.cosignatory().map_or(self.signer(), |other| other.account.max(self.signer()))
     }
 
-    /// The account that it acts on, beside its signer: the payer of a hold or a tap, the sender of what
-    /// it declines, or the one that it controls.
+    /// The account that it acts on, beside its signer: the payer of a hold, a tap or a draw, the sender of
+    /// what it declines, or the one that it controls.
     #[inline]
     pub fn subject(&self) -> Option<AccountId> {
         match self.action()? {
-            Action::Capture { .. } | Action::Tap { .. } | Action::Decline { .. } => {
-                Some(self.payer())
-            }
+            Action::Capture { .. }
+            | Action::Tap { .. }
+            | Action::Decline { .. }
+            | Action::Draw { .. } => Some(self.payer()),
             other => other.controlled(),
         }
     }
 
     /// The accounts whose statements show it, but for one that it opens. Some may come twice.
     pub fn concerned(&self) -> impl Iterator<Item = AccountId> {
-        let other = match self.action() {
+        let future_payee = match self.action() {
             Some(Action::Hold { to, .. }) => Some(*to),
-            _ => self.subject(),
+            Some(Action::Mandate { mandate, .. } | Action::OpenWithMandate { mandate, .. }) => {
+                Some(mandate.to)
+            }
+            _ => None,
         };
-        self.payments().filter_map(|posting| posting.to).chain([self.signer()]).chain(other)
+        let payees = self.payments().filter_map(|posting| posting.to);
+        payees.chain([self.signer()]).chain(self.subject()).chain(future_payee)
     }
 
     /// The highest account that it names.
@@ -186,7 +206,13 @@ impl Transfer {
             Payee::Terms(terms) => match &terms.action {
                 Action::Open { controller, .. } => controller.unwrap_or_default(),
                 Action::Split { legs } => last_leg(legs),
-                Action::Capture { payer, legs, .. } => last_leg(legs).max(*payer),
+                Action::Capture { payer, legs, .. } | Action::Draw { payer, legs, .. } => {
+                    last_leg(legs).max(*payer)
+                }
+                Action::Mandate { account, mandate } => mandate.to.max(*account),
+                Action::OpenWithMandate { controller, mandate, .. } => {
+                    mandate.to.max(controller.unwrap_or_default())
+                }
                 Action::SetController { account, controller } => *account.max(controller),
                 Action::Cancel => self.from,
                 Action::Pay { to: account }
@@ -209,7 +235,11 @@ impl Transfer {
     #[inline]
     pub fn payer(&self) -> AccountId {
         match self.action() {
-            Some(Action::Capture { payer, .. } | Action::Tap { card: payer, .. }) => *payer,
+            Some(
+                Action::Capture { payer, .. }
+                | Action::Tap { card: payer, .. }
+                | Action::Draw { payer, .. },
+            ) => *payer,
             _ => self.from,
         }
     }
@@ -224,12 +254,16 @@ impl Transfer {
             Payee::New(_) => whole(None),
             Payee::Terms(terms) => match &terms.action {
                 Action::Pay { to } => whole(Some(*to)),
-                Action::Open { .. } => whole(None),
+                Action::Open { .. } | Action::OpenWithMandate { .. } => whole(None),
                 Action::Tap { .. } => whole(Some(self.from)),
-                Action::Capture { legs, .. } if legs.is_empty() && amount > Amount::ZERO => {
+                Action::Capture { legs, .. } | Action::Draw { legs, lasts_ms: 0, .. }
+                    if legs.is_empty() && amount > Amount::ZERO =>
+                {
                     whole(Some(self.from))
                 }
-                Action::Split { legs } | Action::Capture { legs, .. } => (None, legs),
+                Action::Split { legs }
+                | Action::Capture { legs, .. }
+                | Action::Draw { legs, .. } => (None, legs),
                 _ => (None, &Legs::NONE),
             },
         };

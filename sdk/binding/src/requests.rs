@@ -17,7 +17,7 @@ use crate::{
     Failure, answer,
     network::signed,
     updates::{Batch, relay},
-    values::{OrderFields, Seed, header},
+    values::{MandateFields, OrderFields, Seed, header},
 };
 
 /// The keys that one thread derives from their seeds. Each costs as much as a signature.
@@ -63,11 +63,16 @@ enum Request {
         key: Seed,
         accounts: Vec<(PublicKey, Amount)>,
         controller: Option<AccountId>,
+        mandate: Option<MandateFields>,
     },
     LearnEpochs {},
     LatestBlock {},
     Account {
         account: AccountId,
+    },
+    Mandate {
+        payer: AccountId,
+        payee: AccountId,
     },
     Balance {
         account: AccountId,
@@ -148,6 +153,7 @@ async fn answer_whole(
             answer(Batch::of_outcomes(client, vec![outcome]))
         }
         Request::Account { account } => answer(client.account(account, timeout).await?),
+        Request::Mandate { payer, payee } => answer(client.mandate(payer, payee, timeout).await?),
         Request::Resolve { transfers, sole_signer } => {
             let client = if sole_signer { &client.as_sole_signer() } else { client };
             let outcomes = client.resolve(&signed(transfers), timeout).await;
@@ -156,8 +162,17 @@ async fn answer_whole(
         Request::ProveUnpaid { transfer, signer } => {
             answer(client.prove_unpaid(&(*transfer).into(), &signer, timeout).await?.is_some())
         }
-        Request::OpenAccounts { batch_id, placed_at, sponsor, key, accounts, controller } => {
-            let new_account = |(owner, amount)| NewAccount { owner, amount, controller };
+        Request::OpenAccounts {
+            batch_id,
+            placed_at,
+            sponsor,
+            key,
+            accounts,
+            controller,
+            mandate,
+        } => {
+            let mandate = mandate.map(Into::into);
+            let new_account = |(owner, amount)| NewAccount { owner, amount, controller, mandate };
             let accounts = Vec::from_iter(accounts.into_iter().map(new_account));
             let (batch, key) = ((batch_id.as_str(), placed_at), key.secret());
             let opened = client.open_accounts(batch, (sponsor, &key), &accounts, timeout).await?;

@@ -5,8 +5,8 @@ use serde_json::{Value, json};
 use tollway_client::Signer;
 use tollway_csv::Ids;
 use tollway_protocol::{
-    Absence, AccountId, Amount, BalanceProof, Certificate, ForkProof, Header, Malformed, Order,
-    Payee, PublicKey, ReceiptProof, Reference, Rules, SecretKey, Signature, SignedTap,
+    Absence, AccountId, Amount, BalanceProof, Certificate, ForkProof, Header, Malformed, Mandate,
+    Order, Payee, PublicKey, ReceiptProof, Reference, Rules, SecretKey, Signature, SignedTap,
     SignedTransfer, Terms, Timestamp, Transfer, TransferId, Version,
     access::Credential,
     api::{self, Hex},
@@ -171,6 +171,22 @@ pub struct OrderFields {
 impl OrderFields {
     pub fn checked(&self) -> Result<Order, Failure> {
         Ok(Order::new(&self.id, self.placed_at, self.from, payee(self.to), self.amount)?)
+    }
+}
+
+/// A [`Mandate`] alone would drop a misspelt field.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MandateFields {
+    to: AccountId,
+    cap: Amount,
+    period_ms: u64,
+    resets_at: Option<Timestamp>,
+}
+
+impl From<MandateFields> for Mandate {
+    fn from(MandateFields { to, cap, period_ms, resets_at }: MandateFields) -> Self {
+        Self { to, cap, period_ms, resets_at }
     }
 }
 

@@ -9,6 +9,8 @@ import type {
   Declined,
   FeedPage,
   Hex,
+  Mandate,
+  MandateReport,
   Order,
   OrderOutcome,
   Outcome,
@@ -71,6 +73,8 @@ export interface Openings {
   accounts: [publicKey: Hex, amount: bigint][];
   /** The account that may freeze each of them and replace its key, such as the cards' issuer. */
   controller?: number;
+  /** One that each of them has given from the start. */
+  mandate?: Mandate;
 }
 
 /** With its payment's place in the call. */
@@ -194,6 +198,11 @@ export class Client {
   /** A settled balance, at most k blocks behind any certificate that was held when the call began. */
   balance(account: number, options: ReadOptions = {}): Promise<Account> {
     return this.#session.ask({ balance: { account, minHeight: options.minHeight } }, options);
+  }
+
+  /** What the payer lets the payee draw. On a private network either may ask. */
+  mandate(payer: number, payee: number, options: CallOptions = {}): Promise<MandateReport> {
+    return this.#session.ask({ mandate: { payer, payee } }, options);
   }
 
   /** The account after the latest executed block, all on one node's word. */

@@ -5,14 +5,17 @@ import { TollwayError } from "./types.js";
 const MONEY = new Set([
   "amount",
   "balance",
+  "cap",
   "fee",
   "feeLimit",
+  "left",
   "openingFee",
   "paid",
   "quotedAmount",
   "quotedFeeLimit",
   "received",
   "spendable",
+  "used",
 ]);
 
 function remembering(convert: (name: string) => string): (name: string) => string {

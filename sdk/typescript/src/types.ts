@@ -19,9 +19,36 @@ export type Terms = { reference?: Hex; key?: Hex } & (
   | { kind: "freeze" | "unfreeze"; account: number }
   | { kind: "replace_key"; account: number; owner: Hex }
   | { kind: "set_controller"; account: number; controller: number }
+  | ({ kind: "mandate"; account: number } & Mandate)
+  | { kind: "draw"; payer: number; legs?: Leg[]; lastsMs?: number }
+  | ({ kind: "open_with_mandate"; owner: Hex; controller: number | null } & Mandate)
   // `Network.cancel`, `Network.decline` and `presentTap` make these.
   | { kind: "cancel" | "decline" | "tap" }
 );
+
+/** Lets `to` draw up to `cap` in each period. With both `cap` and `periodMs` zero it revokes. */
+export interface Mandate {
+  to: number;
+  cap: bigint;
+  periodMs: number;
+  /** Any moment at which a period begins. Without it the first begins with the mandate. */
+  resetsAt?: number;
+}
+
+export interface GivenMandate extends Required<Mandate> {
+  /** Drawn in the period that ends at `resetsAt`. */
+  used: bigint;
+  endsWithKey: boolean;
+}
+
+/** One node's word. `left` is the most that the cap would let it accept now. */
+export interface MandateReport {
+  payer: number;
+  payee: number;
+  height: number;
+  mandate: GivenMandate | null;
+  left: bigint;
+}
 
 export interface Leg {
   to: number;
@@ -123,6 +150,7 @@ export interface Account extends Balance {
     keyReplaced: boolean;
     tapCounter: number;
     holds: { hold: string; amount: bigint; until: number }[];
+    mandates?: GivenMandate[];
   };
 }
 

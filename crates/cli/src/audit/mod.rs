@@ -1,6 +1,6 @@
 //! An auditor's commands: an account's statement for a period, and proof of any line of it.
 
-mod period;
+pub mod period;
 mod proof;
 mod statement;
 

@@ -80,6 +80,12 @@ fn is_in_force((action, position): (&Action, Position), account: Account, now: T
         Action::Hold { .. } => {
             profile.holds.iter().any(|held| held.hold.position == position && held.until > now)
         }
+        Action::Mandate { mandate, .. } => {
+            match profile.mandates.iter().find(|given| given.to == mandate.to) {
+                None => mandate.is_revocation(),
+                Some(given) => (given.cap, given.period_ms) == (mandate.cap, mandate.period_ms),
+            }
+        }
         Action::Freeze { .. } => profile.frozen,
         Action::Unfreeze { .. } => !profile.frozen,
         Action::ReplaceKey { owner, .. } => account.key == owner && !profile.frozen,

@@ -3,9 +3,11 @@
 use std::fmt;
 
 use serde::Serialize;
-use tollway_protocol::{AccountId, Action, HoldId, Position, SignedTransfer, Terms, Transfer};
+use tollway_protocol::{
+    AccountId, Action, HoldId, Mandate, Position, SignedTransfer, Terms, Transfer,
+};
 
-use super::pay::Paid;
+use super::{mandates::in_words, pay::Paid};
 
 /// A payment, and the name of any hold that it made.
 #[derive(Serialize)]
@@ -37,7 +39,7 @@ pub fn describe(transfer: &Transfer, position: Position, opened: Option<AccountI
     let Terms { reference, action, .. } = transfer.to.terms();
     let deed = match action {
         Action::Pay { to } => format!("paid {amount} to account {to}"),
-        Action::Open { owner, .. } => match opened {
+        Action::Open { owner, .. } | Action::OpenWithMandate { owner, .. } => match opened {
             Some(account) => format!("paid {amount} to the new account {account}"),
             None => format!("paid {amount} to a new account for {owner}"),
         },
@@ -58,12 +60,26 @@ pub fn describe(transfer: &Transfer, position: Position, opened: Option<AccountI
         Action::Tap { card, counter, .. } => {
             format!("collected {amount} for tap {counter} of account {card}")
         }
+        Action::Mandate { account, mandate } if mandate.is_revocation() => {
+            format!("revoked account {account}'s mandate for account {}", mandate.to)
+        }
+        Action::Mandate { account, .. } => format!("gave a mandate on account {account}"),
+        Action::Draw { payer, lasts_ms: 0, .. } => format!("drew {amount} from account {payer}"),
+        Action::Draw { payer, .. } => format!("set {amount} of account {payer} aside for itself"),
     };
     let mut lines = vec![format!("Account {signer} {deed}.")];
-    if let Action::Split { legs } | Action::Capture { legs, .. } = action {
+    if let Action::Split { legs } | Action::Capture { legs, .. } | Action::Draw { legs, .. } =
+        action
+    {
         lines.extend(
             legs.iter().map(|leg| format!("leg          {} to account {}", leg.amount, leg.to)),
         );
+    }
+    if let Action::Mandate { mandate, .. } | Action::OpenWithMandate { mandate, .. } = action
+        && !mandate.is_revocation()
+    {
+        let Mandate { to, cap, period_ms, .. } = mandate;
+        lines.push(format!("mandate      account {to} may draw {}", in_words(cap, period_ms)));
     }
     lines.extend(HoldId::of(transfer, position).map(|hold| format!("hold         {hold}")));
     if !reference.is_empty() {

@@ -1,16 +1,18 @@
-//! The commands for holds, lost cards, cancels and offline taps.
+//! The commands for holds, lost cards, cancels, offline taps and mandates.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use tollway_datadir::read_json;
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, HoldId, Leg, Legs, Payee, PublicKey, Reference, SignedTap,
+    AccountId, Action, Amount, Code, HoldId, Leg, Legs, Mandate, Payee, PublicKey, Reference,
+    SignedTap,
 };
 
 use super::{
     cancel,
+    mandates::{self, Limit},
     pay::{self, Options},
     tap,
 };
@@ -84,6 +86,50 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Let a payee draw from an account, up to a cap in each period. Or end that, or show what is left.
+    #[command(group(ArgGroup::new("what").required(true).args(["cap", "revoke", "show"])))]
+    Mandate {
+        /// The account that is drawn from.
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
+        /// The account that may draw.
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+        #[command(flatten)]
+        limit: Limit,
+        /// End the mandate. Holds that the payee has drawn can still be captured.
+        #[arg(long, conflicts_with_all = ["period", "resets_at"])]
+        revoke: bool,
+        /// Change nothing, and show what is left. On a private network, --key is either account's.
+        #[arg(long, conflicts_with_all = ["period", "resets_at", "by", "order", "save", "reference"])]
+        show: bool,
+        /// Who signs, and pays the fee: the account's controller [default: the account itself]
+        #[arg(long, value_name = "ACCOUNT")]
+        by: Option<AccountId>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// As a mandate's payee, take money from its payer. The payee signs, and pays the fee.
+    #[command(after_help = pay::HELP)]
+    Draw {
+        /// The account that gave the mandate.
+        #[arg(long, value_name = "ACCOUNT")]
+        from: AccountId,
+        /// The payee, which signs.
+        #[arg(long, value_name = "ACCOUNT")]
+        to: AccountId,
+        /// How much to take, in minor units.
+        #[arg(long, required_unless_present = "legs", conflicts_with = "legs")]
+        amount: Option<Amount>,
+        /// In place of that: one of up to 8 payments that the draw is split into.
+        #[arg(long = "leg", value_name = "ACCOUNT:AMOUNT", value_parser = leg)]
+        legs: Vec<Leg>,
+        /// Only hold the amount for so long, such as 2h, and show the name that `capture` takes.
+        #[arg(long = "for", value_name = "DURATION", value_parser = hold_milliseconds, conflicts_with = "legs")]
+        lasts_ms: Option<u32>,
+        #[command(flatten)]
+        common: Common,
+    },
 }
 
 #[derive(Args)]
@@ -133,6 +179,17 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Collect { tap, options } => {
             let signed: SignedTap = read_json(&tap)?;
             (signed.present(), signed.tap.amount, options.signed_by(signed.tap.to))
+        }
+        Command::Mandate { from, to, show: true, common, .. } => {
+            return output.print(&mandates::show(from, to, &common.options).await?);
+        }
+        Command::Mandate { from: account, to, limit, by, common, .. } => {
+            let mandate = limit.for_payee(to).unwrap_or(Mandate::revocation(to));
+            Control { account, by, common }.terms(|account| Action::Mandate { account, mandate })
+        }
+        Command::Draw { from: payer, to, amount, legs, lasts_ms, common } => {
+            let ((legs, total), lasts_ms) = (total(legs)?, lasts_ms.unwrap_or(0));
+            common.terms(to, Action::Draw { payer, legs, lasts_ms }, amount.unwrap_or(total))
         }
         Command::Cancel(options) => return output.print_done(&cancel::run(options).await?),
         Command::Tap(options) => return output.print_done(&tap::sign(options)?),

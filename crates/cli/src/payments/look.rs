@@ -1,6 +1,6 @@
 //! Looking up a balance or a transfer.
 
-use std::{fmt, path::PathBuf};
+use std::{fmt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -12,7 +12,7 @@ use tollway_protocol::{
     api::{self, Stage},
 };
 
-use super::describe::describe;
+use super::{describe::describe, mandates::Standing};
 use crate::{
     audit,
     connection::{Connection, explain},
@@ -21,10 +21,17 @@ use crate::{
 
 #[derive(Args)]
 pub struct BalanceOptions {
+    #[command(flatten)]
+    pub first: OneBalance,
+    /// With more accounts it lists only their balances.
+    #[arg(help_heading = None)]
+    pub more: Vec<AccountId>,
+}
+
+#[derive(Args)]
+pub struct OneBalance {
     /// The account's number.
     account: AccountId,
-    /// With more accounts it lists only their balances.
-    pub more: Vec<AccountId>,
     /// Take in every block up to this one, waiting for it to settle [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     min_height: Option<Height>,
@@ -77,7 +84,7 @@ impl Balance {
     }
 }
 
-impl BalanceOptions {
+impl OneBalance {
     async fn client_and_height(&self) -> Result<(Client, Height)> {
         let client = self.connection.client_as(self.key.as_deref())?;
         let min_height = match self.min_height {
@@ -86,11 +93,23 @@ impl BalanceOptions {
         };
         Ok((client, min_height))
     }
+
+    pub async fn read(&self) -> Result<(api::Account, Arc<ChainSpec>)> {
+        let (client, min_height) = self.client_and_height().await?;
+        match client.balance(self.account, Some(min_height), *self.connection.timeout).await {
+            Ok(account) => Ok((account, client.spec().clone())),
+            // From this call alone it is proved, and not just the last thing that some node said.
+            Err(error) if error.code() == Some(Code::UnknownAccount) => {
+                Err(anyhow::Error::new(error).context(Exit::Refused))
+            }
+            Err(error) => Err(explain(error)),
+        }
+    }
 }
 
-pub async fn balances(options: BalanceOptions) -> Result<Balances> {
+pub async fn balances(BalanceOptions { first: options, more }: BalanceOptions) -> Result<Balances> {
     let (client, min_height) = options.client_and_height().await?;
-    let accounts = [&[options.account], &options.more[..]].concat();
+    let accounts = [&[options.account], &more[..]].concat();
     let found = client.balances(&accounts, Some(min_height), *options.connection.timeout).await;
     let existing = |(found, account): (Option<api::Balance>, AccountId)| {
         found
@@ -106,17 +125,9 @@ pub async fn balances(options: BalanceOptions) -> Result<Balances> {
         .map(Balances)
 }
 
-pub async fn balance(options: BalanceOptions) -> Result<Balance> {
-    let (client, min_height) = options.client_and_height().await?;
-    let timeout = *options.connection.timeout;
-    match client.balance(options.account, Some(min_height), timeout).await {
-        Ok(account) => Ok(Balance::new(account, client.spec())),
-        // From this call alone it is proved, and not just the last thing that some node said.
-        Err(error) if error.code() == Some(Code::UnknownAccount) => {
-            Err(anyhow::Error::new(error).context(Exit::Refused))
-        }
-        Err(error) => Err(explain(error)),
-    }
+pub async fn balance(options: OneBalance) -> Result<Balance> {
+    let (account, spec) = options.read().await?;
+    Ok(Balance::new(account, &spec))
 }
 
 pub async fn transfer(options: TransferOptions) -> Result<Report> {
@@ -170,6 +181,9 @@ impl fmt::Display for Balance {
         }
         if profile.tap_counter > 0 {
             write!(formatter, "\n  last tap    {}", profile.tap_counter)?;
+        }
+        for &mandate in &profile.mandates {
+            write!(formatter, "\n  mandate     {}", Standing(mandate))?;
         }
         profile.holds.iter().try_for_each(|api::Hold { hold, amount, .. }| {
             write!(formatter, "\n  held        {amount} in hold {hold}")

@@ -8,6 +8,7 @@ mod declines;
 mod describe;
 mod fares;
 mod look;
+mod mandates;
 mod order;
 pub mod pay;
 pub mod record;
@@ -60,6 +61,9 @@ pub enum Command {
     },
     /// Show an account's balance, proved against genesis.
     Balance(look::BalanceOptions),
+    /// Show the money outstanding: the supply, less what a treasury still holds.
+    #[command(mut_arg("account", |it| it.value_name("TREASURY").help("The treasury's account")))]
+    Outstanding(look::OneBalance),
     /// Make a secret key for a new account, and show its public key.
     NewKey {
         /// The file to write, which only you can read. It is never overwritten.
@@ -83,6 +87,8 @@ pub enum Command {
         controller: Option<AccountId>,
         #[command(flatten)]
         reference: fares::ReferenceOption,
+        #[command(flatten)]
+        mandate: mandates::AtOpening,
         #[command(flatten)]
         options: pay::Options,
     },
@@ -117,8 +123,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             };
             pay::pay(reference.on(action), amount, options.signed_by(from), output).await
         }
-        Command::Open { from, owner, amount, controller, reference, options } => {
-            let to = reference.on(Action::Open { owner, controller });
+        Command::Open { from, owner, amount, controller, reference, mandate, options } => {
+            let to = reference.on(Action::open(owner, controller, mandate.get()));
             pay::pay(to, amount, options.signed_by(from), output).await
         }
         Command::Fares(command) => fares::run(command, output).await,
@@ -127,7 +133,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Balance(options) if !options.more.is_empty() => {
             output.print(&look::balances(options).await?)
         }
-        Command::Balance(options) => output.print(&look::balance(options).await?),
+        Command::Balance(options) => output.print(&look::balance(options.first).await?),
+        Command::Outstanding(options) => output.print(&mandates::outstanding(options).await?),
         Command::Transfer(options) => output.print(&look::transfer(options).await?),
         Command::NewKey { out } => output.print(&new_key(out)?),
     }

@@ -12,6 +12,7 @@ use tollway_protocol::{ChainSpec, Order};
 
 use super::{
     declines::telling_of_decline,
+    mandates::{as_reader, what_is_left},
     pay::{Options, Paid, because, explaining_delay, why_unknown},
     record::Record,
 };
@@ -48,6 +49,10 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
             explaining_delay(pay, format!("transfer {id}")).await
         }
     };
+    let left = async |refusal| {
+        let attempt = order.attempts(spec).next().expect("an order has attempts");
+        what_is_left(&as_reader(&client, &attempt, options), &attempt, refusal).await
+    };
     match outcome {
         OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
         OrderOutcome::Cancelled(cancel) => {
@@ -62,11 +67,11 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
         }
         OrderOutcome::Refused(code) => Err(anyhow!(code).context(Exit::Refused)),
         OrderOutcome::Expired { last_refusal } => {
-            let why = because(last_refusal);
+            let why = because(last_refusal) + &left(last_refusal).await;
             Err(anyhow!("the order expired unpaid at {expiry}{why}").context(Exit::Refused))
         }
         OrderOutcome::Unknown { last_refusal } => {
-            let why = why_unknown(&client, last_refusal).await;
+            let why = why_unknown(&client, last_refusal).await + &left(last_refusal).await;
             let advice = anyhow!(
                 "no certificate came for transfer {id}{why}. Run the same command again. \
                  The order can be paid until {expiry}"

@@ -23,6 +23,7 @@ use super::{
     control,
     declines::telling_of_decline,
     describe::{Described, describe},
+    mandates::{as_reader, what_is_left},
     order,
     record::{self, Record},
     resume::ResumeCode,
@@ -429,7 +430,7 @@ async fn deliver(
         }
         outcomes
     };
-    finish(client, file, record, timeout, errand).await
+    finish(&as_reader(client, &signed.transfer, options), file, record, timeout, errand).await
 }
 
 /// The version of `transfer` that names its key, if that has become the account's since it was signed.
@@ -595,7 +596,8 @@ async fn finish(
                 return Err(anyhow!(code).context(DAMAGED).context(Exit::Unknown));
             }
             Outcome::Expired { last_refusal } => {
-                let why = because(last_refusal);
+                let left = what_is_left(client, &signed.transfer, last_refusal).await;
+                let why = because(last_refusal) + &left;
                 let clock = slow_clock(signed.transfer.expires_at, SystemTime::now().into());
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}{clock}")));
             }
@@ -613,7 +615,8 @@ async fn finish(
                 return Err(unpaid(&file, anyhow!("it expired unpaid{why}")));
             }
             Outcome::Unknown { last_refusal, .. } => {
-                let why = why_unknown(client, last_refusal).await;
+                let left = what_is_left(client, &signed.transfer, last_refusal).await;
+                let why = why_unknown(client, last_refusal).await + &left;
                 let file = file.display();
                 let wait = wait_for_vacancy(&signed.transfer, client.spec());
                 let access = match last_refusal {

@@ -167,7 +167,8 @@ async fn an_issuer_can_block_the_cards_that_it_opens_in_bulk() {
 
     let client = traffic::client(network.folder(), 0..4);
     let key = network.folder().seed().unwrap().account_key(issuer);
-    let cards = [NewAccount { owner: by_call, amount: Amount(5), controller: Some(issuer) }];
+    let cards =
+        [NewAccount { owner: by_call, amount: Amount(5), controller: Some(issuer), mandate: None }];
     let opened = client.open_accounts(("cards", now), (issuer, &key), &cards, TIMEOUT).await;
     let numbers = [report["orders"][0]["opened"].clone(), json!(opened.unwrap()[0].account)];
     for card in numbers {

@@ -1,6 +1,6 @@
 //! Whether a decline may be lifted by a grant that is certified and does not count yet.
 //!
-//! A top-up, an opening, an unfreeze, a new key or controller and the end of a hold count only k blocks later. A
+//! A top-up, an opening, an unfreeze, a new key, controller, mandate or period and the end of a hold count only k blocks later. A
 //! cancel is for good, so it must not follow from a refusal that comes in between.
 
 use std::sync::Arc;
@@ -28,6 +28,9 @@ pub fn may_lift(code: Code) -> bool {
             | Code::WrongKey
             | Code::NotController
             | Code::TooManyHolds
+            | Code::NoMandate
+            | Code::OverCap
+            | Code::TooManyMandates
     )
 }
 
@@ -93,7 +96,14 @@ impl Accounts<'_> {
             (Code::NotController, Some(subject)) => {
                 self.profile(subject).await?.controller != Some(signer.account)
             }
-            (Code::TooManyHolds, _) => {
+            (Code::NoMandate | Code::OverCap, Some(payer)) => {
+                let query = api::MandateQuery { min_height: Some(self.height) };
+                let pair = [payer, signer.account];
+                let report = self.ask(move |node| async move { node.mandate(pair, query).await });
+                let mandate = report.await?.and_then(|report| report.mandate);
+                mandate.is_none_or(|it| it.cap.checked_sub(it.used) < Some(transfer.amount))
+            }
+            (Code::TooManyHolds, None) => {
                 let holds = self.profile(signer.account).await?.holds;
                 holds.iter().filter(|hold| !hold.inherited).count() >= HOLDS_MAX
             }
@@ -116,14 +126,26 @@ impl Accounts<'_> {
     /// `None` if there is no such account.
     async fn read(&self, account: AccountId) -> Result<Option<api::Account>, Error> {
         let query = api::AccountQuery { min_height: Some(self.height), proof: false };
+        self.ask(move |node| async move { node.account(account, query).await }).await
+    }
+
+    /// `None` if an account that it names does not exist.
+    async fn ask<T, Answer>(
+        &self,
+        question: impl Fn(Node) -> Answer + Copy + Send + Sync + 'static,
+    ) -> Result<Option<T>, Error>
+    where
+        T: Send + 'static,
+        Answer: Future<Output = Result<T, Error>> + Send,
+    {
         let read = |node: Node| {
             let key = self.key.clone();
             async move {
-                let mut found = node.account(account, query).await;
+                let mut found = question(node.clone()).await;
                 if found.as_ref().is_err_and(|error| error.code().is_some_and(Code::denies_access))
                 {
                     let owner = Signer::owner(SecretKey::clone(&key));
-                    found = node.with_signer(owner).account(account, query).await;
+                    found = question(node.with_signer(owner)).await;
                 }
                 match found {
                     Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),

@@ -656,7 +656,7 @@ fn means_no_room(code: Code) -> bool {
 
 fn lack_of(code: Code) -> Option<Lack> {
     match code {
-        Code::InsufficientReserve | Code::SenderThrottled => Some(Lack::Funds),
+        Code::InsufficientReserve | Code::OverCap | Code::SenderThrottled => Some(Lack::Funds),
         _ if means_no_room(code) => Some(Lack::Room),
         _ => None,
     }

@@ -60,7 +60,7 @@ struct Waiting {
     deadline: Duration,
 }
 
-/// A signer, and the card of a tap or the rider of a decline. A refusal may be about those two alone.
+/// A signer, and the payer of a tap or a draw or the rider of a decline. A refusal may be about those two alone.
 type Accounts = (AccountId, Option<AccountId>);
 
 #[derive(Default)]
@@ -100,7 +100,7 @@ impl Queue {
         place: Place,
     ) {
         let age = (transfer.expires_at, serial);
-        let cosigner = transfer.cosignatory().map(|signatory| signatory.account);
+        let cosigner = transfer.consenter();
         let waiting = Waiting { place, age, needs: transfer.needs(), cosigner, deadline };
         if let Some(lacking) = waiting.lacking_key() {
             self.lacking.insert(lacking, key);

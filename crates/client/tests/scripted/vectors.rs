@@ -7,8 +7,8 @@ use tollway_client::{Client, Signer};
 use tollway_protocol::{
     AccountId, Action, Amount, Attestation, BalanceProof, Batch, BatchHeader, Block, Certificate,
     Code, Finality, Finalization, ForkProof, FreshnessProof, Header, Height, HoldId, Leg, Legs,
-    Nonce, Order, Payee, Position, PublicKey, ReceiptProof, Reference, SignedTransfer, Slice, Tap,
-    Timestamp, Transfer, TransferId, ValidatorSecret,
+    Mandate, Nonce, Order, Payee, Position, PublicKey, ReceiptProof, Reference, SignedTransfer,
+    Slice, Tap, Timestamp, Transfer, TransferId, ValidatorSecret,
     access::{Credential, Grant},
     api::{self, Hex},
     encode,
@@ -138,6 +138,10 @@ fn kinds(chain: &Chain, fare: SignedTransfer) -> Value {
         reference,
     };
     let with = |to: Payee, amount| Transfer { to, amount: Amount(amount), ..fare.transfer };
+    let daily = Mandate { to: third, cap: Amount(800), period_ms: 86_400_000, resets_at: None };
+    let give = |mandate| with(Action::Mandate { account: other, mandate }.into(), 0);
+    let draw =
+        |legs, lasts_ms| with(Action::Draw { payer: AccountId(4), legs, lasts_ms }.into(), 250);
     let cases = [
         ("a reference", with(Payee::Account(other).with_reference(reference), 250)),
         ("a replaced key", with(Payee::Account(other).with_key(owner), 250)),
@@ -153,6 +157,16 @@ fn kinds(chain: &Chain, fare: SignedTransfer) -> Value {
         ("cancel", fare.transfer.cancel(spec)),
         ("decline", fare.decline(spec).unwrap()),
         ("tap", with(tap.sign(spec, &SEED.account_key(other)).present(), 250)),
+        ("mandate", give(daily)),
+        ("a mandate that resets at a set time", give(Mandate { resets_at: Some(TIME), ..daily })),
+        ("a revocation", give(Mandate::revocation(third))),
+        ("draw", draw(Legs::NONE, 0)),
+        ("a draw that is split", draw(legs, 0)),
+        ("a draw that is a hold", draw(Legs::NONE, 7_200_000)),
+        ("open_with_mandate", with(Action::open(owner, Some(account), Some(daily)).into(), 250)),
+        ("a mandate with no period", give(Mandate { period_ms: 0, ..daily })),
+        ("a mandate for oneself", give(Mandate { to: other, ..daily })),
+        ("a drawn hold that is split", draw(legs, 1)),
         ("legs that do not add up", with(Action::Split { legs }.into(), 251)),
         ("no legs", with(Action::Split { legs: Legs::NONE }.into(), 0)),
         ("a freeze with an amount", with(Action::Freeze { account }.into(), 1)),

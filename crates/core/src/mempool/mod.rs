@@ -367,6 +367,13 @@ impl<R: Clone> Mempool<R> {
         is_level.then(|| self.backlog.pending.under_way(account).debits)
     }
 
+    /// What the payer's mandate has left for the payee, beside the draws that are under way.
+    pub fn left_to_draw(&self, payer: AccountId, payee: AccountId) -> Option<Amount> {
+        let left = self.tip.as_ref()?.reserve.left_to_draw(payer, payee).unwrap_or_default();
+        let drawn = self.backlog.pending.takings().drawn(payer, payee);
+        Some(left.checked_sub(drawn).unwrap_or_default())
+    }
+
     /// How long the caller's transfers are expected to wait in the queue.
     pub fn queue_wait(&self, caller: Caller, load: &Load) -> Duration {
         let class = Class::of(caller);
@@ -432,7 +439,7 @@ impl<R: Clone> Mempool<R> {
         Ok(tip.reserve.available(transfer.signer()).unwrap_or_default())
     }
 
-    /// Whether those under way leave it the counter or hold, and the card's money, that it needs.
+    /// Whether those under way leave it the counter, hold or cap, and the card's money, that it needs.
     fn judge_terms(&self, tip: &Tip, transfer: &Transfer) -> Result<(), Code> {
         if transfer.action().is_none() {
             return Ok(());
@@ -445,6 +452,12 @@ impl<R: Clone> Mempool<R> {
             && takings.is_claimed(claim)
         {
             return Err(Code::IdPending);
+        }
+        if let Some(payer) = transfer.drawn_from()
+            && takings.drawn(payer, transfer.from) > Amount::ZERO
+            && self.left_to_draw(payer, transfer.from) < Some(transfer.amount)
+        {
+            return Err(Code::OverCap);
         }
         if let Some(card) = needs.card {
             let taken =

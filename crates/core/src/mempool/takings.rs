@@ -1,7 +1,8 @@
 //! What the transfers under way at a gateway take, beside their signers' money.
 //!
 //! A block judges a card's own payments before its taps. So what the card signs counts against the taps, and taps never
-//! count against that: a tap that waits in a long queue must not get the card's freeze refused.
+//! count against that: a tap that waits in a long queue must not get the card's freeze refused. Draws
+//! are counted as taps are.
 
 use std::hash::Hash;
 
@@ -14,6 +15,8 @@ use super::waste::Signers;
 #[derive(Default)]
 pub struct Takings {
     tapped: HashMap<AccountId, u64>,
+    /// By payer and payee.
+    drawn: HashMap<(AccountId, AccountId), u64>,
     claims: HashMap<Claim, u64>,
     cosigned: HashMap<Signers, u64>,
 }
@@ -27,16 +30,20 @@ impl Takings {
         self.count(transfer, u64::checked_sub);
     }
 
-    /// The sum of the card's taps.
+    /// The sum of the card's taps, and of the draws from it.
     pub fn tapped(&self, card: AccountId) -> Amount {
         Amount(self.tapped.get(&card).copied().unwrap_or(0))
+    }
+
+    pub fn drawn(&self, payer: AccountId, payee: AccountId) -> Amount {
+        Amount(self.drawn.get(&(payer, payee)).copied().unwrap_or(0))
     }
 
     pub fn is_claimed(&self, claim: Claim) -> bool {
         self.claims.contains_key(&claim)
     }
 
-    /// How many transfers bear the signatures of these two.
+    /// How many transfers these two have agreed to.
     pub fn cosigned(&self, signers: Signers) -> u64 {
         self.cosigned.get(&signers).copied().unwrap_or(0)
     }
@@ -48,6 +55,9 @@ impl Takings {
         let (needs, signers) = (transfer.needs(), Signers::of(transfer));
         if let Some(card) = needs.card {
             adjust(&mut self.tapped, card.account, |sum| change(sum, card.amount.0));
+        }
+        if let Some(payer) = transfer.drawn_from() {
+            adjust(&mut self.drawn, (payer, transfer.from), |sum| change(sum, transfer.amount.0));
         }
         if let Some(claim) = needs.claim {
             adjust(&mut self.claims, claim, |count| change(count, 1));

@@ -10,7 +10,7 @@
 //! A tap or a decline bears two signatures, and either signer can make it fail. So its waste throttles only
 //! what those two sign together, unless the one who pays its fee has spent that. Its source owes only one
 //! ordered transfer for it, or one card's holder could keep a collector in debt. If it owed nothing, a collector
-//! with cards of its own could waste at its full share.
+//! with cards of its own could waste at its full share. A draw's payer counts as its cosigner.
 //!
 //! A validator can hand the same transfers to every lane, so that one fee takes all spare room. It then
 //! goes into debt too. A lying lane can make copies of anyone's transfers, so a *copier* is not shut out.
@@ -45,8 +45,7 @@ pub struct Signers {
 
 impl Signers {
     pub fn of(transfer: &Transfer) -> Self {
-        let cosigner = transfer.cosignatory().map(|signatory| signatory.account);
-        Self { signer: transfer.signer(), cosigner }
+        Self { signer: transfer.signer(), cosigner: transfer.consenter() }
     }
 
     pub fn alone(signer: AccountId) -> Self {

@@ -147,13 +147,17 @@ impl Reader {
     }
 
     /// An account that the node does not know is `unknown_account`. Every header shows how many exist.
+    pub async fn may_read(&self, gateway: &Gateway, account: AccountId) -> Result<bool, Rejection> {
+        let Self::Bearer(bearer) = self else { return Ok(true) };
+        Ok(bearer.covers(account) || gateway.has_key(account, bearer.key()).await?)
+    }
+
     async fn require_account(
         &self,
         gateway: &Gateway,
         account: AccountId,
     ) -> Result<(), Rejection> {
-        let Self::Bearer(bearer) = self else { return Ok(()) };
-        if bearer.covers(account) || gateway.has_key(account, bearer.key()).await? {
+        if self.may_read(gateway, account).await? {
             return Ok(());
         }
         let detail = format!(

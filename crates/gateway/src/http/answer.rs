@@ -17,7 +17,7 @@ use tollway_protocol::{
     stream::{self, Event, Refusal},
 };
 
-use crate::{Events, Privacy, quota::Permit, signers::sender_of};
+use crate::{Events, Gateway, Privacy, mempool::MempoolHandle, quota::Permit, signers::sender_of};
 
 /// `permits` are held until the last piece has been made.
 pub fn binary(events: Events, permits: [Permit; 2]) -> Response {
@@ -31,14 +31,15 @@ pub fn binary(events: Events, permits: [Permit; 2]) -> Response {
 /// An [`Answer`](tollway_protocol::api::Answer). Its certificates are its first field, so that each
 /// can be sent as it is made. Together they can be thousands of times the size of the request.
 pub fn json(
-    node: Arc<Node>,
+    gateway: &Gateway,
     transfers: Vec<SignedTransfer>,
     events: Events,
     permits: [Permit; 2],
 ) -> Response {
     let results = vec![Outcome::Pending; transfers.len()];
     let answer = JsonAnswer {
-        node,
+        node: gateway.node.clone(),
+        mempool: gateway.mempool.clone(),
         privacy: events.asker.privacy,
         transfers,
         results,
@@ -52,6 +53,7 @@ pub fn json(
                 return Some((piece, Some((answer, events, permits))));
             }
         }
+        answer.add_what_is_left().await;
         Some((answer.finish(), None))
     });
     let pieces = futures::stream::iter([r#"{"certificates":["#.to_owned()]).chain(pieces);
@@ -61,6 +63,7 @@ pub fn json(
 
 struct JsonAnswer {
     node: Arc<Node>,
+    mempool: MempoolHandle,
     privacy: Privacy,
     /// The request's, which the certificates repeat.
     transfers: Vec<SignedTransfer>,
@@ -118,6 +121,26 @@ impl JsonAnswer {
                 }));
                 None
             }
+        }
+    }
+
+    /// To each draw that was refused for its cap.
+    async fn add_what_is_left(&mut self) {
+        let (mut problems, mut pairs) = (Vec::new(), Vec::new());
+        for (result, SignedTransfer { transfer, .. }) in
+            self.results.iter_mut().zip(&self.transfers)
+        {
+            if let Outcome::Refused {
+                problem: problem @ Problem { code: Code::OverCap, .. }, ..
+            } = result
+            {
+                problems.push(problem);
+                pairs.push([transfer.payer(), transfer.from]);
+            }
+        }
+        if !pairs.is_empty() {
+            let amounts = self.mempool.left_to_draw(pairs).await.unwrap_or_default();
+            problems.into_iter().zip(amounts).for_each(|(problem, left)| problem.left = Some(left));
         }
     }
 

@@ -66,6 +66,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(reads::account))
         .routes(routes!(reads::accounts))
         .routes(routes!(reads::attestation))
+        .routes(routes!(reads::mandate))
         .routes(routes!(reads::freshness))
         .routes(routes!(reads::transfer))
         .routes(routes!(reads::balances))

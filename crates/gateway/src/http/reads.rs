@@ -15,7 +15,8 @@ use tollway_protocol::{
     access::Scope,
     api::{
         Account, AccountQuery, Activity, AttestationQuery, AttestedAccount, Balances,
-        BalancesQuery, Freshness, FreshnessQuery, Stage, Status, TransferQuery, TransferReport,
+        BalancesQuery, Freshness, FreshnessQuery, MandateQuery, MandateReport, Stage, Status,
+        TransferQuery, TransferReport,
     },
     encode, stream,
 };
@@ -89,6 +90,26 @@ pub(super) async fn attestation(
 ) -> Result<Json<AttestedAccount>, Rejection> {
     let read = api.gateway.attested_account(number, query);
     reader.read_accounts(&api.gateway, &[number], read).await.map(Json)
+}
+
+/// What an account lets a payee draw, and how much of that is left
+///
+/// As fresh as a balance. On a private network it is for whoever may read either account.
+#[utoipa::path(
+    get, path = "/v1/accounts/{number}/mandates/{payee}",
+    params(("number" = u32, Path), ("payee" = u32, Path), MandateQuery),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The mandate", body = MandateReport), Problems),
+)]
+pub(super) async fn mandate(
+    State(api): State<Api>,
+    reader: Reader,
+    Segments((payer, payee)): Segments<(AccountId, AccountId)>,
+    Parameters(query): Parameters<MandateQuery>,
+) -> Result<Json<MandateReport>, Rejection> {
+    let own = if reader.may_read(&api.gateway, payee).await? { payee } else { payer };
+    let read = api.gateway.mandate([payer, payee], query);
+    reader.read_accounts(&api.gateway, &[own], read).await.map(Json)
 }
 
 /// Proof of how far the chain has got

@@ -232,7 +232,7 @@ impl Reply {
     fn send(self, gateway: &Gateway, events: Events) -> Response {
         let queue = events.queue_wait.map(|wait| [(stream::QUEUE_HEADER, wait.as_millis() as u64)]);
         let answer = match self.json {
-            Some(transfers) => answer::json(gateway.node.clone(), transfers, events, self.permits),
+            Some(transfers) => answer::json(gateway, transfers, events, self.permits),
             None => answer::binary(events, self.permits),
         };
         (queue, answer).into_response()

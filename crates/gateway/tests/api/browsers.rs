@@ -46,7 +46,7 @@ fn every_documented_path_refuses_a_parameter_that_it_does_not_take() {
     serve(async |served| {
         let document: Value = served.read("/v1/openapi.json").await;
         for (template, methods) in document["paths"].as_object().unwrap() {
-            let path = ["{height}", "{index}", "{number}", "{from}"]
+            let path = ["{height}", "{index}", "{number}", "{from}", "{payee}"]
                 .iter()
                 .fold(template.replace("{id}", &"0".repeat(32)), |path, it| path.replace(it, "1"));
             let path = format!("{path}?as_of=300");

@@ -128,7 +128,7 @@ fn every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so() {
             let Some(read) = methods.get("get") else { continue };
             let is_public = PUBLIC_PATHS.contains(&template.as_str());
             assert_eq!(read["security"].is_null(), is_public, "{template}");
-            let path = ["{height}", "{index}", "{number}", "{from}"]
+            let path = ["{height}", "{index}", "{number}", "{from}", "{payee}"]
                 .iter()
                 .fold(template.replace("{id}", &"0".repeat(32)), |path, it| path.replace(it, "1"))
                 .replace("freshness", &format!("freshness?nonce={}", "0".repeat(32)))
@@ -168,6 +168,8 @@ fn an_owner_and_each_scope_read_what_they_name_and_no_more() {
         for (path, expected) in [
             ("/v1/accounts/5".into(), of_account(200)),
             ("/v1/accounts/5/attestation".into(), of_account(200)),
+            ("/v1/accounts/5/mandates/0".into(), of_account(200)),
+            ("/v1/accounts/0/mandates/5".into(), of_account(200)),
             // Only a follower keeps statements.
             ("/v1/accounts/5/statement".into(), of_account(404)),
             (format!("/v1/transfers/5/{}", signed.transfer.id), of_account(200)),

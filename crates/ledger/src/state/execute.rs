@@ -29,8 +29,8 @@ pub enum Breach {
     Overdrawn(AccountId),
     #[error("account {0} would hold more money than there can be")]
     Overflow(AccountId),
-    #[error("account {0} lacks a hold that is captured")]
-    UnknownHold(AccountId),
+    #[error("account {0} lacks the hold or the mandate for what is taken from it")]
+    Unauthorized(AccountId),
     #[error("account numbers have run out")]
     AccountsFull,
     #[error(transparent)]
@@ -173,7 +173,7 @@ impl State {
                 debit(signer, fee);
             }
             if let Some(account) = Profile::changed_by(transfer, opened) {
-                effects.edits.push(Edit { account, index, transfer });
+                effects.edits.push(Edit::new(account, index, transfer));
             }
         }
         if fees > Amount::ZERO {

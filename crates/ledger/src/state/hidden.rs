@@ -20,7 +20,7 @@ pub(super) struct Hidden {
     /// The result of every burn so far.
     pub burn: Hash,
     pub salted: Salted,
-    /// The block's, which has ended all holds that ran out before it. Zero while there are no profiles.
+    /// The block's, which has ended all holds and periods that ran out. Zero while there are no profiles.
     pub time: Timestamp,
     pub head_leaves: u32,
     pub heads_root: Hash,

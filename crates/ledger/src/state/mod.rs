@@ -114,13 +114,13 @@ impl State {
 
     #[inline]
     pub(crate) fn unconfirmed_profile(&self, account: AccountId) -> Option<Profile> {
-        self.0.profiles.get(account).map(|profile| self.without_ended_holds(profile))
+        self.0.profiles.get(account).map(|profile| self.at_own_time(profile))
     }
 
-    /// A hold ends by this state's time, and not by a later block's: a block between them may have captured it.
-    fn without_ended_holds(&self, mut profile: Profile) -> Profile {
-        profile
-            .end_holds_before(self.0.hidden.as_ref().map(|hidden| hidden.time).unwrap_or_default());
+    /// Holds and periods end by this state's time, and not by a later block's: a block between them may have
+    /// captured the hold, or drawn in the period.
+    fn at_own_time(&self, mut profile: Profile) -> Profile {
+        profile.pass_time(self.0.hidden.as_ref().map(|hidden| hidden.time).unwrap_or_default());
         profile
     }
 
@@ -137,7 +137,7 @@ impl State {
         let profiles = &self.0.profiles;
         let mut profiles = profiles.each(if profiles.is_empty() { &[] } else { accounts });
         self.each_balance(accounts).into_iter().map(move |balance| {
-            (balance, profiles.next().flatten().map(|profile| self.without_ended_holds(profile)))
+            (balance, profiles.next().flatten().map(|profile| self.at_own_time(profile)))
         })
     }
 

@@ -5,7 +5,7 @@
 //! An account keeps the cells that it has once needed. Both trees are empty until an account has a profile.
 
 use rayon::prelude::*;
-use tollway_protocol::{AccountId, Hash, Height, Position, Timestamp, Transfer, Version};
+use tollway_protocol::{AccountId, Action, Hash, Height, Position, Timestamp, Transfer, Version};
 
 use super::{Breach, Damaged};
 use crate::{
@@ -25,7 +25,7 @@ const LEAF_HEADS: usize = size_of::<Leaf>() / size_of::<Link>();
 pub(super) const LEAF_CELLS: usize = size_of::<Leaf>() / size_of::<Cell>();
 
 /// No profile needs so many, so only damage makes a longer chain.
-const CHAIN_CELLS_MAX: usize = 256;
+const CHAIN_CELLS_MAX: usize = 512;
 
 #[derive(Clone)]
 pub(super) struct Profiles {
@@ -36,9 +36,34 @@ pub(super) struct Profiles {
 
 /// A transfer that changes an account's profile.
 pub(super) struct Edit<'a> {
-    pub account: AccountId,
-    pub index: u32,
-    pub transfer: &'a Transfer,
+    account: AccountId,
+    turn: Turn,
+    index: u32,
+    transfer: &'a Transfer,
+}
+
+/// The order of one block's changes to a profile. Those of the same turn commute.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// They were admitted under the mandates as they stood before the block.
+    Draw,
+    /// A new key ends these too.
+    OwnMandate,
+    Own,
+    /// So the controller's changes prevail.
+    Others,
+}
+
+impl<'a> Edit<'a> {
+    pub fn new(account: AccountId, index: u32, transfer: &'a Transfer) -> Self {
+        let turn = match transfer.action() {
+            Some(Action::Draw { .. }) => Turn::Draw,
+            _ if transfer.from != account => Turn::Others,
+            Some(Action::Mandate { .. }) => Turn::OwnMandate,
+            _ => Turn::Own,
+        };
+        Self { account, turn, index, transfer }
+    }
 }
 
 /// A profile's next encoding, and the cells that its account has so far.
@@ -85,19 +110,17 @@ impl Profiles {
         time: Timestamp,
         version: Version,
     ) -> Result<Self, Breach> {
-        // An account's own changes go first, so that its controller's prevail whatever the block's order.
-        edits.par_sort_unstable_by_key(|edit| {
-            (edit.account, edit.transfer.from != edit.account, edit.index)
-        });
+        edits.par_sort_unstable_by_key(|edit| (edit.account, edit.turn, edit.index));
         let by_account = Vec::from_iter(edits.chunk_by(|one, next| one.account == next.account));
         let rewrite = |(edits, head): (&&[Edit], u32)| {
             let account = edits[0].account;
             let mut profile = self.read(head).unwrap_or_default();
-            profile.end_holds_before(time);
+            profile.pass_time(time);
             for &Edit { index, transfer, .. } in *edits {
                 let applied = profile.apply(transfer, Position { height, index }, time, version);
-                applied.ok_or(Breach::UnknownHold(account))?;
+                applied.ok_or(Breach::Unauthorized(account))?;
             }
+            profile.forget_ended_mandates();
             let chain = self.chain(head).map(|(number, _)| number).collect();
             Ok(Rewrite { account, bytes: profile.encode(), chain })
         };

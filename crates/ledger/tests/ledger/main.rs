@@ -7,6 +7,7 @@ mod committee;
 mod execution;
 mod fares;
 mod live_ids;
+mod mandates;
 mod model;
 mod proofs;
 mod queue;

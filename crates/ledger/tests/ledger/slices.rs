@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::Summary;
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Height, HoldId, Payee, Position, Signature, Transfer, Version,
+    AccountId, Action, Amount, Code, Height, HoldId, Legs, Mandate, Payee, Position, Signature,
+    Transfer, Version,
 };
 
 use crate::chain::{Chain, NOW, id, key, pay, refs, without};
@@ -38,7 +39,7 @@ fn a_slice_counts_the_debits_and_the_ids_of_every_slice_before_it() {
 #[test]
 fn what_slices_admit_is_admitted_when_it_is_judged_as_one_block() {
     let mut kinds = BTreeSet::new();
-    for seed in 0..300 {
+    for seed in 0..500 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut chain = Chain::new(rng.random_range(1..4), &[60; ACCOUNTS as usize]);
         chain.rules.version = Version::SLICES;
@@ -53,7 +54,10 @@ fn what_slices_admit_is_admitted_when_it_is_judged_as_one_block() {
             }
         }
     }
-    assert!(kinds.len() >= 9, "too few kinds were ever admitted: {kinds:?}");
+    assert!(
+        kinds.len() >= 11 && kinds.contains("draw"),
+        "too few kinds were ever admitted: {kinds:?}"
+    );
 }
 
 fn any_transfer(rng: &mut ChaCha8Rng, holds: &[HoldId]) -> Transfer {
@@ -61,7 +65,7 @@ fn any_transfer(rng: &mut ChaCha8Rng, holds: &[HoldId]) -> Transfer {
     let [own_key, other_key] =
         [(); 2].map(|()| rng.random_ratio(1, 6).then(|| key(rng.random_range(1..3))));
     let (mut amount, signature) = (rng.random_range(1..25), Signature([0; 64]));
-    let kind = rng.random_range(0..20);
+    let kind = rng.random_range(0..32);
     let to: Payee = match kind {
         0 => Action::Freeze { account }.into(),
         1 | 2 => Action::Unfreeze { account }.into(),
@@ -88,6 +92,16 @@ fn any_transfer(rng: &mut ChaCha8Rng, holds: &[HoldId]) -> Transfer {
             let hold = holds[rng.random_range(0..holds.len())];
             (from, amount) = (hold.payee, 1);
             hold.capture()
+        }
+        20..24 => {
+            let cap = Amount(10 * rng.random_range(0..4));
+            let mandate = Mandate { to: other, cap, period_ms: cap.0, resets_at: None };
+            amount = 0;
+            Action::Mandate { account: [from, account][kind % 2], mandate }.into()
+        }
+        24.. => {
+            amount = rng.random_range(1..8);
+            Action::Draw { payer: account, legs: Legs::NONE, lasts_ms: [0, 3000][kind % 2] }.into()
         }
         _ => Payee::Account(account),
     };

@@ -8,6 +8,7 @@
 //! | `GET /v1/accounts/{number}?`[`AccountQuery`] | [`Account`] |
 //! | `GET /v1/accounts?`[`BalancesQuery`] | [`Balances`] |
 //! | `GET /v1/accounts/{number}/attestation?`[`AttestationQuery`] | [`AttestedAccount`], from a validator |
+//! | `GET /v1/accounts/{number}/mandates/{payee}?`[`MandateQuery`] | [`MandateReport`] |
 //! | `GET /v1/freshness?`[`FreshnessQuery`] | [`Freshness`] |
 //! | `GET /v1/blocks/{height}` | [`Block`] |
 //! | `GET /v1/blocks/{height}/transfers?`[`Page`] | [`BlockTransfers`], or binary |

@@ -12,8 +12,8 @@ use serde::{
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, Action, ActionKind, Amount, Legs, Position, PublicKey, Reference, Signature, Terms,
-    Timestamp,
+    AccountId, Action, ActionKind, Amount, Legs, Mandate, Position, PublicKey, Reference,
+    Signature, Terms, Timestamp,
 };
 
 /// An account's number, `{"new": KEY}` to open an account for that key, or the terms of another kind.
@@ -127,6 +127,9 @@ fields! {
     valid_until: Timestamp,
     card_key: PublicKey,
     card_signature: Signature,
+    cap: Amount,
+    period_ms: u64,
+    resets_at: Timestamp,
 }
 
 impl Fields {
@@ -134,6 +137,16 @@ impl Fields {
         macro_rules! take {
             ($name:ident) => {
                 self.$name.take().flatten().ok_or_else(|| E::missing_field(stringify!($name)))?
+            };
+        }
+        macro_rules! take_mandate {
+            () => {
+                Mandate {
+                    to: take!(to),
+                    cap: take!(cap),
+                    period_ms: or_default::<_, E>(self.period_ms.take(), "period_ms")?,
+                    resets_at: self.resets_at.take().flatten(),
+                }
             };
         }
         let kind: Result<_, E> = ActionKind::deserialize(kind.into_deserializer());
@@ -172,6 +185,19 @@ impl Fields {
                 valid_until: take!(valid_until),
                 card_key: self.card_key.take().flatten(),
                 card_signature: take!(card_signature),
+            },
+            ActionKind::Mandate => {
+                Action::Mandate { account: take!(account), mandate: take_mandate!() }
+            }
+            ActionKind::Draw => Action::Draw {
+                payer: take!(payer),
+                legs: or_default::<_, E>(self.legs.take(), "legs")?,
+                lasts_ms: or_default::<_, E>(self.lasts_ms.take(), "lasts_ms")?,
+            },
+            ActionKind::OpenWithMandate => Action::OpenWithMandate {
+                owner: take!(owner),
+                controller: self.controller.take().flatten(),
+                mandate: take_mandate!(),
             },
         })
     }

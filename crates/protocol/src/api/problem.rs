@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Code;
+use crate::{Amount, Code};
 
 /// The media type of a [`Problem`].
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
@@ -27,6 +27,9 @@ pub struct Problem {
     pub retryable: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_ms: Option<u32>,
+    /// With `over_cap`: the most that the mandate would let this node accept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left: Option<Amount>,
 }
 
 impl Problem {
@@ -53,6 +56,7 @@ impl Problem {
             certain: code.is_certain(),
             retryable: code.is_retryable(),
             retry_after_ms: code.is_retryable().then_some(retry_after_ms),
+            left: None,
         }
     }
 }

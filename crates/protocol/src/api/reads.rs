@@ -100,6 +100,46 @@ pub struct Profile {
     pub tap_counter: u64,
     /// Their money is part of the balance, and cannot be spent.
     pub holds: Vec<Hold>,
+    /// Those that it has given, and that have not ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub mandates: Vec<Mandate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(as = GivenMandate)]
+pub struct Mandate {
+    /// Who may draw.
+    pub to: AccountId,
+    pub cap: Amount,
+    pub period_ms: u64,
+    /// When the next period begins.
+    pub resets_at: Timestamp,
+    /// Drawn in this period, open holds included. It may be above a cap that was lowered.
+    pub used: Amount,
+    /// Whether the account's own key gave it, so that a new key ends it.
+    pub ends_with_key: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct MandateQuery {
+    /// Answer once this block is executed, after a short wait if need be, or not at all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_height: Option<Height>,
+}
+
+/// What one account lets another draw. No proof covers it, and it tells nothing of the payer's balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MandateReport {
+    pub payer: AccountId,
+    pub payee: AccountId,
+    /// The block after which `mandate` was so.
+    pub height: Height,
+    /// Null if it was never given, or has ended.
+    pub mandate: Option<Mandate>,
+    /// The most that the cap would let this node accept now. A grant or a new period counts k blocks late.
+    pub left: Amount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

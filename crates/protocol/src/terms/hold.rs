@@ -19,8 +19,13 @@ pub struct HoldId {
 impl HoldId {
     /// The hold that `transfer` made when it was ordered at `position`, if it is of that kind.
     pub fn of(transfer: &Transfer, position: Position) -> Option<Self> {
-        let &Action::Hold { to, .. } = transfer.action()? else { return None };
-        Some(Self { payer: transfer.from, payee: to, position })
+        match *transfer.action()? {
+            Action::Hold { to, .. } => Some(Self { payer: transfer.from, payee: to, position }),
+            Action::Draw { payer, lasts_ms: 1.., .. } => {
+                Some(Self { payer, payee: transfer.from, position })
+            }
+            _ => None,
+        }
     }
 
     /// For a transfer from the payee. With an amount of zero it only frees the money.

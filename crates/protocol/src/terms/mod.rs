@@ -3,6 +3,7 @@
 mod cancel;
 mod hold;
 mod legs;
+mod mandate;
 mod reference;
 mod tap;
 
@@ -15,10 +16,11 @@ use utoipa::ToSchema;
 pub use self::{
     hold::HoldId,
     legs::{Leg, Legs},
+    mandate::Mandate,
     reference::Reference,
     tap::{SignedTap, Tap},
 };
-use crate::{AccountId, Amount, Code, Payee, Position, PublicKey, Signature, Timestamp};
+use crate::{AccountId, Amount, Code, Payee, Position, PublicKey, Signature, Timestamp, Version};
 
 #[derive(
     Clone,
@@ -106,6 +108,28 @@ pub enum Action {
         card_key: Option<PublicKey>,
         card_signature: Signature,
     },
+    /// From the account or its controller: lets a payee draw from it, or stops that.
+    Mandate {
+        account: AccountId,
+        #[serde(flatten)]
+        mandate: Mandate,
+    },
+    /// From a mandate's payee: takes the amount from the payer. It goes to the legs, if there are any.
+    Draw {
+        payer: AccountId,
+        #[serde(default)]
+        legs: Legs,
+        /// Unless it is zero, the amount is only held for so long, for the signer to capture.
+        #[serde(default)]
+        lasts_ms: u32,
+    },
+    /// Opens an account with the amount in it, which has given the mandate.
+    OpenWithMandate {
+        owner: PublicKey,
+        controller: Option<AccountId>,
+        #[serde(flatten)]
+        mandate: Mandate,
+    },
 }
 
 /// An [`Action`] without its fields.
@@ -137,6 +161,9 @@ pub enum ActionKind {
     Cancel,
     Decline,
     Tap,
+    Mandate,
+    Draw,
+    OpenWithMandate,
 }
 
 /// As in JSON.
@@ -147,6 +174,19 @@ impl fmt::Display for ActionKind {
 }
 
 impl Action {
+    /// For the payee of the payer's mandate to sign.
+    pub fn draw(payer: AccountId) -> Self {
+        Self::Draw { payer, legs: Legs::NONE, lasts_ms: 0 }
+    }
+
+    /// An opening, in the kind that has room for what is given.
+    pub fn open(owner: PublicKey, controller: Option<AccountId>, mandate: Option<Mandate>) -> Self {
+        match mandate {
+            None => Self::Open { owner, controller },
+            Some(mandate) => Self::OpenWithMandate { owner, controller, mandate },
+        }
+    }
+
     pub fn kind(&self) -> ActionKind {
         match self {
             Self::Pay { .. } => ActionKind::Pay,
@@ -161,16 +201,31 @@ impl Action {
             Self::Cancel => ActionKind::Cancel,
             Self::Decline { .. } => ActionKind::Decline,
             Self::Tap { .. } => ActionKind::Tap,
+            Self::Mandate { .. } => ActionKind::Mandate,
+            Self::Draw { .. } => ActionKind::Draw,
+            Self::OpenWithMandate { .. } => ActionKind::OpenWithMandate,
         }
     }
 
-    /// The account whose key, controller or freeze it changes.
+    /// The first version of the protocol that admits it.
+    #[inline]
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Mandate { .. } | Self::Draw { .. } | Self::OpenWithMandate { .. } => {
+                Version::MANDATES
+            }
+            _ => Version::FARES,
+        }
+    }
+
+    /// The account whose key, controller, freeze or mandate it changes.
     pub fn controlled(&self) -> Option<AccountId> {
         match *self {
             Self::Freeze { account }
             | Self::Unfreeze { account }
             | Self::ReplaceKey { account, .. }
-            | Self::SetController { account, .. } => Some(account),
+            | Self::SetController { account, .. }
+            | Self::Mandate { account, .. } => Some(account),
             _ => None,
         }
     }
@@ -196,6 +251,17 @@ impl Terms {
                 (false, false, is_zero && account != controller)
             }
             Action::Decline { by, .. } => (by == from, false, is_zero),
+            Action::Mandate { account, mandate } => {
+                (mandate.to == account, false, is_zero && mandate.is_consistent())
+            }
+            Action::Draw { payer, legs, lasts_ms } => (
+                payer == from || legs.pays(payer),
+                is_zero || legs.has_zero(),
+                legs.is_empty() || (lasts_ms == 0 && legs.total() == Some(amount)),
+            ),
+            Action::OpenWithMandate { mandate, .. } => {
+                (false, false, !mandate.is_revocation() && mandate.is_consistent())
+            }
             Action::Freeze { .. }
             | Action::Unfreeze { .. }
             | Action::ReplaceKey { .. }
@@ -262,9 +328,11 @@ impl Payee {
     #[inline]
     pub fn opened_key(&self) -> Option<&PublicKey> {
         match self {
-            Self::New(owner) | Self::Terms(Terms { action: Action::Open { owner, .. }, .. }) => {
-                Some(owner)
-            }
+            Self::New(owner)
+            | Self::Terms(Terms {
+                action: Action::Open { owner, .. } | Action::OpenWithMandate { owner, .. },
+                ..
+            }) => Some(owner),
             _ => None,
         }
     }

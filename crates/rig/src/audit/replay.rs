@@ -70,7 +70,7 @@ impl Books<'_> {
             let terms = entry.terms;
             if let Some(transfer) = block.with_terms.get(&index) {
                 let reading = Reading::of(transfer);
-                with_terms.push((reading.is_judged_last(), index, AccountId(self.numbered)));
+                with_terms.push((reading.turn(), index, AccountId(self.numbered)));
                 self.numbered += u32::from(reading.opened_key().is_some());
                 continue;
             }

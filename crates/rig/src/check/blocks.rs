@@ -90,7 +90,7 @@ fn admit<'a>(model: &mut Model<'a>, block: &'a LedgerBlock, findings: &mut Findi
     let (height, base) = (parent.next(), model.base(parent.next()));
     let mut spent = HashMap::<AccountId, i128>::default();
     let mut in_turn = Vec::from_iter((0..).zip(&block.transfers));
-    in_turn.sort_by_cached_key(|(_, signed)| Reading::of(&signed.transfer).is_judged_last());
+    in_turn.sort_by_cached_key(|(_, signed)| Reading::of(&signed.transfer).turn());
     for (index, signed) in in_turn {
         let transfer = &signed.transfer;
         let blame = |flaw: &str| format!("transfer {index} of block {height} {flaw}: {transfer:?}");

@@ -139,7 +139,7 @@ fn rulings_after(
     time: Timestamp,
 ) -> Vec<Ruling> {
     let mut in_turn = Vec::from_iter(0..offered.len());
-    in_turn.sort_by_cached_key(|&index| Reading::of(offered[index]).is_judged_last());
+    in_turn.sort_by_cached_key(|&index| Reading::of(offered[index]).turn());
     let mut rulings = vec![Ruling::Unfit; offered.len()];
     for index in in_turn {
         rulings[index] = admit(model, spent, offered[index], time);

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::SliceRandom};
 use tollway_ledger::{GenesisKeys, Profile, Reserve, Restore, State, Summary};
 use tollway_protocol::{
     AccountId, ActionKind, Amount, ChainSpec, Code, Genesis, Hash, Header, Height, Rules,
-    SignedTransfer, Timestamp, Transfer, ValidatorSecret, limits::PROTOCOL_VERSION,
+    SignedTransfer, Timestamp, Transfer, ValidatorSecret, Version, limits::PROTOCOL_VERSION,
     test_seed::TestSeed,
 };
 
@@ -35,8 +35,8 @@ struct Chain {
 }
 
 impl Chain {
-    fn new(k: u64, accounts: u32) -> (Self, History) {
-        let rules = Rules { k, opening_fee: Amount(3), ..Rules::default() };
+    fn new(version: Version, k: u64, accounts: u32) -> (Self, History) {
+        let rules = Rules { k, version, opening_fee: Amount(3), ..Rules::default() };
         let balances = vec![Amount(BALANCE); accounts as usize];
         let keys = (0..accounts).flat_map(|number| SEED.account_key(AccountId(number)).public().0);
         let keys = GenesisKeys::from(Vec::from_iter(keys));
@@ -62,7 +62,8 @@ impl Chain {
 
     fn execute(&self, time: Timestamp, block: &[SignedTransfer]) -> State {
         let tip = self.states.last().unwrap();
-        tip.execute(&self.rules, time, &unsigned(block)).expect("whatever is admitted succeeds")
+        let next = tip.execute(&self.rules, time, &unsigned(block));
+        next.expect("whatever is admitted succeeds").salted_by(self.rules.version, block)
     }
 
     fn through_a_snapshot(&self, state: &State) -> State {
@@ -81,15 +82,24 @@ fn contents(state: &State, accounts: u32) -> Vec<(Option<Amount>, Profile)> {
     let content = |account| {
         let mut profile = state.profile(account).unwrap();
         profile.holds.iter_mut().for_each(|hold| hold.position.index = 0);
-        profile.holds.sort_by_key(|hold| (hold.position, hold.payee, hold.amount, hold.until));
+        profile
+            .holds
+            .sort_by_key(|hold| (hold.position, hold.payee, hold.amount, hold.until, hold.origin));
         (state.balance(account), profile)
     };
     (0..accounts).map(AccountId).map(content).collect()
 }
 
-fn run(seed: u64, k: u64, accounts: u32, blocks: u64, offered_max: usize, seen: &mut Seen) {
+fn run(
+    seed: u64,
+    (version, k): (Version, u64),
+    accounts: u32,
+    blocks: u64,
+    offered_max: usize,
+    seen: &mut Seen,
+) {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
-    let (mut chain, mut history) = Chain::new(k, accounts);
+    let (mut chain, mut history) = Chain::new(version, k, accounts);
     let spec = Arc::new(ChainSpec::new(history.genesis.clone()).unwrap());
     let mut mischief = Mischief::new(seed, spec.clone(), SEED, 0..accounts);
     let (mut ledger, mut parent) = (Vec::new(), spec.genesis_header());
@@ -163,7 +173,7 @@ fn run(seed: u64, k: u64, accounts: u32, blocks: u64, offered_max: usize, seen: 
 fn every_kind_gets_the_models_verdict_and_succeeds_in_any_order_and_conserves_money() {
     let mut seen = Seen::default();
     for seed in 0..48 {
-        run(seed, seed % 5, 4 + seed as u32 % 9, 40, 30, &mut seen);
+        run(seed, (Version::FARES, seed % 5), 4 + seed as u32 % 9, 40, 30, &mut seen);
     }
     assert_eq!(seen.admitted.len(), 12, "{:?}", seen.admitted);
     let of_terms =
@@ -175,5 +185,16 @@ fn every_kind_gets_the_models_verdict_and_succeeds_in_any_order_and_conserves_mo
 
 #[test]
 fn so_do_blocks_that_are_large_enough_to_be_sharded() {
-    run(1, 2, 1500, 7, 6000, &mut Seen::default());
+    run(1, (Version::FARES, 2), 1500, 7, 6000, &mut Seen::default());
+}
+
+#[test]
+fn so_do_mandates_and_draws_among_all_the_other_kinds() {
+    let mut seen = Seen::default();
+    for seed in 0..48 {
+        run(seed, (Version::MANDATES, seed % 5), 4 + seed as u32 % 9, 40, 40, &mut seen);
+    }
+    assert_eq!(seen.admitted.len(), 15, "{:?}", seen.admitted);
+    assert!(seen.refused.is_superset(&[Code::NoMandate, Code::OverCap].into()));
+    run(1, (Version::MANDATES, 2), 1500, 7, 6000, &mut Seen::default());
 }

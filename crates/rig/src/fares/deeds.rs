@@ -5,9 +5,13 @@ use tollway_protocol::{
     AccountId, Action, Amount, Height, Payee, Position, PublicKey, Timestamp, Transfer, Version,
 };
 
-use super::reading::{Reading, controlled, first};
+use super::{
+    mandates::{self, MANDATES_MAX},
+    reading::{Reading, controlled, first, mandate_in},
+};
 
 const HOLDS_MAX: usize = 16;
+const DRAWN_HOLDS_MAX: usize = 4;
 const COUNTERS: u128 = 128;
 const WEEK_MS: u64 = 7 * 24 * 3_600_000;
 
@@ -22,12 +26,12 @@ pub struct Base {
 #[derive(Default)]
 pub struct Deeds(HashMap<AccountId, Vec<Deed>>);
 
-struct Deed {
-    position: Position,
-    time: Timestamp,
-    signer: AccountId,
-    amount: Amount,
-    action: Action,
+pub(super) struct Deed {
+    pub position: Position,
+    pub time: Timestamp,
+    pub signer: AccountId,
+    pub amount: Amount,
+    pub action: Action,
 }
 
 /// Who may sign for an account after some block.
@@ -48,12 +52,16 @@ impl Deeds {
         opened: AccountId,
     ) {
         let Payee::Terms(_) = transfer.to else { return };
-        let Reading { signer, action, subject, amount, .. } = Reading::of(transfer);
-        let account = if let Action::Open { .. } = action { opened } else { subject };
+        let reading @ Reading { signer, action, subject, amount, .. } = Reading::of(transfer);
+        let account = if reading.opened_key().is_some() { opened } else { subject };
         let deeds = self.0.entry(account).or_default();
         deeds.push(Deed { position, time, signer, amount, action });
-        // Within a block, the controller has the last word.
-        deeds.sort_by_key(|deed| (deed.position.height, deed.signer != account));
+        // Within a block the draws come first, a new key after what the old one gave, and the controller last.
+        deeds.sort_by_key(|deed| {
+            let (is_draw, is_mandate) =
+                (matches!(deed.action, Action::Draw { .. }), mandate_in(&deed.action).is_some());
+            (deed.position.height, !is_draw, deed.signer != account, !is_mandate)
+        });
     }
 
     /// Takes back what was added for this block.
@@ -100,17 +108,51 @@ impl Deeds {
         };
         let is_frozen = |account| self.is_frozen(account, base.height, Height(u64::MAX));
         let recent = || self.around(subject, base.height).1.iter();
+        let is_of_version_5 =
+            matches!(reading.action, Action::Draw { .. }) || mandate_in(&reading.action).is_some();
+        let has_all_holds = || {
+            let new = recent().filter(|deed| deed.hold().is_some());
+            self.counted_holds(subject, base, version).count() + new.count() >= HOLDS_MAX
+        };
         let of_signer = first([
+            (is_of_version_5 && version.0 < 5, "is of a kind that its version lacks"),
             (lacks_key(signer, reading.key), "is signed by a key that its account does not have"),
             (is_frozen(signer), "is signed by a frozen account"),
         ]);
         of_signer.or_else(|| match reading.action {
-            Action::Hold { .. } => {
-                let new = recent().filter(|deed| matches!(deed.action, Action::Hold { .. }));
-                first([(
-                    self.counted_holds(subject, base, version) + new.count() >= HOLDS_MAX,
-                    "is one hold too many",
-                )])
+            Action::Hold { .. } => first([(has_all_holds(), "is one hold too many")]),
+            Action::Draw { lasts_ms, .. } => {
+                let holds = self.counted_holds(subject, base, version).chain(recent());
+                let drawn = holds.filter(|deed| deed.signer == signer && deed.hold().is_some());
+                first([
+                    (
+                        self.left_to_draw(subject, signer, base) < amount.0.into(),
+                        "draws what no mandate allows",
+                    ),
+                    (is_frozen(subject), "draws from a frozen account"),
+                    (
+                        lasts_ms > 0 && (has_all_holds() || drawn.count() >= DRAWN_HOLDS_MAX),
+                        "is one hold too many",
+                    ),
+                ])
+            }
+            Action::Mandate { mandate, .. } => {
+                let controller = self.standing(subject, base.height).controller;
+                let is_again = recent().any(|deed| {
+                    deed.signer == signer
+                        && mandate_in(&deed.action).is_some_and(|it| it.to == mandate.to)
+                });
+                let mut live =
+                    mandates::after(subject, self.around(subject, base.height).0, base.time);
+                live.retain(|_, given| given.cap.0 > 0);
+                let grants = recent().filter_map(|deed| mandate_in(&deed.action));
+                let count = live.len() + grants.filter(|grant| grant.cap.0 > 0).count();
+                let is_new = mandate.cap.0 > 0 && !live.contains_key(&mandate.to);
+                first([
+                    (signer != subject && controller != Some(signer), "is not the controller's"),
+                    (is_again, "changes a mandate again too soon"),
+                    (is_new && count >= MANDATES_MAX, "is one mandate too many"),
+                ])
             }
             Action::Capture { hold: name, .. } => {
                 let covers = |(hold, payee, until): (&Deed, _, _)| {
@@ -167,11 +209,32 @@ impl Deeds {
         })
     }
 
+    /// What `payee` may draw after all that has been added. It is negative if a cap has been lowered.
+    fn left_to_draw(&self, payer: AccountId, payee: AccountId, base: Base) -> i128 {
+        let (settled, recent) = self.around(payer, base.height);
+        let mandates = mandates::after(payer, settled, base.time);
+        let Some(given) = mandates.get(&payee) else { return 0 };
+        let (mut cap, mut used) = (given.cap, given.used(settled, base.time));
+        for deed in recent {
+            match deed.action {
+                Action::Draw { .. } if deed.signer == payee => used += u128::from(deed.amount.0),
+                Action::Mandate { mandate, .. } if mandate.to == payee => {
+                    cap = cap.min(mandate.cap)
+                }
+                Action::ReplaceKey { .. } => return 0,
+                _ => {}
+            }
+        }
+        i128::from(cap.0) - used as i128
+    }
+
     fn standing(&self, account: AccountId, height: Height) -> Standing {
         let mut standing = Standing::default();
         for deed in self.around(account, height).0 {
             match deed.action {
-                Action::Open { controller, .. } => standing.controller = controller,
+                Action::Open { controller, .. } | Action::OpenWithMandate { controller, .. } => {
+                    standing.controller = controller
+                }
                 Action::SetController { controller, .. } => standing.controller = Some(controller),
                 Action::Freeze { .. } => {
                     standing.is_frozen = true;
@@ -195,8 +258,7 @@ impl Deeds {
     ) -> impl Iterator<Item = (&Deed, AccountId, Timestamp)> {
         let settled = self.around(account, base.height).0;
         settled.iter().filter_map(move |hold| {
-            let Action::Hold { to, lasts_ms } = hold.action else { return None };
-            let until = Timestamp(hold.time.0 + u64::from(lasts_ms));
+            let (to, until) = hold.hold()?;
             let is_open =
                 until >= base.time && !settled.iter().any(|deed| deed.captures(hold.position));
             is_open.then_some((hold, to, until))
@@ -204,14 +266,19 @@ impl Deeds {
     }
 
     /// Those of the open holds that count towards the limit.
-    fn counted_holds(&self, account: AccountId, base: Base, version: Version) -> usize {
+    fn counted_holds(
+        &self,
+        account: AccountId,
+        base: Base,
+        version: Version,
+    ) -> impl Iterator<Item = &Deed> {
         let rescues = |deed: &&Deed| {
             matches!(deed.action, Action::ReplaceKey { .. }) && deed.signer != account
         };
         let rescue = self.around(account, base.height).0.iter().rfind(rescues);
         let rescued_at = rescue.filter(|_| version.0 >= 4).map(|deed| deed.position.height);
         let open = self.open_holds(account, base);
-        open.filter(|(hold, ..)| Some(hold.position.height) > rescued_at).count()
+        open.map(|(hold, ..)| hold).filter(move |hold| Some(hold.position.height) > rescued_at)
     }
 
     /// An account's deeds up to block `height`, and those after it.
@@ -222,7 +289,17 @@ impl Deeds {
 }
 
 impl Deed {
-    fn captures(&self, name: Position) -> bool {
+    /// The payee and the end of the hold that it makes.
+    pub fn hold(&self) -> Option<(AccountId, Timestamp)> {
+        let (payee, lasts_ms) = match self.action {
+            Action::Hold { to, lasts_ms } => (to, lasts_ms),
+            Action::Draw { lasts_ms: lasts_ms @ 1.., .. } => (self.signer, lasts_ms),
+            _ => return None,
+        };
+        Some((payee, Timestamp(self.time.0 + u64::from(lasts_ms))))
+    }
+
+    pub fn captures(&self, name: Position) -> bool {
         matches!(self.action, Action::Capture { hold, .. } if hold == name)
     }
 

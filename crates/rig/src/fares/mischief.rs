@@ -1,15 +1,16 @@
 //! Seeded transfers of every kind among a few accounts, made to collide: captures at a hold's end, payments
-//! beside freezes, taps that are presented again, and keys that have just been replaced.
+//! beside freezes, taps that are presented again, keys that have just been replaced, and draws at a period's end.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_protocol::{
-    AccountId, Action, Amount, ChainSpec, HoldId, Leg, Legs, Payee, Position, PublicKey, Reference,
-    SecretKey, SignedTap, SignedTransfer, Tap, Timestamp, Transfer, TransferId,
+    AccountId, Action, Amount, ChainSpec, HoldId, Leg, Legs, Mandate, Payee, Position, PublicKey,
+    Reference, SecretKey, SignedTap, SignedTransfer, Tap, Timestamp, Transfer, TransferId, Version,
     test_seed::TestSeed,
 };
 
+use super::reading::mandate_in;
 use crate::check::LedgerBlock;
 
 /// How far back a hold, a tap or a transfer is picked from, for each account.
@@ -26,6 +27,8 @@ pub struct Mischief {
     blocks_followed: usize,
     holds: Vec<(HoldId, Amount)>,
     taps: Vec<SignedTap>,
+    /// Each payer and payee that has had one.
+    mandates: Vec<(AccountId, AccountId)>,
     sent: Vec<SignedTransfer>,
 }
 
@@ -55,6 +58,7 @@ impl Mischief {
             blocks_followed: 0,
             holds: Vec::new(),
             taps: Vec::new(),
+            mandates: Vec::new(),
             sent: Vec::new(),
         }
     }
@@ -71,14 +75,20 @@ impl Mischief {
 
     fn note(&mut self, transfer: &Transfer, position: Position) -> Option<()> {
         let spare = |key| self.spare_keys.iter().find(|spare| spare.public() == key).cloned();
-        match transfer.to.terms().action {
-            Action::Open { owner, controller } => {
+        let action = transfer.to.terms().action;
+        match action {
+            Action::Open { owner, controller }
+            | Action::OpenWithMandate { owner, controller, .. } => {
                 let account = self.next_account;
                 self.next_account.0 += 1;
                 self.cards.insert(account, Card::new(spare(owner)?, controller));
                 self.accounts.push(account);
+                self.mandates.extend(mandate_in(&action).map(|mandate| (account, mandate.to)));
             }
-            Action::Hold { .. } => {
+            Action::Mandate { account, mandate } if !mandate.is_revocation() => {
+                self.mandates.push((account, mandate.to));
+            }
+            Action::Hold { .. } | Action::Draw { .. } => {
                 self.holds.push((HoldId::of(transfer, position)?, transfer.amount))
             }
             Action::ReplaceKey { account, owner } => {
@@ -120,7 +130,12 @@ impl Mischief {
         let by =
             *self.pick(&[controller.unwrap_or(account), controller.unwrap_or(other), account])?;
         let control = |action: Action| (by, action.into(), Amount::ZERO);
-        let (from, to, amount): (_, Payee, _) = match self.roll(100) {
+        let has_mandates = self.spec.genesis().rules.version >= Version::MANDATES;
+        let (from, to, amount): (_, Payee, _) = match self.roll(if has_mandates {
+            160
+        } else {
+            100
+        }) {
             0..14 => (account, Action::Pay { to: other }.into(), amount),
             14 => (account, Action::Open { owner, controller: Some(other) }.into(), amount),
             15..23 => {
@@ -155,6 +170,28 @@ impl Mischief {
             75..78 => control(Action::SetController { account, controller: other }),
             78..80 => return Some(self.recent(|it| &it.sent)?.transfer.cancel(&self.spec)),
             80..85 => return self.recent(|it| &it.sent)?.decline(&self.spec),
+            100..106 => control(Action::Mandate { account, mandate: self.mandate(other, now) }),
+            106..112 => {
+                let (account, payee) = self.recent(|it| &it.mandates)?;
+                let controller = self.cards.get(&account)?.controller;
+                let by =
+                    controller.filter(|it| self.cards.contains_key(it) && self.random.random());
+                let action = Action::Mandate { account, mandate: self.mandate(payee, now) };
+                (by.unwrap_or(account), action.into(), Amount::ZERO)
+            }
+            112 => {
+                let mandate = Some(self.mandate(other, now));
+                (account, Action::open(owner, Some(account), mandate).into(), amount)
+            }
+            113..115 => (other, Action::draw(account).into(), amount),
+            115.. => {
+                let (payer, payee) = self.recent(|it| &it.mandates)?;
+                let legs = if self.roll(6) == 0 { self.legs() } else { Legs::NONE };
+                let lasts_ms = (self.pick(&[0, 0, 0, 0, 3, 5, 1000])? * interval) as u32;
+                let amount = if legs.is_empty() { Amount(self.roll(25)) } else { legs.total()? };
+                let action = Action::Draw { payer, legs, lasts_ms };
+                self.cards.get(&payee).map(|_| (payee, action.into(), amount))?
+            }
             roll => {
                 let signed = match roll {
                     85..90 => self.recent(|it| &it.taps)?,
@@ -175,6 +212,19 @@ impl Mischief {
             id: TransferId(self.random.random()),
             expires_at,
         })
+    }
+
+    /// Its periods are so short that many end, some of them at a block's very time.
+    fn mandate(&mut self, to: AccountId, now: Timestamp) -> Mandate {
+        let interval = self.spec.genesis().rules.block_interval_ms;
+        let cap = Amount([0, 10, 30, 30, 60, 200, u64::MAX][self.roll(7) as usize]);
+        if cap == Amount::ZERO && self.roll(10) > 0 {
+            return Mandate::revocation(to);
+        }
+        let blocks = [0, 1, 4, 4, 10, 10, 10, 1000, u64::MAX][self.roll(9) as usize];
+        let moment = [None, None, None, Some(0), Some(now.0 + interval), Some(u64::MAX)];
+        let resets_at = moment[self.roll(6) as usize].map(Timestamp);
+        Mandate { to, cap, period_ms: blocks.saturating_mul(interval), resets_at }
     }
 
     fn tap(&mut self, card: AccountId, to: AccountId, amount: Amount, now: Timestamp) -> SignedTap {

@@ -3,6 +3,7 @@
 //! The rules share no logic with the ledger, nor with the methods of a transfer that the ledger uses.
 
 mod deeds;
+mod mandates;
 mod mischief;
 mod reading;
 mod rush;

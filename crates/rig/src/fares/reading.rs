@@ -1,7 +1,8 @@
 //! What one transfer says.
 
 use tollway_protocol::{
-    AccountId, Action, Amount, ChainSpec, Payee, PublicKey, SignedTransfer, Terms, Transfer, encode,
+    AccountId, Action, Amount, ChainSpec, Mandate, Payee, PublicKey, SignedTransfer, Terms,
+    Transfer, encode,
 };
 
 /// A transfer's meaning, as far as it needs no state.
@@ -30,16 +31,23 @@ impl Reading {
         };
         let (signer, payer, subject) = match action {
             Action::Decline { by, .. } => (by, from, from),
-            Action::Capture { payer, .. } | Action::Tap { card: payer, .. } => (from, payer, payer),
+            Action::Capture { payer, .. }
+            | Action::Tap { card: payer, .. }
+            | Action::Draw { payer, .. } => (from, payer, payer),
+            Action::Mandate { account, .. } => (from, from, account),
             _ => (from, from, controlled(&action).unwrap_or(from)),
         };
         let credits = match action {
             Action::Pay { to } => vec![(Some(to), amount)],
-            Action::Open { .. } => vec![(None, amount)],
-            Action::Split { legs } | Action::Capture { legs, .. } if !legs.is_empty() => {
+            Action::Open { .. } | Action::OpenWithMandate { .. } => vec![(None, amount)],
+            Action::Split { legs } | Action::Capture { legs, .. } | Action::Draw { legs, .. }
+                if !legs.is_empty() =>
+            {
                 legs.iter().map(|leg| (Some(leg.to), leg.amount)).collect()
             }
-            Action::Capture { .. } | Action::Tap { .. } if amount.0 > 0 => {
+            Action::Capture { .. } | Action::Tap { .. } | Action::Draw { lasts_ms: 0, .. }
+                if amount.0 > 0 =>
+            {
                 vec![(Some(from), amount)]
             }
             _ => Vec::new(),
@@ -56,23 +64,33 @@ impl Reading {
     }
 
     pub fn opened_key(&self) -> Option<PublicKey> {
-        if let Action::Open { owner, .. } = self.action { Some(owner) } else { None }
+        match self.action {
+            Action::Open { owner, .. } | Action::OpenWithMandate { owner, .. } => Some(owner),
+            _ => None,
+        }
     }
 
-    /// Whether a block judges it after those of the other kinds.
-    pub fn is_judged_last(&self) -> bool {
-        matches!(self.action, Action::Tap { .. } | Action::Decline { .. })
-            || controlled(&self.action).is_some()
+    /// A block judges the lower turns first.
+    pub fn turn(&self) -> u8 {
+        match self.action {
+            Action::Draw { .. } => 1,
+            Action::Tap { .. } | Action::Decline { .. } | Action::Mandate { .. } => 2,
+            ref action if controlled(action).is_some() => 2,
+            _ => 0,
+        }
     }
 
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
         let other = match self.action {
             Action::Hold { to, .. } | Action::SetController { controller: to, .. } => Some(to),
-            Action::Open { controller, .. } => controller,
+            Action::Open { controller, .. } | Action::OpenWithMandate { controller, .. } => {
+                controller
+            }
             _ => None,
         };
+        let drawer = mandate_in(&self.action).map(|mandate| mandate.to);
         let payees = self.credits.iter().filter_map(|&(payee, _)| payee);
-        payees.chain([self.signer, self.subject]).chain(other)
+        payees.chain([self.signer, self.subject]).chain(other).chain(drawer)
     }
 
     /// Why no block may hold it, its fee aside.
@@ -85,13 +103,26 @@ impl Reading {
             Action::Tap { .. } => (signer == payer, amount.0 == 0),
             Action::Capture { .. } | Action::Decline { .. } => (signer == payer, false),
             Action::SetController { account, controller } => (false, account == controller),
+            Action::Draw { legs, lasts_ms, .. } => {
+                (signer == payer, amount.0 == 0 || (lasts_ms > 0 && !legs.is_empty()))
+            }
+            Action::Mandate { account, mandate: Mandate { to, cap, period_ms, resets_at } } => {
+                let is_timed = period_ms > 0 || resets_at.is_some();
+                (to == account, if cap.0 == 0 { is_timed } else { period_ms == 0 })
+            }
+            Action::OpenWithMandate { mandate, .. } => {
+                (false, mandate.cap.0 == 0 || mandate.period_ms == 0)
+            }
             _ => (false, false),
         };
         let is_weak = matches!(
             action,
-            Action::Open { owner, .. } | Action::ReplaceKey { owner, .. } if owner.is_weak()
+            Action::Open { owner, .. }
+            | Action::OpenWithMandate { owner, .. }
+            | Action::ReplaceKey { owner, .. } if owner.is_weak()
         );
-        let adds_up = credited == amount.0.into() || matches!(action, Action::Hold { .. });
+        let adds_up = credited == amount.0.into()
+            || matches!(action, Action::Hold { .. } | Action::Draw { lasts_ms: 1.., .. });
         first([
             (is_to_self || credits.iter().any(|(to, _)| *to == Some(payer)), "pays its own sender"),
             (credits.iter().any(|(to, amount)| to.is_some() && amount.0 == 0), "moves nothing"),
@@ -108,6 +139,13 @@ pub(super) fn controlled(action: &Action) -> Option<AccountId> {
         | Action::Unfreeze { account }
         | Action::ReplaceKey { account, .. }
         | Action::SetController { account, .. } => Some(account),
+        _ => None,
+    }
+}
+
+pub(super) fn mandate_in(action: &Action) -> Option<Mandate> {
+    match *action {
+        Action::Mandate { mandate, .. } | Action::OpenWithMandate { mandate, .. } => Some(mandate),
         _ => None,
     }
 }

@@ -25,7 +25,7 @@ from .outcome import (
 )
 from .proofs import Absence, BalanceProof, Certificate, ForkProof, Position, Receipt, ReceiptProof
 from .tap import SignedTap, Tap
-from .terms import Terms
+from .terms import Mandate, MandateReport, Terms
 from .transfer import NewAccount, SignedTransfer, Transfer, fee_limit, with_key, with_reference
 
 __all__ = [
@@ -49,6 +49,8 @@ __all__ = [
     "ForkProof",
     "MalformedError",
     "ChainSpec",
+    "Mandate",
+    "MandateReport",
     "NewAccount",
     "NodeError",
     "Opening",

@@ -17,6 +17,7 @@ from .keys import SecretKey
 from .order import Order
 from .outcome import Declined, OrderOutcome, Outcome, read_updates
 from .proofs import Position, Receipt
+from .terms import Mandate, MandateReport
 from .transfer import Payee, SignedTransfer
 
 _ENTERING_TIMEOUT = 2
@@ -140,16 +141,19 @@ class Client:
         key: SecretKey,
         timeout: float = 120,
         controller: int | None = None,
+        mandate: Mandate | None = None,
     ) -> list[Opening]:
         """Opens an account for each public key, with the amount beside it.
 
         Each is an order, so the same call can be made again, and opens none twice. The
-        `controller`, such as the cards' issuer, may freeze each account and replace its key.
+        `controller`, such as the cards' issuer, may freeze each account and replace its key. Each
+        begins with the `mandate`.
         """
         rows = [(owner.hex(), str(amount)) for owner, amount in accounts]
         batch = {"batch_id": batch_id, "placed_at": placed_at, "sponsor": sponsor}
+        batch |= {"controller": controller, "mandate": mandate and mandate.to_json()}
         updates, numbers = await self._ask(
-            "open_accounts", timeout, **batch, key=key._seed, accounts=rows, controller=controller
+            "open_accounts", timeout, **batch, key=key._seed, accounts=rows
         )
         return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 
@@ -226,6 +230,11 @@ class Client:
         """As `balance`, for many. An account that is proved not to exist has `None`."""
         found = await self._ask("balances", timeout, accounts=list(accounts), min_height=min_height)
         return [each and Balance(int(each["balance"]), each["height"]) for each in found]
+
+    async def mandate(self, payer: int, payee: int, timeout: float = 30) -> MandateReport | None:
+        """What the payer lets the payee draw, if anything. On a private network either may ask."""
+        report = await self._ask("mandate", timeout, payer=payer, payee=payee)
+        return report["mandate"] and MandateReport.from_json(report)
 
     async def latest_block(self, timeout: float = 30) -> Header:
         """A committed block no lower than any certificate that existed when the call began.

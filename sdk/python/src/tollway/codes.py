@@ -45,6 +45,9 @@ class Code(StrEnum):
     TAP_USED = auto()
     TAP_TOO_EARLY = auto()
     TAP_EXPIRED = auto()
+    NO_MANDATE = auto()
+    OVER_CAP = auto()
+    TOO_MANY_MANDATES = auto()
 
     @property
     def is_certain(self) -> bool:

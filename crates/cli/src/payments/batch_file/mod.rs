@@ -7,6 +7,10 @@ use clap::{Args, ValueEnum};
 use tollway_csv::{Cell, Column, Content, CsvFile, Ids};
 use tollway_protocol::{AccountId, Action, Amount, Order, Payee, Timestamp, TransferId};
 
+use super::mandates::AtOpening;
+
+const MANDATE_HELP: &str = "An account that may draw from every account that the file opens";
+
 const CONTROLLER_NAMES: &[&str] = &["controller", "controller_id", "controller_account"];
 
 const COLUMNS: [Column; 6] = [
@@ -20,8 +24,23 @@ const COLUMNS: [Column; 6] = [
 
 /// What the commands and the API call the terms that a batch cannot set, as [`CsvFile::headings`] spells them.
 const OTHER_TERMS: &[&str] = &[
-    "action", "for", "hold", "holdfor", "key", "kind", "lastsms", "leg", "legs", "owner", "ref",
-    "refid", "refno", "split", "terms",
+    "action",
+    "cap",
+    "for",
+    "hold",
+    "holdfor",
+    "key",
+    "kind",
+    "lastsms",
+    "leg",
+    "legs",
+    "mandateto",
+    "owner",
+    "ref",
+    "refid",
+    "refno",
+    "split",
+    "terms",
 ];
 
 /// These name such a term anywhere in a heading.
@@ -29,6 +48,9 @@ const OTHER_TERMS_PARTS: &[&str] = &["expir", "feelimit", "maxfee", "publickey",
 
 /// What the caller says of the file.
 #[derive(Args, Clone, Copy, Default)]
+#[command(mut_arg("mandate_to", |it| it.conflicts_with("from").help(MANDATE_HELP)))]
+#[command(mut_arg("cap", |it| it.conflicts_with("from")), mut_arg("period", |it| it.conflicts_with("from")))]
+#[command(mut_arg("resets_at", |it| it.conflicts_with("from")))]
 pub struct Declared {
     /// The form of that file's ids. A spreadsheet would change any other, and the order be paid twice.
     #[arg(long, value_name = "FORM", value_enum, default_value_t, conflicts_with = "from")]
@@ -36,6 +58,8 @@ pub struct Declared {
     /// The sum of that file's amounts. It shows a row that is lost, added or changed.
     #[arg(long, value_name = "AMOUNT", conflicts_with = "from")]
     total: Option<u128>,
+    #[command(flatten)]
+    mandate: AtOpening,
 }
 
 #[derive(Clone, Copy, Default, ValueEnum)]
@@ -72,6 +96,7 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
     let file = CsvFile::new(file, &COLUMNS)?;
     let headings = file.headings().to_vec();
     let (mut names, mut orders, mut seen, mut sum) = (Vec::new(), Vec::new(), HashSet::new(), 0);
+    let mut has_opening = false;
     file.for_each(|row| {
         let [name, placed_at, from, to, amount, controller] = row.cells();
         for (place, _) in row.others().filter(|(_, value)| !value.is_empty()) {
@@ -80,6 +105,13 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         let name = id(name, ids)?;
         let (placed_at, from) = (Timestamp(placed_at.unrounded()?), AccountId(from.number()?));
         let (to, amount) = (payee(to, controller)?, Amount(amount.amount()?));
+        let to = match to.terms().action {
+            Action::Open { owner, controller } => {
+                Action::open(owner, controller, declared.mandate.get()).into()
+            }
+            _ => to,
+        };
+        has_opening |= to.opened_key().is_some();
         let order = Order::new(&name, placed_at, from, to, amount)?;
         ensure!(seen.insert(order.transfer_id()), "an earlier row has this order, time and payer");
         names.push((name, order.transfer_id()));
@@ -87,6 +119,10 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         sum += u128::from(amount.0);
         Ok(())
     })?;
+    ensure!(
+        has_opening || declared.mandate.get().is_none(),
+        "--mandate-to is for the accounts that it opens, and it opens none. Use `mandate` for one that exists"
+    );
     if let Some(total) = declared.total {
         ensure!(
             sum == total,

@@ -39,7 +39,8 @@ fn an_id_names_the_order_that_it_names_elsewhere_in_whichever_form() {
         (IdForm::Bracketed, "fare-1", "fare-1"),
     ] {
         let file = format!("{HEADER}\n{}", ROW.replacen('a', written, 1));
-        let (names, orders) = read(file.as_bytes(), Declared { ids, total: None }).unwrap();
+        let (names, orders) =
+            read(file.as_bytes(), Declared { ids, total: None, ..Declared::default() }).unwrap();
         assert_eq!(orders, [order(id, Payee::Account(AccountId(2)))]);
         assert_eq!(names[0].0, id);
     }
@@ -127,6 +128,15 @@ fn a_controller_is_part_of_an_opening() {
     ];
     for heading in ["controller", "Controller ID"] {
         assert_eq!(orders_in(&format!("{HEADER},{heading}\n{rows}")).unwrap(), meant);
+    }
+}
+
+#[test]
+fn a_mandate_in_a_column_is_not_dropped_in_silence() {
+    let owner = SecretKey::from_seed([1; 32]).public();
+    for heading in ["mandate_to", "Cap"] {
+        let file = format!("{HEADER},{heading}\na,1800000000001,1,{owner},5,7\n");
+        assert_refused(orders_in(&file), "a term that a batch cannot set");
     }
 }
 

@@ -1,6 +1,6 @@
-//! Taps, captures and declines: what a gateway counts for them, and whom it blames when they fail.
+//! Taps, draws, captures and declines: what a gateway counts for them, and whom it blames when they fail.
 
-use tollway_protocol::{Action, Payee, Position, Tap};
+use tollway_protocol::{Action, Mandate, Payee, Position, Tap};
 
 use super::*;
 
@@ -25,6 +25,26 @@ impl Network {
             reference: Default::default(),
         };
         self.with_terms(from, id, tap.sign(&self.node.spec, &self.node.key).present(), amount)
+    }
+
+    /// Each of the payers has let the depot draw up to `cap`, and has paid a fee for that.
+    fn with_payers(payers: &[u32], cap: u64) -> Self {
+        let mut network = Self::with_mandates();
+        network
+            .run_elsewhere(&Vec::from_iter(payers.iter().map(|&it| network.mandate(it, 1, cap))));
+        (0..4).for_each(|_| _ = network.run());
+        network
+    }
+
+    fn mandate(&self, payer: u32, id: u32, cap: u64) -> SignedTransfer {
+        let period_ms = if cap == 0 { 0 } else { 3_600_000 };
+        let mandate =
+            Mandate { to: AccountId(DEPOT), cap: Amount(cap), period_ms, resets_at: None };
+        self.with_terms(payer, id, Action::Mandate { account: AccountId(payer), mandate }, 0)
+    }
+
+    fn draw(&self, id: u32, payer: u32, amount: u64) -> SignedTransfer {
+        self.with_terms(DEPOT, id, Action::draw(AccountId(payer)), amount)
     }
 
     fn is_till_in_debt(&self) -> bool {
@@ -181,4 +201,40 @@ fn a_sender_that_is_left_short_has_its_earliest_expiries_paid_however_they_were_
         let block = network.name_all(&[elsewhere]);
         assert!(block.transfers().eq([&elsewhere, &rows[3], &rows[2]]), "gateway {gateway}");
     }
+}
+
+#[test]
+fn a_gateway_carries_no_more_draws_than_the_cap_and_the_payers_money_cover() {
+    let mut network = Network::with_payers(&[CARD, BANK], 150);
+    let draws = [(1, BANK), (2, BANK), (3, BANK), (4, CARD), (5, CARD), (6, 9)];
+    let draws = draws.map(|(id, payer)| network.draw(id, payer, 60));
+    let mut refused = network.offer(0, TILL, &draws);
+    refused.sort_unstable();
+    assert_eq!(refused, [(2, Code::OverCap), (4, Code::InsufficientReserve), (5, Code::NoMandate)]);
+    let left =
+        |network: &Network| network.gateways[0].left_to_draw(AccountId(BANK), AccountId(DEPOT));
+    assert_eq!(left(&network), Some(Amount(30)));
+    assert_eq!(network.run().header().transfers, 3);
+    assert_eq!((left(&network), network.blame()), (Some(Amount(30)), (false, false)));
+}
+
+#[test]
+fn a_pending_draw_of_all_a_payers_money_does_not_get_its_revocation_refused() {
+    let mut network = Network::with_payers(&[CARD], 150);
+    assert_eq!(
+        network.offer(0, TILL, &[network.draw(1, CARD, 99), network.mandate(CARD, 2, 0)]),
+        []
+    );
+}
+
+#[test]
+fn a_payer_who_spends_ahead_of_a_draw_throttles_only_the_draws_from_itself() {
+    let mut network = Network::with_payers(&[CARD, BANK], 150);
+    assert_eq!(network.offer(0, TILL, &[network.draw(1, CARD, 60)]), []);
+    assert_eq!(network.name_all(&[network.payment(CARD, 2, 50)]).header().transfers, 1);
+    assert!(!network.is_till_in_debt() && network.may_pay_twice(DEPOT));
+    let draws = |payer| [2, 3].map(|id| network.draw(10 * payer + id, payer, 1));
+    let (same, other) = (draws(CARD), draws(BANK));
+    assert_eq!(network.offer(0, TILL, &other), []);
+    assert_eq!(network.offer(0, TILL, &same), [(1, Code::SenderThrottled)]);
 }

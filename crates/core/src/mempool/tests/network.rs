@@ -76,6 +76,10 @@ impl Network {
         Self::with_rules(1, Rules { version: Version::FARES, ..Rules::default() })
     }
 
+    pub fn with_mandates() -> Self {
+        Self::with_rules(1, Rules { version: Version::MANDATES, ..Rules::default() })
+    }
+
     fn with_rules(validators: usize, rules: Rules) -> Self {
         let mut balances = vec![Amount(1_000_000); ACCOUNTS as usize];
         balances[PAYER as usize] = Amount(100);
