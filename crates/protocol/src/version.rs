@@ -49,7 +49,7 @@ impl Version {
     pub const SLICES: Self = Self(6);
 
     /// The last that this program has. New networks begin with it.
-    pub const NEWEST: Self = Self::GUARDED_KEYS;
+    pub const NEWEST: Self = Self::MANDATES;
 
     /// Whether this program can admit and execute blocks of this version.
     pub fn is_supported(self) -> bool {

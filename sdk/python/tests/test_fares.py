@@ -1,4 +1,4 @@
-"""Splits, holds, lost cards, cancels and taps."""
+"""Splits, holds, lost cards, cancels, taps and mandates."""
 
 import asyncio
 import os
@@ -19,6 +19,8 @@ from tollway import (
     Declined,
     Duplicate,
     Folder,
+    Mandate,
+    MandateReport,
     Order,
     Paid,
     SecretKey,
@@ -184,3 +186,33 @@ def test_the_command_tells_a_terminal_at_once_that_a_capture_is_declined(
             first = next(line for line in lines if "unknown_hold" in line)
             command.kill()
     assert first.startswith("A node declines it")
+
+
+async def test_an_operator_draws_from_keyless_riders_within_their_caps(folder: Folder) -> None:
+    issuer, operator, other = 4860, 4861, 4862
+    issuer_key, key = map(folder.test_key, (issuer, operator))
+    daily = Mandate(operator, 800, 86_400, resets_at=ago(-3600))
+    cards = [(SecretKey.generate().public, amount) for amount in (250, 2000)]
+    async with folder.client() as client:
+        opened = await client.open_accounts(
+            "keyless", ago(0), issuer, cards, issuer_key, controller=issuer, mandate=daily
+        )
+        poor, rich = (opening.account or 0 for opening in opened)
+        hold, *_ = await asyncio.gather(
+            paid(client, key, operator, Terms.draw(rich, hold_seconds=3600), 500),
+            paid(client, key, operator, Terms.draw(poor), 250),
+            paid(client, key, operator, Terms.draw(rich, [(operator, 200), (other, 50)]), 250),
+        )
+        declines: list[Declined] = []
+        fare = ago(0), operator, Terms.draw(rich), 51, key
+        over = await client.pay("over", *fare, on_decline=declines.append, or_cancel=True)
+        assert isinstance(over, Cancelled) and declines == [Declined(Code.OVER_CAP)]
+        assert await client.mandate(rich, operator) == MandateReport(daily, used=750, left=50)
+
+        await paid(client, issuer_key, issuer, Terms.revoke(rich, operator))
+        last = await paid(client, key, operator, Terms.capture(rich, hold.position), 340)
+        balances = await client.balances([poor, rich], last.position.height)
+        assert [it and it.balance for it in balances] == [0, 1410]
+        assert await client.mandate(rich, operator) is None
+        await paid(client, issuer_key, issuer, Terms.mandate(rich, daily))
+        await paid(client, key, operator, Terms.draw(rich), 210)

@@ -118,6 +118,27 @@ test("a new account spends a saved transfer once, and only its owner reads it", 
   assert.equal((await client.pay(lost, folder.testKey(8))).status, "paid");
 });
 
+test("an operator draws from a keyless rider within its cap", async () => {
+  const [issuer, operator] = [30, 31];
+  const mandate = { to: operator, cap: 800n, periodMs: 86_400_000 };
+  const accounts: [string, bigint][] = [[publicKey(SecretKey.generate()), 2000n]];
+  const openings = { batchId: "keyless", placedAt, sponsor: issuer, accounts, mandate };
+  const misspelt = { ...openings, mandate: { ...mandate, resetAt: 1 } };
+  await assert.rejects(client.openAccounts(misspelt, folder.testKey(issuer)), /reset_at/);
+  const [opened] = await client.openAccounts(openings, folder.testKey(issuer));
+  const payer = opened?.account ?? 0;
+
+  const key = folder.testKey(operator);
+  const draw = async (id: string, amount: bigint) => {
+    const to = { kind: "draw", payer } as const;
+    const fare = { id, placedAt, from: operator, to, amount };
+    return (await client.pay(fare, key, { orCancel: true })).status;
+  };
+  assert.deepEqual([await draw("first", 750n), await draw("over", 51n)], ["paid", "cancelled"]);
+  const report = await folder.client({ key }).mandate(payer, operator);
+  assert.deepEqual([report.left, report.mandate?.used, report.mandate?.cap], [50n, 750n, 800n]);
+});
+
 test("a hold, a tap and a split are paid, and a decline is made final", async () => {
   const [card, gate] = [10, 11];
   const pay = (id: string, payment: Omit<Order, "id" | "placedAt">, orCancel?: SecretKey) =>

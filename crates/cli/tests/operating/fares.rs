@@ -22,18 +22,18 @@ use crate::{
 };
 
 /// A refusal is certain only at the expiry, which is half of this away.
-const SHORT_LIVES: &str = "--lifetime-ms 12000";
+pub const SHORT_LIVES: &str = "--lifetime-ms 12000";
 
-fn run(root: &Path, command: &str) -> Value {
+pub fn run(root: &Path, command: &str) -> Value {
     succeed(root, &format!("{command} --dir network"))
 }
 
-fn balance(root: &Path, account: u32) -> u64 {
+pub fn balance(root: &Path, account: u32) -> u64 {
     run(root, &format!("balance {account}"))["balance"].as_str().unwrap().parse().unwrap()
 }
 
 /// At once, since each has to wait for its transfer to expire.
-fn are_refused(root: &Path, commands: &[(&str, &str)]) {
+pub fn are_refused(root: &Path, commands: &[(&str, &str)]) {
     std::thread::scope(|scope| {
         for (command, why) in commands {
             scope.spawn(move || exit_with(root, &format!("{command} --dir network"), REFUSED, why));

@@ -33,6 +33,7 @@ mod leaders;
 mod leaks;
 mod learning;
 mod long_transfers;
+mod mandates;
 mod manual;
 mod misbehaviour;
 mod moves;

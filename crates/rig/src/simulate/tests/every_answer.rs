@@ -6,8 +6,8 @@ use futures::future::join;
 use rand::seq::SliceRandom;
 use tollway_gateway::Privacy;
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Leg, Legs, Payee, Position, Question, Reference, SecretKey,
-    SignedTransfer, Tap, Transfer,
+    AccountId, Action, Amount, Code, Leg, Legs, Mandate, Payee, Position, Question, Reference,
+    SecretKey, SignedTransfer, Tap, Transfer,
 };
 
 use super::{
@@ -74,6 +74,11 @@ impl Scene {
         let (to, amount) = (TILL, Amount(1));
         let tap = Tap { card, to, amount, counter: 1, valid_until, key: None, reference };
         self.settle(&mut fates, till, || new(TILL, tap.sign(spec, first).present(), 1)).await;
+        let mandate = Mandate::new(TILL, Amount(5), PATIENCE);
+        self.settle(&mut fates, till, by_till(Action::Mandate { account: card, mandate }, 0)).await;
+        self.settle(&mut fates, till, by_till(Action::draw(card), 1)).await;
+        let open = Action::open(first.public(), None, Some(mandate));
+        self.settle(&mut fates, till, by_till(open, 1)).await;
         self.settle(&mut fates, first, || to_till().cancel(spec)).await;
         self.settle(&mut fates, till, || to_till().sign(spec, first).decline(spec).unwrap()).await;
         self.settle(&mut fates, till, by_till(Action::Freeze { account: card }, 0)).await;
@@ -89,7 +94,7 @@ impl Scene {
         self.settle(&mut fates, till, by_till(hand_on, 0)).await;
 
         let kinds = fates.iter().map(|(signed, _)| signed.transfer.to.terms().action.kind());
-        assert_eq!(BTreeSet::from_iter(kinds).len(), 12);
+        assert_eq!(BTreeSet::from_iter(kinds).len(), 15);
         fates
     }
 
