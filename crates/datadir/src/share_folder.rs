@@ -2,8 +2,13 @@
 //!
 //! The runtime keeps files only below `data`, and makes them under the lock that votes' files need.
 
+pub(crate) mod layout;
+#[cfg(test)]
+mod tests;
+
 use std::{
-    fs::{self, File},
+    ffi::OsStr,
+    fs::File,
     io::{self, ErrorKind},
     os::unix::{ffi::OsStrExt, fs::FileExt},
     path::{Path, PathBuf},
@@ -17,17 +22,22 @@ use tokio::{sync::OnceCell, task::spawn_blocking};
 use tollway_history::ShareName;
 use tollway_host::{
     data_files,
-    disk::{self, Cache, Disk, DiskError, Io},
+    disk::{self, Cache, Disk, DiskError, Io, Stamp, Subfolders},
     durable,
     watched_folder::WatchedFolder,
 };
 
+pub use self::layout::Places;
 use super::backup::{NodeFiles, Section};
 
 pub const FOLDER: &str = "shares";
 
 /// Of the node in `dir`. If that is read-only, the shares go in `data`.
 pub fn open(dir: &Path, watched: WatchedFolder) -> Result<Box<dyn Disk>> {
+    Ok(Box::new(open_folder(dir, watched)?))
+}
+
+fn open_folder(dir: &Path, watched: WatchedFolder) -> Result<Folder> {
     let (mut path, inside) = (dir.join(FOLDER), dir.join("data").join(FOLDER));
     let is_refused = |error: io::Error| {
         matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
@@ -45,7 +55,7 @@ pub fn open(dir: &Path, watched: WatchedFolder) -> Result<Box<dyn Disk>> {
     durable::create_folder(&path)
         .and_then(|()| watched.watch(&path, |name| ShareName::parse(name.as_bytes()).is_some()))
         .with_context(|| format!("cannot use {}", path.display()))?;
-    Ok(Box::new(Folder(path, watched)))
+    Ok(Folder::new(path, watched))
 }
 
 /// For a command that only looks, and opens only the files that it has listed.
@@ -54,7 +64,7 @@ pub(super) fn open_to_read(dir: &Path) -> Box<dyn Disk> {
     if path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
         return data_files::read_only(path);
     }
-    Box::new(Folder(path, WatchedFolder::default()))
+    Box::new(Folder::new(path, WatchedFolder::default()))
 }
 
 /// For a node that gets the folder only if it becomes a validator.
@@ -65,15 +75,16 @@ pub fn open_when_needed(dir: &Path, watched: WatchedFolder) -> Box<dyn Disk> {
 struct Unopened {
     dir: PathBuf,
     watched: WatchedFolder,
-    opened: OnceCell<Box<dyn Disk>>,
+    opened: OnceCell<Folder>,
 }
 
 impl Unopened {
-    async fn folder(&self) -> Result<&dyn Disk, DiskError> {
+    async fn folder(&self) -> Result<&Folder, DiskError> {
         let (dir, watched) = (self.dir.clone(), self.watched.clone());
-        let open =
-            move || open(&dir, watched).map_err(|error| io::Error::other(format!("{error:#}")));
-        Ok(&**self.opened.get_or_try_init(|| blocking(open)).await?)
+        let open = move || {
+            open_folder(&dir, watched).map_err(|error| io::Error::other(format!("{error:#}")))
+        };
+        self.opened.get_or_try_init(|| blocking(open)).await
     }
 }
 
@@ -93,9 +104,36 @@ impl Disk for Unopened {
     fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
         Box::pin(async { self.folder().await?.has(name).await })
     }
+
+    fn subfolders(&self) -> Option<&dyn Subfolders> {
+        Some(self)
+    }
 }
 
-struct Folder(PathBuf, WatchedFolder);
+impl Subfolders for Unopened {
+    fn loose_names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        Box::pin(async { self.folder().await?.loose_names().await })
+    }
+
+    fn stamps(&self) -> Io<'_, Vec<(Vec<u8>, Stamp)>> {
+        Box::pin(async { self.folder().await?.stamps().await })
+    }
+
+    fn list<'a>(&'a self, subfolder: &'a [u8]) -> Io<'a, Option<(Stamp, Vec<Vec<u8>>)>> {
+        Box::pin(async { self.folder().await?.list(subfolder).await })
+    }
+
+    fn tidy(&self) -> Io<'_, ()> {
+        Box::pin(async { self.folder().await?.tidy().await })
+    }
+}
+
+struct Folder {
+    path: PathBuf,
+    watched: WatchedFolder,
+    /// Held while files are moved, since a move looks for a free name first.
+    tidying: tokio::sync::Mutex<()>,
+}
 
 struct OpenFile(Arc<File>);
 
@@ -106,20 +144,24 @@ fn blocking<T: Send + 'static>(
 }
 
 impl Folder {
-    fn path(&self, name: &[u8]) -> PathBuf {
-        self.0.join(std::ffi::OsStr::from_bytes(name))
+    fn new(path: PathBuf, watched: WatchedFolder) -> Self {
+        Self { path, watched, tidying: tokio::sync::Mutex::default() }
+    }
+
+    fn places(&self, name: &[u8]) -> Places {
+        Places::of_share(&self.path, OsStr::from_bytes(name))
     }
 }
 
 impl Disk for Folder {
     fn open<'a>(&'a self, name: &'a [u8]) -> Io<'a, (Arc<dyn disk::File>, u64)> {
-        let (path, watched) = (self.path(name), self.1.clone());
+        let (places, watched) = (self.places(name), self.watched.clone());
         blocking(move || {
             // A share never changes, so one that is restored need not be writable.
-            let file = match File::open(&path) {
+            let file = match places.first(|path| File::open(path)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => watched
-                    .create(&path)
-                    .and_then(|file| durable::sync_name(&path).map(|()| file))?,
+                    .create(&places.loose)
+                    .and_then(|file| durable::sync_name(&places.loose).map(|()| file))?,
                 opened => opened?,
             };
             let length = file.metadata()?.len();
@@ -127,24 +169,55 @@ impl Disk for Folder {
         })
     }
 
+    /// Only the file that `open` finds, since nothing is known of one that it hides.
     fn remove<'a>(&'a self, name: &'a [u8]) -> Io<'a, ()> {
-        let (path, watched) = (self.path(name), self.1.clone());
-        blocking(move || match watched.remove(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| durable::sync_name(&path)),
+        let (places, watched) = (self.places(name), self.watched.clone());
+        blocking(move || {
+            match places.first(|path| watched.remove(path).map(|()| path.to_owned())) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                removed => durable::sync_name(&removed?),
+            }
         })
     }
 
     fn names(&self) -> Io<'_, Vec<Vec<u8>>> {
-        let path = self.0.clone();
-        blocking(move || {
-            fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().into_encoded_bytes())).collect()
-        })
+        let path = self.path.clone();
+        blocking(move || layout::all_names(&path))
     }
 
     fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
-        let path = self.path(name);
-        blocking(move || path.try_exists())
+        let places = self.places(name);
+        blocking(move || Ok(layout::unless_absent(places.first(|path| path.metadata()))?.is_some()))
+    }
+
+    fn subfolders(&self) -> Option<&dyn Subfolders> {
+        Some(self)
+    }
+}
+
+impl Subfolders for Folder {
+    fn loose_names(&self) -> Io<'_, Vec<Vec<u8>>> {
+        let path = self.path.clone();
+        blocking(move || layout::names_in(&path))
+    }
+
+    fn stamps(&self) -> Io<'_, Vec<(Vec<u8>, Stamp)>> {
+        let path = self.path.clone();
+        blocking(move || layout::stamps(&path))
+    }
+
+    fn list<'a>(&'a self, subfolder: &'a [u8]) -> Io<'a, Option<(Stamp, Vec<Vec<u8>>)>> {
+        let path = self.path.join(OsStr::from_bytes(subfolder));
+        let list = move || Ok((layout::stamp(&path)?, layout::names_in(&path)?));
+        blocking(move || layout::unless_absent(list()))
+    }
+
+    fn tidy(&self) -> Io<'_, ()> {
+        let (path, watched) = (self.path.clone(), self.watched.clone());
+        Box::pin(async {
+            let _turn = self.tidying.lock().await;
+            blocking(move || layout::tidy(&path, &watched)).await
+        })
     }
 }
 

@@ -78,7 +78,7 @@ impl Reader {
         urgency: Urgency,
     ) -> Option<Vec<u8>> {
         let code = manifest.code;
-        let (needed, mut holders) = (code.needed(), self.holders(manifest).into_iter());
+        let (needed, mut holders) = (code.needed(), self.holders(manifest).await.into_iter());
         let ask = |(peer, share)| self.fetch_share(manifest, peer, share, rows.clone(), urgency);
         let extra = if urgency == Urgency::Recent { self.thresholds().faults() } else { 0 };
         let mut asked = FuturesUnordered::from_iter(holders.by_ref().take(needed + extra).map(ask));
@@ -106,9 +106,9 @@ impl Reader {
     }
 
     /// Every share with its validator: this node's first, and second shares last, since most are gone.
-    fn holders(&self, manifest: &Manifest) -> Vec<(PeerId, usize)> {
-        let local =
-            self.shelves.local(manifest.code).map(|shelf| (self.peers.me(), shelf.numbers[0]));
+    async fn holders(&self, manifest: &Manifest) -> Vec<(PeerId, usize)> {
+        let local = self.shelves.local(manifest.code, manifest.segment.last).await;
+        let local = local.into_iter().map(|shelf| (self.peers.me(), shelf.numbers[0]));
         let peers = self.peers.shuffled().into_iter();
         let seats =
             local.chain(peers.filter_map(|peer| Some((peer, self.seat(manifest.code, peer)?))));
@@ -139,7 +139,8 @@ impl Reader {
         };
         let Manifest { segment, code, .. } = **manifest;
         if peer == self.peers.me() {
-            let shelf = self.shelves.local(code).find(|shelf| shelf.numbers.contains(&share))?;
+            let local = self.shelves.local(code, segment.last).await;
+            let shelf = local.into_iter().find(|shelf| shelf.numbers.contains(&share))?;
             let own = shelf.pieces(segment, share, rows.clone()).await?;
             return accept(Response::Pieces(own)).await;
         }

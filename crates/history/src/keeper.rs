@@ -1,7 +1,7 @@
 //! Looks after the shares that this validator has: compares their manifests with the others', allows
 //! what [`Verdict`] allows, and reads them all from time to time.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::SystemTime};
 
 use futures::StreamExt;
 use rangemap::RangeSet;
@@ -45,34 +45,48 @@ impl Keeper {
     pub fn look_after(&self, shelf: Arc<Shelf>) {
         self.reader.host.spawn("place_shares", self.clone().keep_placing(shelf.clone()));
         self.reader.host.spawn("list_shares", self.clone().follow_folder(shelf.clone()));
+        self.reader.host.spawn("read_share_pages", self.clone().read_pages(shelf.clone()));
         self.reader.host.spawn("reread_shares", self.clone().reread(shelf.clone()));
         self.reader.host.spawn("scrub", self.clone().scrub(shelf));
     }
 
-    /// Notices shares that leave the folder or come into it. A large one is listed less often, unless
-    /// a sample shows a loss.
+    /// Notices shares that leave the folder or come into it, and keeps the folder small.
     async fn follow_folder(self, shelf: Arc<Shelf>) {
         loop {
-            for _ in 0..=shelf.segments() / limits::SEGMENTS_LISTED_A_POLL {
-                self.reader.host.sleep(limits::POLL_INTERVAL).await;
-                if shelf.misses_a_share().await {
-                    break;
+            let began = self.reader.host.clock();
+            shelf.reconcile().await;
+            self.shelves.tidy().await;
+            self.rest_after(began).await;
+        }
+    }
+
+    /// Opens and places the pages of which nothing is known, one at a time, as their headers come.
+    async fn read_pages(self, shelf: Arc<Shelf>) {
+        let Reader { host, lineage, .. } = &*self.reader;
+        loop {
+            for page in shelf.pages_to_read(&lineage.linked()).into_iter().rev() {
+                let _hold = shelf.hold(Height(page.heights().start)).await;
+                for segment in shelf.unplaced_in(&page.heights()) {
+                    self.place_one(&shelf, segment).await;
                 }
             }
-            shelf.reconcile().await;
+            host.sleep(limits::POLL_INTERVAL).await;
         }
+    }
+
+    async fn rest_after(&self, began: SystemTime) {
+        let rest = self.reader.host.since(began) * limits::SHARE_REREAD_REST_FACTOR;
+        self.reader.host.sleep(rest.clamp(limits::POLL_INTERVAL, limits::SCRUB_PAUSE_MAX)).await;
     }
 
     /// Tries again the shares that could not be read. No peer may be able to make them again.
     async fn reread(self, shelf: Arc<Shelf>) {
-        let host = &self.reader.host;
         loop {
-            let began = host.clock();
+            let began = self.reader.host.clock();
             for segment in shelf.doubted() {
                 shelf.examine(segment).await;
             }
-            let rest = host.since(began) * limits::SHARE_REREAD_REST_FACTOR;
-            host.sleep(rest.clamp(limits::POLL_INTERVAL, limits::SCRUB_PAUSE_MAX)).await;
+            self.rest_after(began).await;
         }
     }
 
@@ -88,9 +102,13 @@ impl Keeper {
         let lineage = &self.reader.lineage;
         while shelf.last_unplaced(&(0..u64::MAX)).is_some() {
             let segment = lineage.find_in_linked(|run| shelf.last_unplaced(run)).await;
-            if let Some(header) = lineage.headers(segment.last..=segment.last).await.pop() {
-                shelf.place(segment, header.hash());
-            }
+            self.place_one(&shelf, segment).await;
+        }
+    }
+
+    async fn place_one(&self, shelf: &Shelf, segment: SegmentId) {
+        if let Some(header) = self.reader.lineage.headers(segment.last..=segment.last).await.pop() {
+            shelf.place(segment, header.hash());
         }
     }
 
@@ -104,8 +122,12 @@ impl Keeper {
                 next = store.lowest(self.shelves.next_due(height));
                 continue;
             };
-            let Some(segment) = shelf.held_at(height) else { return };
-            if !shelf.agreed_at(segment.last).contains(&segment) {
+            if let Some(last) = shelf.agreed_through(height) {
+                next = store.lowest(last.next());
+                continue;
+            }
+            let Some(segment) = shelf.held_at(height).await else { return };
+            if !shelf.agreed_at(segment.last).await.contains(&segment) {
                 if !self.is_allowed(&shelf, segment, Verdict::DropBlocks).await {
                     return;
                 }
@@ -116,13 +138,15 @@ impl Keeper {
     }
 
     async fn drop_second_shares(&self, shelf: &Shelf) {
-        let Some(lowest) = shelf.next_with_second(Height(1)) else { return };
+        let Some(lowest) = shelf.next_with_second(Height(1)).await else { return };
         let mut heights = self.shelves.held_as_due(shelf);
         heights.remove(0..lowest.first.0);
         let holders = self.shelves.seating().thresholds(shelf.code).holders_of_one();
         for run in self.worth_polling(shelf, heights, holders) {
             let (mut next, last) = run.into_inner();
-            while let Some(segment) = shelf.next_with_second(next).filter(|it| it.last <= last) {
+            while let Some(segment) =
+                shelf.next_with_second(next).await.filter(|it| it.last <= last)
+            {
                 if !self.is_allowed(shelf, segment, Verdict::DropSecondShare).await {
                     return;
                 }
@@ -134,15 +158,16 @@ impl Keeper {
 
     /// Shares of an older code go when whole blocks would.
     async fn retire(&self, older: &Shelf, due: &Shelf) {
-        let heights = self.shelves.held_as_due(due);
-        let overlaps = |run: &std::ops::Range<u64>| {
-            older.next_placed(Height(run.start)).is_some_and(|it| it.last.0 < run.end)
-        };
-        let heights = heights.into_iter().filter(overlaps).collect();
+        let mut heights = RangeSet::new();
+        for run in self.shelves.held_as_due(due) {
+            if older.next_placed(Height(run.start)).await.is_some_and(|it| it.last.0 < run.end) {
+                heights.insert(run);
+            }
+        }
         let holders = self.shelves.seating().thresholds(due.code).holders_of_two();
         for run in self.worth_polling(due, heights, holders) {
             let (mut next, last) = run.into_inner();
-            while let Some(segment) = older.next_placed(next).filter(|it| it.last <= last) {
+            while let Some(segment) = older.next_placed(next).await.filter(|it| it.last <= last) {
                 if !self.is_allowed(due, segment, Verdict::DropBlocks).await
                     || self.shelves.seating().due_at(segment.last) != due.code
                 {
@@ -211,11 +236,13 @@ impl Keeper {
             let pause = limits::SCRUB_PERIOD / shelf.segments().max(1) as u32;
             let due = host.sleep(pause.min(limits::SCRUB_PAUSE_MAX));
             let anywhere = || Some(Height(host.random() % shelf.held().last()?.end));
-            let segment = next.or_else(anywhere).and_then(|height| shelf.next_held(height));
-            if let Some(segment) = segment.or_else(|| shelf.next_held(Height(1))) {
+            let held = shelf.held();
+            let from = next.or_else(anywhere).filter(|from| held.overlaps(&(from.0..u64::MAX)));
+            let segment = shelf.next_held(from.unwrap_or(Height(1))).await;
+            if let Some(segment) = segment {
                 shelf.check(segment).await;
-                next = Some(segment.last.next());
             }
+            next = segment.map(|segment| segment.last.next());
             due.await;
         }
     }

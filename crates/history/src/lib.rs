@@ -48,7 +48,7 @@ pub use self::{
     poll::Poll,
     reader::{Reader, groups},
     share_check::{is_sound_share, share_name_of},
-    shelf::Name as ShareName,
+    shelf::{Name as ShareName, Page as SharePage},
     shelves::Shelves,
 };
 

@@ -38,10 +38,11 @@ pub const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// The bytes of segments that a validator decodes and codes again for its peers. It takes a sixth of a core.
 pub const REMADE_BYTES_A_SECOND: u32 = 16_000_000;
 
-/// The folder of shares is listed at each poll, or once in as many polls as it has this many segments.
-pub const SEGMENTS_LISTED_A_POLL: usize = 10_000;
+/// The pages of shares whose entries stay in memory after a read. Each has up to a few thousand.
+pub const OPEN_SHARE_PAGES_MAX: usize = 8;
 
-/// A pass over the shares that could not be read is followed by a rest this many times as long.
+/// A listing of the shares, or a pass over those that could not be read, is followed by a rest this many
+/// times as long.
 pub const SHARE_REREAD_REST_FACTOR: u32 = 10;
 
 /// The headers that one request asks for.

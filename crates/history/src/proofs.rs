@@ -64,7 +64,7 @@ impl Reader {
     }
 
     async fn any_own_file(&self, height: Height) -> Option<Arc<ShareFile>> {
-        let shelf = self.shelves.all().find(|shelf| shelf.held_at(height).is_some())?;
+        let shelf = self.shelves.all().find(|shelf| shelf.holds(height))?;
         shelf.file_at(height).await
     }
 

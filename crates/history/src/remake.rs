@@ -57,7 +57,7 @@ impl Reader {
             finalizations.extend(more);
         }
         for helper in helpers {
-            let Some(mut draft) = shelf.begin(segment) else { return false };
+            let Some(mut draft) = shelf.begin(segment).await else { return false };
             match self.fetch_stripes(&manifest, shelf.numbers[0], helper, &mut draft).await {
                 Some(proofs) => {
                     self.remade.inc();

@@ -162,7 +162,7 @@ impl Sealer {
         let Some(shelf) = self.shelves.due_at(headers[0].height) else { return false };
         let mut coder = Coder::new(spec, headers, shelf.code, shelf.numbers[0]);
         let (segment, began) = (coder.segment(), host.clock());
-        let Some(mut draft) = shelf.begin(segment) else { return false };
+        let Some(mut draft) = shelf.begin(segment).await else { return false };
         let mut finalizations = Finalizations::new();
         let mut lull_ends = SystemTime::UNIX_EPOCH;
         for group in groups(headers) {

@@ -38,7 +38,8 @@ impl Reader {
         })
     }
 
-    /// What a request makes this node read besides its answer: a share's hashes, unless it is open.
+    /// What a request makes this node read besides its answer: a share's hashes and its subfolder's names,
+    /// unless they are open.
     pub async fn opening_bytes(&self, request: &Request) -> usize {
         let shelves = &self.shelves;
         let (height, shelf, share) = match *request {
@@ -49,13 +50,14 @@ impl Reader {
             | Request::Manifest(height, code)
             | Request::Stripe { height, code, .. } => (height, shelves.of(code), None),
             Request::Finalizations { first, .. } => {
-                (first, shelves.all().find(|shelf| shelf.held_at(first).is_some()), None)
+                (first, shelves.all().find(|shelf| shelf.holds(first)), None)
             }
             _ => return 0,
         };
         match shelf {
             Some(shelf) if !shelf.is_open(height, share.unwrap_or(shelf.numbers[0])) => {
-                shelf.file_at(height).await.map_or(0, |file| file.opening_bytes())
+                shelf.listing_bytes(height)
+                    + shelf.file_at(height).await.map_or(0, |file| file.opening_bytes())
             }
             _ => 0,
         }

@@ -17,7 +17,10 @@ use tollway_host::{Host, Watch, disk::Disk};
 use tollway_protocol::{ChainSpec, Height, PublicKey};
 use tollway_store::Store;
 
-use super::{ShareName, Shelf, limits, shelf::Role};
+use super::{
+    ShareName, Shelf, limits,
+    shelf::{Page, Role, filed_names, loose_names},
+};
 
 pub struct Shelves {
     host: Host,
@@ -31,7 +34,14 @@ pub struct Shelves {
 struct Current {
     seating: Arc<Seating>,
     by_code: BTreeMap<Code, Arc<Shelf>>,
-    copies: Vec<Arc<Shelf>>,
+    copies: tokio::sync::Mutex<Copies>,
+}
+
+/// Other seats' shelves. Those with no loose files are found when a read first comes to their subfolder.
+#[derive(Default)]
+struct Copies {
+    shelves: BTreeMap<(Code, usize), Arc<Shelf>>,
+    searched: BTreeSet<Page>,
 }
 
 impl Shelves {
@@ -45,7 +55,7 @@ impl Shelves {
         let current = Current {
             seating: seating.clone().into(),
             by_code: BTreeMap::new(),
-            copies: Vec::new(),
+            copies: Default::default(),
         };
         let shelves = Self {
             host: host.clone(),
@@ -76,35 +86,55 @@ impl Shelves {
             by_code.insert(code, shelf.clone());
             opened.push(shelf);
         }
-        let copies = if by_code.is_empty() { Vec::new() } else { self.open_copies(&seating).await };
-        self.current.set(Current { seating: seating.into(), by_code, copies }.into());
+        let mut copies = Copies::default();
+        if let Some(disk) = self.disk.as_ref().filter(|_| !by_code.is_empty()) {
+            let names = loose_names(&**disk).await.unwrap_or_default();
+            self.open_copies(&mut copies, &seating, names).await;
+        }
+        self.current
+            .set(Current { seating: seating.into(), by_code, copies: copies.into() }.into());
         opened
     }
 
-    async fn open_copies(&self, seating: &Seating) -> Vec<Arc<Shelf>> {
-        let Some(disk) = &self.disk else { return Vec::new() };
-        let names = disk.names().await.unwrap_or_default();
+    /// Adds a shelf for each other seat that has a share among the names.
+    async fn open_copies(&self, copies: &mut Copies, seating: &Seating, names: Vec<Vec<u8>>) {
+        let Some(disk) = &self.disk else { return };
         let seat_of =
             |name: &Vec<u8>| ShareName::parse(name)?.seat(self.spec.genesis().validators.len());
-        let mut copies = Vec::new();
-        for (code, seat) in BTreeSet::from_iter(names.iter().filter_map(seat_of)) {
+        for place @ (code, seat) in BTreeSet::from_iter(names.iter().filter_map(seat_of)) {
             if seating.codes().any(|it| it == code)
                 && seating.seat(code, &self.identity) != Some(seat)
+                && !copies.shelves.contains_key(&place)
             {
                 let (host, spec, disk) = (self.host.clone(), self.spec.clone(), disk.clone());
-                copies.push(
-                    Shelf::open(host, spec, disk, (code, seat), Role::Copy, Counter::default())
-                        .await,
-                );
+                let shelf = Shelf::open(host, spec, disk, place, Role::Copy, Counter::default());
+                copies.shelves.insert(place, shelf.await);
             }
         }
-        copies
     }
 
-    /// Every shelf of the code that is on this disk, its own first.
-    pub fn local(&self, code: Code) -> impl Iterator<Item = Arc<Shelf>> + use<> {
-        let copies = self.current.get().copies.clone().into_iter();
-        self.of(code).into_iter().chain(copies.filter(move |shelf| shelf.code == code))
+    /// Every shelf of the code on this disk that may have the height, its own first.
+    pub async fn local(&self, code: Code, height: Height) -> Vec<Arc<Shelf>> {
+        let (current, page) = (self.current.get(), Page::of(height));
+        let mut copies = current.copies.lock().await;
+        if let Some(disk) = self.disk.as_ref().filter(|_| !current.by_code.is_empty())
+            && !copies.searched.contains(&page)
+            && let Ok(Some((_, names))) = filed_names(&**disk, page).await
+        {
+            self.open_copies(&mut copies, &current.seating, names).await;
+            copies.searched.insert(page);
+        }
+        let others = copies.shelves.values().filter(|shelf| shelf.code == code);
+        current.by_code.get(&code).into_iter().chain(others).cloned().collect()
+    }
+
+    /// Moves older files to their subfolders. A failure only leaves them where they were.
+    pub async fn tidy(&self) {
+        if let Some(subfolders) = self.disk.as_ref().and_then(|disk| disk.subfolders())
+            && let Err(error) = subfolders.tidy().await
+        {
+            tracing::warn!(%error, "cannot move older shares to their subfolders");
+        }
     }
 
     pub fn seating(&self) -> Arc<Seating> {
@@ -185,11 +215,20 @@ impl Shelves {
     /// Compares the shares with the headers in the block log, from the bottom up, before the node has started.
     pub async fn place_by(&self, store: &Store) {
         let Some(lowest) = store.lowest(Height(1)) else { return };
+        let logged = RangeSet::from_iter(store.runs(lowest).iter().map(range_of));
         for shelf in self.all() {
-            for segment in shelf.unplaced_from(lowest) {
-                if let Some((last, _)) = store.header(segment.last).await {
-                    shelf.place(segment, last.hash());
+            let place = async |heights| {
+                for segment in shelf.unplaced_in(&heights) {
+                    if let Some((last, _)) = store.header(segment.last).await {
+                        shelf.place(segment, last.hash());
+                    }
                 }
+            };
+            shelf.reconcile().await;
+            place(lowest.0..u64::MAX).await;
+            for heights in shelf.pages_to_read(&logged).into_iter().map(Page::heights) {
+                let _hold = shelf.hold(Height(heights.start)).await;
+                place(heights).await;
             }
         }
     }

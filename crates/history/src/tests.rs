@@ -1,6 +1,7 @@
 //! The format, a shelf that loses power, and a reader among liars. Whole networks are in the simulation.
 
 mod folder;
+mod pages;
 
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
@@ -298,7 +299,7 @@ fn damaged_manifests_pieces_heads_and_names_do_no_harm() {
 async fn seal(shelf: &Own, spec: &ChainSpec) {
     let blocks = &chain(spec)[..SEALED];
     let mut coder = Coder::new(spec, &headers(blocks), shelf.code, shelf.numbers[0]);
-    let Some(mut draft) = shelf.begin(coder.segment()) else { return };
+    let Some(mut draft) = shelf.begin(coder.segment()).await else { return };
     draft.append(coder.add(blocks.iter().map(|block| &**block))).await;
     let (pieces, manifest, proofs) = coder.finish();
     draft.append(pieces).await;
@@ -350,7 +351,7 @@ fn a_power_cut_at_any_step_of_sealing_mending_or_deleting_leaves_what_was_promis
                 let shelf = open(&host, &spec, disk()).await;
                 shelf.place(segment, segment.hash);
                 let (is_claimed, is_agreed) =
-                    (!shelf.held().is_empty(), !shelf.agreed_at(Height(1)).is_empty());
+                    (!shelf.held().is_empty(), !shelf.agreed_at(Height(1)).await.is_empty());
                 let has_second = shelf.pieces(segment, 4, 0..1).await.is_some();
                 let (is_sound, case) = (shelf.check(segment).await, (is_mending, changes));
                 assert!(is_sound || (steps_done == 0 && !is_agreed), "it lost a share: {case:?}");
@@ -487,7 +488,7 @@ fn a_node_whose_peers_have_nothing_reads_copies_of_other_validators_shares() {
             for seat in 0..=copied {
                 let shelf = open_as(3 * seat, &bed.host, &bed.spec, disk()).await;
                 seal(&shelf, &bed.spec).await;
-                shelf.drop_second(shelf.held_at(Height(1)).unwrap()).await;
+                shelf.drop_second(shelf.held_at(Height(1)).await.unwrap()).await;
             }
             let shelf = open(&bed.host, &bed.spec, disk()).await;
             let reader = reader(&bed, Some(shelf.clone()), |_| Conduct::Wiped).await;
@@ -519,9 +520,9 @@ fn blocks_and_second_shares_go_only_on_enough_answers_with_the_same_manifest() {
             commit_to(&bed, &reader.store, chain(&bed.spec)[SEALED - 1].header()).await;
             let keeper = Keeper { reader, shelves: shelf.0.clone() };
             bed.host.timeout(Duration::from_secs(20), keeper.run()).await;
-            let may_prune = !shelf.agreed_at(Height(1)).is_empty();
+            let may_prune = !shelf.agreed_at(Height(1)).await.is_empty();
             assert_eq!(
-                (may_prune, shelf.next_with_second(Height(1)).is_none()),
+                (may_prune, shelf.next_with_second(Height(1)).await.is_none()),
                 expected,
                 "{honest}"
             );

@@ -30,6 +30,27 @@ pub trait Disk: Send + Sync {
     fn has<'a>(&'a self, name: &'a [u8]) -> Io<'a, bool> {
         Box::pin(async move { Ok(self.names().await?.iter().any(|found| found == name)) })
     }
+
+    /// `None` if it keeps all its files together.
+    fn subfolders(&self) -> Option<&dyn Subfolders> {
+        None
+    }
+}
+
+/// Changes whenever a name enters or leaves a folder, and when the folder is copied.
+pub type Stamp = i128;
+
+/// Where a [`Disk`] moves its older files. The disk's own methods find a file by its name in either place.
+///
+/// A new file is *loose*, at the top. Files move only from there, so whoever looks there first misses none.
+pub trait Subfolders: Send + Sync {
+    fn loose_names(&self) -> Io<'_, Vec<Vec<u8>>>;
+    /// The name and stamp of each subfolder.
+    fn stamps(&self) -> Io<'_, Vec<(Vec<u8>, Stamp)>>;
+    /// A subfolder's stamp, and the names that it has after that. `None` if it is not there.
+    fn list<'a>(&'a self, subfolder: &'a [u8]) -> Io<'a, Option<(Stamp, Vec<Vec<u8>>)>>;
+    /// Moves the older loose files to their subfolders.
+    fn tidy(&self) -> Io<'_, ()>;
 }
 
 /// Why a read gave nothing.

@@ -51,10 +51,19 @@ impl WatchedFolder {
 
     /// The node's own removals go through here, since they may leave the folder empty.
     pub fn remove(&self, file: &Path) -> io::Result<()> {
+        self.take_out(file, || fs::remove_file(file))
+    }
+
+    /// The same for a file that it moves to another folder.
+    pub fn rename(&self, file: &Path, to: &Path) -> io::Result<()> {
+        self.take_out(file, || fs::rename(file, to))
+    }
+
+    fn take_out(&self, file: &Path, take: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let mut watched = self.0.lock();
-        let Some(watched) = &mut *watched else { return fs::remove_file(file) };
+        let Some(watched) = &mut *watched else { return take() };
         watched.check().map_err(io::Error::other)?;
-        fs::remove_file(file)?;
+        take()?;
         watched.sample.take_if(|sample| sample == file);
         watched.check().map_err(io::Error::other)
     }

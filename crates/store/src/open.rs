@@ -9,7 +9,7 @@ use super::name::SegmentName;
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(
-        "it is in data format {0}, and this program reads only format {RELABELLED_VERSION} or {FORMAT_VERSION}. For an earlier one, run `tollway migrate`"
+        "it is in data format {0}, and this program reads only format {OLDEST_VERSION} up to {FORMAT_VERSION}. For an earlier one, run `tollway migrate`"
     )]
     Version(u16),
     #[error("it belongs to another network, {0}")]
@@ -39,13 +39,13 @@ pub enum OpenError {
     Disk(#[from] DiskError),
 }
 
-/// Raised with every change to anything in `data` that an earlier program would misread or harm. The label
+/// Raised with every change to anything in `data` or `shares` that an earlier program would misread or harm. The label
 /// itself never changes shape.
-pub const FORMAT_VERSION: u16 = 5;
+pub const FORMAT_VERSION: u16 = 6;
 
-/// Its block log is the same, so a start only changes the label. That keeps out release 0.1.0, which deletes
-/// a journal of votes that it cannot read.
-pub const RELABELLED_VERSION: u16 = 4;
+/// From this one on the block log is the same, so a start only changes the label. That keeps out release 0.1.0,
+/// which deletes a journal of votes that it cannot read, and 0.3.0, which sees no share in a subfolder.
+pub const OLDEST_VERSION: u16 = 4;
 
 /// Labels a log that is between two formats, so that no program opens it.
 pub const MIGRATING: u16 = 0;
@@ -70,7 +70,7 @@ impl Label {
     }
 
     pub fn is_supported(&self) -> bool {
-        [RELABELLED_VERSION, FORMAT_VERSION].contains(&self.version)
+        (OLDEST_VERSION..=FORMAT_VERSION).contains(&self.version)
     }
 
     fn checksum(&self) -> Hash {
@@ -136,7 +136,7 @@ pub async fn restore_label(
 ) -> Result<bool, OpenError> {
     let copies = copies.names().await?;
     let is_copied = |version| copies.contains(&copy_name(version, network));
-    let has_copy = is_copied(FORMAT_VERSION) || is_copied(RELABELLED_VERSION);
+    let has_copy = (OLDEST_VERSION..=FORMAT_VERSION).any(is_copied);
     match check_label(disk, network).await {
         Ok(false) | Err(OpenError::UnreadableLabel(_)) if has_copy => {
             write_label(disk, network).await?;
@@ -148,10 +148,11 @@ pub async fn restore_label(
 }
 
 pub async fn copy_label(copies: &dyn Disk, network: Hash) -> Result<(), DiskError> {
-    let [name, earlier] = [FORMAT_VERSION, RELABELLED_VERSION].map(|it| copy_name(it, network));
-    let names = copies.names().await?;
-    if names.contains(&earlier) {
-        copies.remove(&earlier).await?;
+    let (name, names) = (copy_name(FORMAT_VERSION, network), copies.names().await?);
+    for earlier in (OLDEST_VERSION..FORMAT_VERSION).map(|version| copy_name(version, network)) {
+        if names.contains(&earlier) {
+            copies.remove(&earlier).await?;
+        }
     }
     if !names.contains(&name) {
         copies.open(&name).await?.0.sync().await?;

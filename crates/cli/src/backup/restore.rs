@@ -271,8 +271,8 @@ impl Run {
     ) -> Result<Outcome> {
         let Self { node, store, shares } = self;
         let _room = node.room_for(saved.bytes).await?;
-        let [own, arriving] =
-            [node.files.folder(section), node.files.arriving(section)].map(|it| it.join(name));
+        let (own, arriving) =
+            (node.files.folder(section).join(name), node.files.arriving_file(section, name));
         let (shares, share) = (shares.clone(), name.to_owned());
         let is_needless = match section {
             Section::Shares => node.check(move |examiner| shares.has(&share, examiner)).await?,
@@ -357,7 +357,7 @@ impl Tally {
         outcome: Outcome,
     ) {
         if outcome.is_fetched {
-            self.fetched.insert(run.node.files.arriving(section).join(name));
+            self.fetched.insert(run.node.files.arriving_file(section, name));
             self.bytes += saved.bytes;
         }
         let name = format!("{}/{name}", section.name());

@@ -186,3 +186,44 @@ async fn a_running_node_takes_what_is_sound_in_a_backup_at_its_next_start() {
     assert_eq!(fs::read_to_string(shares.join(&sound)).unwrap(), sound);
     assert!(!shares.join(rotten).exists());
 }
+
+#[tokio::test]
+async fn a_flat_folder_of_old_shares_is_filed_and_comes_back_whole_from_backups_of_before_and_after()
+ {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    let (root, node) = (root.path(), network.folder().node_path(0));
+    network.wait_for(0, |status| status.ordered_height > Height(2)).await.unwrap();
+    network.kill(0);
+    // A move does not look inside a share, and a backup saves one that it reports as damaged.
+    let name = |last: u64| format!("{last:012}-{last:012}-{}-0.share-0", Hash::ZERO);
+    let [first, second, newest] = [65_536, 65_537, 131_073].map(name);
+    let shares = node.join("shares");
+    [&first, &second, &newest].iter().for_each(|it| fs::write(shares.join(it), it).unwrap());
+    let backup = |name: &str| {
+        fail(root, &format!("backup {name} --dir {}", node.display()), "share-0 is damaged")
+    };
+    backup("flat");
+
+    let filed = [("000000000001-000000065536", &first), ("000000065537-000000131072", &second)];
+    let is_filed = async || {
+        let has = |(subfolder, name): &(&str, &String)| {
+            fs::read_to_string(shares.join(subfolder).join(name)).is_ok_and(|it| it == **name)
+        };
+        (filed.iter().all(has) && !shares.join(&first).exists()).then_some(())
+    };
+    network.start(0).unwrap();
+    eventually("the older shares are in subfolders", is_filed).await;
+    assert!(shares.join(&newest).exists());
+    network.kill(0);
+    backup("filed");
+
+    for saved in ["flat", "filed"] {
+        fs::remove_dir_all(&shares).unwrap();
+        succeed(root, &format!("restore {saved} --dir {}", node.display()));
+        let subfolder = shares.join("000000131073-000000196608");
+        assert_eq!(fs::read_to_string(subfolder.join(&newest)).unwrap(), newest, "{saved}");
+        assert_eq!(fs::read_to_string(shares.join(&first)).unwrap(), first, "{saved}");
+        assert_eq!(fs::read_to_string(shares.join(filed[1].0).join(&second)).unwrap(), second);
+    }
+}

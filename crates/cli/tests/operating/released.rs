@@ -156,7 +156,7 @@ async fn a_start_relabels_the_folder_so_that_earlier_releases_refuse_it() {
     assert_eq!(format_of(&data).unwrap(), Some(4));
     network.start(0).unwrap();
     network.wait_for(0, |_| true).await.unwrap();
-    assert_eq!(format_of(&data).unwrap(), Some(5));
+    assert_eq!(format_of(&data).unwrap(), Some(6));
     assert!(!copy.exists());
 }
 

@@ -18,9 +18,12 @@ use tollway_protocol::PublicKey;
 
 use super::{
     Contents, Examiner, HeaderFile, Merger, NodeFiles, OwnFile, Section, contents::readable_files,
-    names_in, share_names,
+    names_in, shares_in,
 };
-use crate::data_folder;
+use crate::{
+    data_folder,
+    share_folder::{Places, layout},
+};
 
 /// In `data` and in `shares`, which may be different volumes. The first is renamed once it is whole.
 const ARRIVING: &str = "restoring";
@@ -47,6 +50,15 @@ impl NodeFiles {
         self.volume(section).join(ARRIVING).join(section.name())
     }
 
+    /// Where it writes one of them.
+    pub fn arriving_file(&self, section: Section, name: &str) -> PathBuf {
+        let folder = self.arriving(section);
+        match ShareName::parse(name.as_bytes()).filter(|_| section == Section::Shares) {
+            Some(share) => layout::restored_path(&folder, share),
+            None => folder.join(name),
+        }
+    }
+
     pub fn ensure_owned_by(&self, node: PublicKey) -> Result<()> {
         data_folder::ensure_not_anothers(&self.data, node)
     }
@@ -56,10 +68,10 @@ impl NodeFiles {
     }
 
     pub fn share_listing(&self) -> Result<ShareListing> {
-        let names = names_in(&self.shares);
+        let names = shares_in(&self.shares);
         let names = names.with_context(|| format!("cannot list {}", self.shares.display()))?;
         let mut segments = BTreeMap::<_, BTreeSet<_>>::new();
-        for name in share_names(&names) {
+        for name in names {
             segments.entry(name.segment).or_default().insert(name);
         }
         Ok(ShareListing { folder: self.shares.clone(), segments })
@@ -68,9 +80,15 @@ impl NodeFiles {
     /// Ends a restore of the files that were `fetched`. Any others were left by one that was cut short,
     /// perhaps of another backup. False if a node is running, which will take the files at its next start.
     pub fn finish_restore(&self, fetched: &BTreeSet<PathBuf>, examiner: &Examiner) -> Result<bool> {
-        for folder in Section::ALL.map(|section| self.arriving(section)) {
+        let mut folders = Vec::from(Section::ALL.map(|section| self.arriving(section)));
+        while let Some(folder) = folders.pop() {
             for path in names_in(&folder)?.into_iter().map(|name| folder.join(name)) {
-                if !fetched.contains(&path) {
+                if fetched.contains(&path) {
+                    continue;
+                }
+                if path.symlink_metadata()?.is_dir() {
+                    folders.push(path);
+                } else {
                     fs::remove_file(&path).and_then(|()| durable::sync_name(&path))?;
                 }
             }
@@ -276,8 +294,15 @@ impl NodeFiles {
             return Ok(());
         }
         let mut listing = self.share_listing()?;
-        for share in share_names(&names_in(&from)?) {
-            listing.take(&from, share, examiner)?;
+        let arrived = Vec::from_iter(shares_in(&from)?);
+        for shares in arrived.chunk_by(|earlier, later| earlier.page() == later.page()) {
+            let folder =
+                durable::folder_of(&layout::restored_path(&self.shares, shares[0])).to_owned();
+            durable::create_folder(&folder)?;
+            for &share in shares {
+                listing.take(&from, share, examiner)?;
+            }
+            File::open(folder)?.sync_all()?;
         }
         Ok(File::open(&self.shares)?.sync_all()?)
     }
@@ -329,7 +354,9 @@ impl ShareListing {
         for (folder, name) in moves {
             let place = ShareName { generation, ..name };
             if names.insert(place) {
-                fs::rename(folder.join(name.to_string()), self.folder.join(place.to_string()))?;
+                let to = layout::restored_path(&self.folder, place);
+                Places::of_share(folder, name.to_string().as_ref())
+                    .first(|from| fs::rename(from, &to))?;
                 if folder == self.folder {
                     names.remove(&name);
                 }
@@ -385,7 +412,8 @@ fn lacked_room(error: &anyhow::Error) -> bool {
 
 fn is_sound_in(folder: &Path, share: ShareName, examiner: &Examiner) -> bool {
     let name = share.to_string();
-    fs::read(folder.join(&name))
+    Places::of_share(folder, name.as_ref())
+        .first(|path| fs::read(path))
         .is_ok_and(|file| examiner.examine(Section::Shares, &name, &file) == Contents::Sound)
 }
 

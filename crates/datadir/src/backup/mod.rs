@@ -40,7 +40,7 @@ pub use self::{
     inventory::{Entry, Flaw, Inventory, Loss, Release},
     own_file::{OwnFile, read_sectors},
 };
-use super::share_folder;
+use super::share_folder::{self, Places, layout};
 
 /// In the order of copying. The blocks that a running validator prunes meanwhile are in its shares by then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -95,13 +95,22 @@ impl NodeFiles {
     /// The files to copy. The marks beside shares are not among them.
     pub fn names(&self, section: Section) -> Result<BTreeSet<String>> {
         let folder = self.folder(section);
-        let mut names =
-            names_in(&folder).with_context(|| format!("cannot list {}", folder.display()))?;
-        if section == Section::Shares {
-            let is_share = |name: ShareName| name.is_sound(&BTreeSet::new());
-            names.retain(|name| ShareName::parse(name.as_bytes()).is_some_and(is_share));
+        let names = if section == Section::Shares {
+            let is_share = |name: &ShareName| name.number().is_some();
+            shares_in(&folder)
+                .map(|all| all.into_iter().filter(is_share).map(|it| it.to_string()).collect())
+        } else {
+            names_in(&folder)
+        };
+        names.with_context(|| format!("cannot list {}", folder.display()))
+    }
+
+    /// Where the node's file may be. A running node moves its older shares.
+    pub fn places(&self, section: Section, name: &str) -> Places {
+        match section {
+            Section::Shares => Places::of_share(&self.shares, name.as_ref()),
+            _ => Places::only(self.folder(section).join(name)),
         }
-        Ok(names)
     }
 
     /// The heights whose blocks the validators keep, as the node has just heard. None unless it is running.
@@ -127,6 +136,16 @@ impl NodeFiles {
 
 fn share_names(names: &BTreeSet<String>) -> BTreeSet<ShareName> {
     names.iter().filter_map(|name| ShareName::parse(name.as_bytes())).collect()
+}
+
+/// The shares and marks in a folder of shares, with those in its subfolders.
+fn shares_in(folder: &Path) -> io::Result<BTreeSet<ShareName>> {
+    match layout::all_names(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !folder.is_symlink() => {
+            Ok(BTreeSet::new())
+        }
+        names => Ok(names?.iter().filter_map(|name| ShareName::parse(name)).collect()),
+    }
 }
 
 fn names_in(folder: &Path) -> io::Result<BTreeSet<String>> {

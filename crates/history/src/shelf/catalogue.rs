@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 use tollway_core::history::{SEGMENT_HEIGHTS, format::SegmentId};
 use tollway_protocol::{Hash, Height};
 
-use super::Name;
+use super::{Name, Page, paging::Pages};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -34,10 +34,31 @@ impl Entry {
     }
 }
 
+/// What a segment's files amount to.
+pub struct Found {
+    /// The first share, in the generation to go by.
+    pub chosen: Name,
+    pub standing: Standing,
+    /// Whether that generation has the second share.
+    pub has_second: bool,
+    /// The shares of other generations.
+    pub others: BTreeSet<Name>,
+    pub is_agreed: bool,
+}
+
+impl Found {
+    /// A second share is dropped only once over a quorum agrees.
+    pub fn shows_agreement(&self) -> bool {
+        self.standing != Standing::Doubted && !self.has_second
+    }
+}
+
 #[derive(Default)]
 pub struct Catalogue {
+    pub pages: Pages,
+    /// Those of the open pages, as are the sets below.
     pub entries: BTreeMap<SegmentId, Entry>,
-    /// The heights of the entries that are held.
+    /// The heights that are held, in any page.
     pub held: RangeSet<u64>,
     pub unplaced: BTreeSet<SegmentId>,
     pub doubted: BTreeSet<SegmentId>,
@@ -45,6 +66,8 @@ pub struct Catalogue {
     pub others: BTreeMap<SegmentId, BTreeSet<Name>>,
     pub with_second: BTreeSet<SegmentId>,
     pub agreed: BTreeSet<SegmentId>,
+    /// Whether a page that is opened goes by [`Found::shows_agreement`] too.
+    pub infers_agreement: bool,
 }
 
 /// Sorts before every segment that reaches the height.
@@ -61,6 +84,27 @@ impl Catalogue {
 
     pub fn held_at(&self, height: Height) -> Option<SegmentId> {
         self.at(height).find(|(_, entry)| entry.is_held()).map(|(segment, _)| segment)
+    }
+
+    pub fn entries_in(&self, page: Page) -> impl Iterator<Item = (SegmentId, Entry)> {
+        let heights = page.heights();
+        let range = before(Height(heights.start))..before(Height(heights.end));
+        self.entries.range(range).map(|(segment, entry)| (*segment, *entry))
+    }
+
+    /// Replaces all that is known of the segment.
+    pub fn record(&mut self, found: Found) {
+        let Name { segment, generation, .. } = found.chosen;
+        self.remove(segment);
+        self.entries.insert(segment, Entry { generation, standing: Standing::Unplaced });
+        self.set(segment, found.standing);
+        if found.has_second {
+            self.with_second.insert(segment);
+        }
+        if found.is_agreed {
+            self.agreed.insert(segment);
+        }
+        self.set_others(segment, found.others);
     }
 
     pub fn remove(&mut self, segment: SegmentId) {

@@ -6,11 +6,12 @@ use tollway_core::history::format::{Manifest, SegmentId, ShareProof};
 use tollway_host::disk::{Cache, File, Flaw};
 use tollway_protocol::{Finalization, Height};
 
-use super::{Kind, Name, Shelf, Standing};
+use super::{Hold, Kind, Name, Shelf, Standing};
 use crate::share_file::Trailer;
 
 pub struct Draft<'a> {
     shelf: &'a Shelf,
+    _hold: Hold,
     mark: Name,
     /// Each with its length. They are made at the first write.
     files: Vec<(Arc<dyn File>, u64)>,
@@ -21,10 +22,11 @@ pub struct Draft<'a> {
 
 impl Shelf {
     /// `None` if the segment is held already or is being written, and while the folder is away.
-    pub fn begin(&self, segment: SegmentId) -> Option<Draft<'_>> {
+    pub async fn begin(&self, segment: SegmentId) -> Option<Draft<'_>> {
         if self.is_away.get() {
             return None;
         }
+        let _hold = self.hold(segment.last).await?;
         self.place(segment, segment.hash);
         let mut drafts = self.drafts.lock();
         let earlier = self.catalogue.lock().entries.get(&segment).copied();
@@ -34,7 +36,8 @@ impl Shelf {
         let newest = self.known_shares(segment).pop_last();
         let generation = newest.map_or(0, |name| name.generation.wrapping_add(1));
         let mark = Name { segment, generation, code: self.suffix, kind: Kind::Unfinished };
-        Some(Draft { shelf: self, mark, files: Vec::new(), is_forestalled: false })
+        self.catalogue.lock().pages.expect_loose_files(mark.page());
+        Some(Draft { shelf: self, _hold, mark, files: Vec::new(), is_forestalled: false })
     }
 }
 
@@ -113,7 +116,7 @@ impl Draft<'_> {
             }
         }
         let shares = shelf.known_shares(segment).into_iter().chain(names).collect();
-        shelf.record(self.mark, Standing::Checked, shares, false);
+        shelf.record(shelf.found(names[0], Standing::Checked, shares, false));
         drop(turn);
         shelf.remove_replaced(segment, names.map(Some)).await;
         true

@@ -4,10 +4,14 @@
 //! - **A failed read makes it a gap,** until its files read well or new ones have taken their place. What is
 //!   left is still served.
 //! - **A failed write, sync or removal stops the node.** A folder that is away is waited for.
+//! - **Neither a start nor memory grows with the segments.** Only open pages have entries: see `paging`.
 
 mod catalogue;
 mod draft;
+mod index;
 mod name;
+mod page;
+mod paging;
 mod stock;
 
 use std::{
@@ -31,10 +35,15 @@ use tollway_host::{
 };
 use tollway_protocol::{ChainSpec, Hash, Height};
 
-use self::catalogue::{Catalogue, Entry, Standing, before};
+use self::{
+    catalogue::{Catalogue, Entry, Found, Standing, before},
+    paging::{Hold, Summary},
+};
 pub use self::{
     draft::Draft,
     name::{Kind, Name},
+    page::Page,
+    stock::{filed_names, loose_names},
 };
 use super::share_file::ShareFile;
 use crate::limits;
@@ -69,6 +78,7 @@ pub struct Shelf {
     pub found_unplaced: Notify,
     /// Whether the last listing found no folder, as when its volume is not mounted.
     is_away: Watch<bool>,
+    has_read_index: Watch<bool>,
 }
 
 impl Shelf {
@@ -91,6 +101,7 @@ impl Shelf {
             drafts: Mutex::default(),
             found_unplaced: Notify::new(),
             is_away: Watch::default(),
+            has_read_index: Watch::default(),
             code,
             role,
             damaged,
@@ -106,51 +117,104 @@ impl Shelf {
         self.catalogue.lock().held.clone()
     }
 
+    pub fn holds(&self, height: Height) -> bool {
+        self.catalogue.lock().held.contains(&height.0)
+    }
+
     pub fn segments(&self) -> usize {
+        let catalogue = self.catalogue.lock();
+        catalogue.entries.len() + catalogue.pages.summarized_segments(None)
+    }
+
+    #[cfg(test)]
+    pub fn entries_in_memory(&self) -> usize {
         self.catalogue.lock().entries.len()
     }
 
-    pub fn held_at(&self, height: Height) -> Option<SegmentId> {
+    /// About how much has to be listed to open the height's page.
+    pub fn listing_bytes(&self, height: Height) -> usize {
+        let segments = self.catalogue.lock().pages.summarized_segments(Some(Page::of(height)));
+        segments * 2 * size_of::<Name>()
+    }
+
+    pub async fn held_at(&self, height: Height) -> Option<SegmentId> {
+        if !self.holds(height) {
+            return None;
+        }
+        let _hold = self.hold(height).await?;
         self.catalogue.lock().held_at(height)
     }
 
     /// The first held segment that reaches the height.
-    pub fn next_held(&self, from: Height) -> Option<SegmentId> {
-        let catalogue = self.catalogue.lock();
-        let run = catalogue.held.overlapping(from.0..u64::MAX).next()?;
-        catalogue.held_at(from.max(Height(run.start)))
+    pub async fn next_held(&self, from: Height) -> Option<SegmentId> {
+        let start = self.catalogue.lock().held.overlapping(from.0..u64::MAX).next()?.start;
+        self.held_at(from.max(Height(start))).await
     }
 
     /// The first segment of this chain that ends at or above the height, sound or damaged.
-    pub fn next_placed(&self, from: Height) -> Option<SegmentId> {
-        let catalogue = self.catalogue.lock();
+    pub async fn next_placed(&self, from: Height) -> Option<SegmentId> {
         let is_placed = |entry: &Entry| entry.is_held() || entry.standing == Standing::Doubted;
-        catalogue.entries.range(before(from)..).find(|it| is_placed(it.1)).map(|it| *it.0)
+        let find = |catalogue: &Catalogue| {
+            catalogue.entries.range(before(from)..).find(|it| is_placed(it.1)).map(|it| *it.0)
+        };
+        self.first_from(from, |_| true, find).await
     }
 
     /// The first segment that ends at or above the height, and whose second share is kept.
-    pub fn next_with_second(&self, from: Height) -> Option<SegmentId> {
-        let catalogue = self.catalogue.lock();
-        let mut later = catalogue.with_second.range(before(from)..).copied();
-        later.find(|segment| catalogue.entries.get(segment).is_some_and(Entry::is_held))
+    pub async fn next_with_second(&self, from: Height) -> Option<SegmentId> {
+        let find = |catalogue: &Catalogue| {
+            let mut later = catalogue.with_second.range(before(from)..).copied();
+            later.find(|segment| catalogue.entries.get(segment).is_some_and(Entry::is_held))
+        };
+        self.first_from(from, |summary| summary.has_second_shares, find).await
     }
 
-    /// The last segment that ends among these heights, and has yet to be compared with the headers.
+    /// What `find` finds among the entries, once no summarized page that `may_have` it comes earlier.
+    async fn first_from(
+        &self,
+        mut from: Height,
+        may_have: impl Fn(&Summary) -> bool,
+        find: impl Fn(&Catalogue) -> Option<SegmentId>,
+    ) -> Option<SegmentId> {
+        let mut _hold;
+        loop {
+            let (found, page) = {
+                let catalogue = self.catalogue.lock();
+                (find(&catalogue), catalogue.pages.next_held(from, &may_have))
+            };
+            let is_earlier = |page: &Page| found.is_none_or(|it| *page < Page::of(it.last));
+            let Some(heights) = page.filter(is_earlier).map(Page::heights) else { return found };
+            _hold = self.hold(Height(heights.start)).await;
+            from = Height(heights.end);
+        }
+    }
+
+    /// The last segment that ends among these heights, and has yet to be compared with the headers. The last
+    /// of a summarized page stands for the whole page.
     pub fn last_unplaced(&self, heights: &Range<u64>) -> Option<SegmentId> {
         let range = before(Height(heights.start))..before(Height(heights.end));
-        self.catalogue.lock().unplaced.range(range).next_back().copied()
+        let Catalogue { unplaced, pages, .. } = &*self.catalogue.lock();
+        let last = |set: &BTreeSet<SegmentId>| set.range(range.clone()).next_back().copied();
+        last(unplaced).max(last(&pages.unplaced))
     }
 
-    /// The segments that end at or above the height, and have yet to be compared with the headers.
-    pub fn unplaced_from(&self, from: Height) -> Vec<SegmentId> {
-        self.catalogue.lock().unplaced.range(before(from)..).copied().collect()
+    /// All those segments, ascending.
+    pub fn unplaced_in(&self, heights: &Range<u64>) -> BTreeSet<SegmentId> {
+        let range = before(Height(heights.start))..before(Height(heights.end));
+        let Catalogue { unplaced, pages, .. } = &*self.catalogue.lock();
+        unplaced.range(range.clone()).chain(pages.unplaced.range(range)).copied().collect()
+    }
+
+    /// The pages whose segments at these heights can be placed only under a [`Self::hold`], ascending.
+    pub fn pages_to_read(&self, with_headers: &RangeSet<u64>) -> Vec<Page> {
+        self.catalogue.lock().pages.to_read(with_headers)
     }
 
     /// `hash` is that of the chain's block at the segment's last height.
     pub fn place(&self, segment: SegmentId, hash: Hash) {
         let mut catalogue = self.catalogue.lock();
         if !catalogue.unplaced.contains(&segment) {
-            return;
+            return catalogue.place_page(segment, hash);
         }
         if segment.hash == hash {
             catalogue.set(segment, Standing::Placed);
@@ -161,16 +225,24 @@ impl Shelf {
     }
 
     /// The segments at this height of which a quorum gave the manifest's hash, placed or not.
-    pub fn agreed_at(&self, height: Height) -> Vec<SegmentId> {
+    pub async fn agreed_at(&self, height: Height) -> Vec<SegmentId> {
+        let _hold = self.hold(height).await;
         let catalogue = self.catalogue.lock();
         let sound = catalogue.at(height).filter(|(_, entry)| entry.standing != Standing::Doubted);
         let segments = sound.map(|(segment, _)| segment);
         segments.filter(|segment| catalogue.agreed.contains(segment)).collect()
     }
 
+    /// A height up to which all from this one is held and agreed, if that is known without opening a page.
+    pub fn agreed_through(&self, height: Height) -> Option<Height> {
+        self.catalogue.lock().pages.agreed_through(height)
+    }
+
     /// It is noted on disk, since a manifest never changes. The note does not say who has shares now.
     pub async fn note_agreed(&self, segment: SegmentId) {
+        let _hold = self.hold(segment.last).await;
         let Some(name) = self.name_of(segment, Kind::Agreed) else { return };
+        self.catalogue.lock().pages.expect_loose_files(name.page());
         if self.create(name).await.is_some() {
             self.catalogue.lock().agreed.insert(segment);
         }
@@ -179,12 +251,15 @@ impl Shelf {
     /// For a start on a full disk. A restored folder has no such notes, but a second share is dropped only
     /// once over a quorum agrees.
     pub fn infer_agreed(&self) {
-        let Catalogue { entries, with_second, agreed, .. } = &mut *self.catalogue.lock();
+        let Catalogue { entries, with_second, agreed, infers_agreement, .. } =
+            &mut *self.catalogue.lock();
+        *infers_agreement = true;
         let sound = entries.iter().filter(|(_, entry)| entry.standing != Standing::Doubted);
         agreed.extend(sound.map(|(segment, _)| *segment).filter(|it| !with_second.contains(it)));
     }
 
     pub async fn drop_second(&self, segment: SegmentId) {
+        let _hold = self.hold(segment.last).await;
         let _turn = self.changing.lock().await;
         let was_kept = self.catalogue.lock().with_second.remove(&segment);
         if was_kept && let Some(name) = self.name_of(segment, Kind::Share(self.numbers[1])) {
@@ -194,6 +269,7 @@ impl Shelf {
 
     /// For shares that fit nobody else's, or that those of another code have replaced.
     pub async fn discard(&self, segment: SegmentId) {
+        let _hold = self.hold(segment.last).await;
         let _turn = self.changing.lock().await;
         let shares = self.known_shares(segment);
         self.catalogue.lock().remove(segment);
@@ -203,12 +279,14 @@ impl Shelf {
     }
 
     /// Those that have files, whether or not they are held or of this chain.
-    pub fn segments_at(&self, height: Height) -> Vec<SegmentId> {
+    pub async fn segments_at(&self, height: Height) -> Vec<SegmentId> {
+        let _hold = self.hold(height).await;
         self.catalogue.lock().at(height).map(|(segment, _)| segment).collect()
     }
 
     /// Whichever share of the segment opens.
     pub async fn any_file(&self, segment: SegmentId) -> Option<Arc<ShareFile>> {
+        let _hold = self.hold(segment.last).await;
         match self.file(self.share_name(segment, self.numbers[0])?).await {
             None => self.file(self.share_name(segment, self.numbers[1])?).await,
             first => first,
@@ -217,7 +295,9 @@ impl Shelf {
 
     /// The first share of the held segment at this height.
     pub async fn file_at(&self, height: Height) -> Option<Arc<ShareFile>> {
-        self.file(self.share_name(self.held_at(height)?, self.numbers[0])?).await
+        let segment = self.held_at(height).await?;
+        let _hold = self.hold(segment.last).await;
+        self.file(self.share_name(segment, self.numbers[0])?).await
     }
 
     /// Whether reading that share needs no file to be opened.
@@ -234,6 +314,7 @@ impl Shelf {
         share: usize,
         rows: Range<usize>,
     ) -> Option<Pieces> {
+        let _hold = self.hold(segment.last).await;
         let name = self.share_name(segment, share)?;
         let file = self.file(name).await?;
         if rows.is_empty() || rows.end > file.manifest().rows() {
@@ -244,6 +325,7 @@ impl Shelf {
 
     /// Whether the segment is held, and every piece of it has been read since the node started.
     pub async fn is_checked(&self, segment: SegmentId) -> bool {
+        let _hold = self.hold(segment.last).await;
         let standing = self.catalogue.lock().entries.get(&segment).map(|entry| entry.standing);
         match standing {
             Some(Standing::Checked) => true,
@@ -254,6 +336,7 @@ impl Shelf {
 
     /// Reads a held segment's files afresh and in whole.
     pub async fn check(&self, segment: SegmentId) -> bool {
+        let _hold = self.hold(segment.last).await;
         let names = self.shares_in_use(segment);
         for name in names.into_iter().flatten() {
             if self.or_doubted(name, self.check_file(name).await).await.is_none() {

@@ -5,6 +5,8 @@ use std::{collections::BTreeSet, fmt};
 use tollway_core::history::{Code, format::SegmentId};
 use tollway_protocol::Height;
 
+use super::Page;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     pub segment: SegmentId,
@@ -30,6 +32,10 @@ pub enum Kind {
 impl Name {
     pub fn with(self, kind: Kind) -> Self {
         Self { kind, ..self }
+    }
+
+    pub fn page(self) -> Page {
+        Page::of(self.segment.last)
     }
 
     /// Whether it is a share that none of these files marks as unfinished or damaged.

@@ -11,8 +11,8 @@ impl Reader {
     /// One for each seat, of this chain's segment at the height. A liar may have written any of them.
     pub(crate) async fn local_files(&self, height: Height, code: Code) -> Vec<Arc<ShareFile>> {
         let mut files = Vec::new();
-        for shelf in self.shelves.local(code) {
-            for segment in shelf.segments_at(height) {
+        for shelf in self.shelves.local(code, height).await {
+            for segment in shelf.segments_at(height).await {
                 let last = self.lineage.header(segment.last).await;
                 if last.is_some_and(|last| last.hash() == segment.hash)
                     && let Some(file) = shelf.any_file(segment).await

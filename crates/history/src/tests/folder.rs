@@ -226,11 +226,11 @@ fn a_folder_that_is_away_stops_nothing_and_its_shares_count_again_once_it_is_bac
         is_away.store(true, Relaxed);
         // A read may notice before a listing does.
         assert!(!shelf.check(segment(&bed)).await);
-        let mut draft = shelf.begin(segment(&bed)).unwrap();
+        let mut draft = shelf.begin(segment(&bed)).await.unwrap();
         let write = draft.append([vec![7; PIECE_BYTES], vec![7; PIECE_BYTES]]);
         assert!(bed.host.timeout(limits::POLL_INTERVAL, write).await.is_some(), "the node stopped");
         draft.abandon().await;
-        assert!(shelf.begin(segment(&bed)).is_none());
+        assert!(shelf.begin(segment(&bed)).await.is_none());
         assert_eq!(reader.claim().shares, []);
 
         is_away.store(false, Relaxed);
@@ -245,11 +245,11 @@ fn a_draft_leaves_alone_the_shares_that_came_while_it_was_begun() {
     Testbed::run(4, 3, async |bed| {
         let (own, shelf) =
             (shares_of(&bed, 0).await, open(&bed.host, &bed.spec, folder(&bed)).await);
-        let mut draft = shelf.begin(segment(&bed)).unwrap();
+        let mut draft = shelf.begin(segment(&bed)).await.unwrap();
         copy_in(&bed, &own).await;
         draft.append([vec![7; PIECE_BYTES], vec![7; PIECE_BYTES]]).await;
         draft.abandon().await;
-        assert!(shelf.begin(segment(&bed)).is_none(), "it is held");
+        assert!(shelf.begin(segment(&bed)).await.is_none(), "it is held");
         assert_eq!(contents(&*folder(&bed)).await, own);
     });
 }
@@ -263,7 +263,7 @@ fn a_validator_without_its_own_share_reads_those_of_f_plus_one_other_seats() {
             for seat in 1..=copied {
                 let shelf = open_as(seat, &bed.host, &bed.spec, folder(&bed)).await;
                 let mut coder = Coder::new(&bed.spec, &headers(blocks), shelf.code, seat);
-                let mut draft = shelf.begin(coder.segment()).unwrap();
+                let mut draft = shelf.begin(coder.segment()).await.unwrap();
                 draft.append(coder.add(blocks.iter().map(|block| &**block))).await;
                 let (pieces, manifest, proofs) = coder.finish();
                 draft.append(pieces).await;

@@ -200,8 +200,9 @@ impl Retention {
                 next = shelves.next_due(height);
                 continue;
             };
-            let Some(segment) = shelf.held_at(height) else { break };
-            if !shelf.agreed_at(height).contains(&segment) || !shelf.is_checked(segment).await {
+            let Some(segment) = shelf.held_at(height).await else { break };
+            if !shelf.agreed_at(height).await.contains(&segment) || !shelf.is_checked(segment).await
+            {
                 break;
             }
             if let Some((last, _)) = self.store.header(segment.last).await {

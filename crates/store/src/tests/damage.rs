@@ -134,7 +134,7 @@ fn a_cut_or_deleted_file_reads_as_missing_and_can_be_repaired() {
 #[test]
 fn a_log_of_another_version_or_network_is_refused_and_left_alone() {
     let labels = [
-        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 6"),
+        (Label { version: FORMAT_VERSION + 1, network: spec().id() }, "in data format 7"),
         (Label { version: 2, network: spec_with(999).id() }, "in data format 2"),
         (Label { version: FORMAT_VERSION, network: spec_with(999).id() }, "another network"),
     ];

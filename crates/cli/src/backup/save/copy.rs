@@ -4,7 +4,7 @@ use std::{
     fs::File,
     io::{self, ErrorKind, Read},
     mem,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -12,7 +12,10 @@ use anyhow::{Context, Error, Result, anyhow};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
-use tollway_datadir::backup::{Contents, HeaderFile, Merger, Section, read_sectors};
+use tollway_datadir::{
+    backup::{Contents, HeaderFile, Merger, Section, read_sectors},
+    share_folder::Places,
+};
 
 use super::OTHER_CHAIN;
 use crate::{
@@ -35,6 +38,8 @@ struct Source {
     section: Section,
     name: String,
     path: PathBuf,
+    /// Where it may have gone since.
+    places: Places,
     bytes: u64,
     modified: SystemTime,
 }
@@ -78,10 +83,11 @@ impl Copier<'_> {
         let (mut sources, mut copies) = (Vec::new(), Vec::new());
         // The newest first. A node fills one file before it writes to the next, so these lengths leave no hole.
         for name in self.node.files.names(section)?.into_iter().rev() {
-            let path = self.node.files.folder(section).join(&name);
-            match path.metadata().and_then(|it| Ok((it.len(), it.modified()?))) {
+            let places = self.node.files.places(section, &name);
+            let path = places.current();
+            match places.first(Path::metadata).and_then(|it| Ok((it.len(), it.modified()?))) {
                 Ok((bytes, modified)) => {
-                    sources.push(Source { section, name, path, bytes, modified })
+                    sources.push(Source { section, name, path, places, bytes, modified })
                 }
                 Err(error) => copies.push((name, unread(path, error))),
             }
@@ -232,20 +238,20 @@ impl Copier<'_> {
 
 impl Source {
     fn is_being_written(&self) -> bool {
-        self.path.with_extension("unfinished").exists()
-            || self.path.metadata().is_ok_and(|now| now.len() != self.bytes)
+        self.places.first(|path| path.with_extension("unfinished").metadata()).is_ok()
+            || self.places.first(Path::metadata).is_ok_and(|now| now.len() != self.bytes)
     }
 
     fn read(&self) -> io::Result<Bytes> {
         let mut bytes = Vec::new();
         bytes.try_reserve_exact(self.bytes as usize)?;
-        File::open(&self.path)?.take(self.bytes).read_to_end(&mut bytes)?;
+        self.places.first(|path| File::open(path))?.take(self.bytes).read_to_end(&mut bytes)?;
         Ok(bytes.into())
     }
 
     /// With zeros for the others. `None` if that leaves nothing.
     fn read_sound_sectors(&self) -> Option<Bytes> {
-        let (file, mut bytes) = (File::open(&self.path).ok()?, Vec::new());
+        let (file, mut bytes) = (self.places.first(|path| File::open(path)).ok()?, Vec::new());
         bytes.try_reserve_exact(self.bytes as usize).ok()?;
         bytes.resize(self.bytes as usize, 0);
         read_sectors(&file, &mut bytes, 0);
