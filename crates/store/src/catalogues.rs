@@ -32,9 +32,10 @@ pub enum Loaded {
 impl Log {
     /// Opens any closed pages at these heights, and keeps them open.
     pub(super) async fn hold(&self, heights: RangeInclusive<Height>) -> Hold {
-        let (hold, closed) = self.state.lock().index.hold(heights, self.sizes.paging);
+        let (hold, closed) = self.state.lock().index.hold(heights);
         for first in closed {
             let _turn = self.opening.lock().await;
+            self.open_volume(first).await;
             let page = self.state.lock().index.closed_page(first);
             let Some((heights, segments)) = page else { continue };
             let mut found = Vec::new();
@@ -48,12 +49,12 @@ impl Log {
             }
             let index = &mut self.state.lock().index;
             index.open_page(first, &found);
-            index.close_pages(self.sizes.paging);
+            index.close_pages();
         }
         hold
     }
 
-    async fn edits_in(&self, name: SegmentName, length: u32) -> Option<Vec<Edit>> {
+    pub(super) async fn edits_in(&self, name: SegmentName, length: u32) -> Option<Vec<Edit>> {
         let segment = Segment { name, file: self.file(name).await?, length, edits: Vec::new() };
         match self.read_edits(segment).await.ok()? {
             Loaded::Sealed { edits, .. } | Loaded::Salvaged(Segment { edits, .. }) => Some(edits),

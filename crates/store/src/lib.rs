@@ -36,6 +36,7 @@ mod state;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod volume_files;
 mod writer;
 
 use std::{future::pending, ops::RangeInclusive, sync::Arc, time::Duration};
@@ -66,7 +67,7 @@ use self::{
     state::State,
     writer::{Job, Writer},
 };
-pub use self::{find::Search, index::Hold};
+pub use self::{find::Search, index::Hold, volume_files::PARTITION as INDEX_PARTITION};
 
 #[derive(Clone)]
 pub struct Store {
@@ -105,6 +106,7 @@ impl Unstarted {
         if let Some(marks) = marks {
             store.log.clone().recall_damage(marks).await;
         }
+        store.log.host.spawn("store_volumes", store.log.clone().close_volumes());
         store
     }
 }
@@ -144,9 +146,11 @@ impl Store {
         let load = async {
             let copies = disk::partition(context.child("label"), open::COPY_PARTITION);
             let marks = disk::partition(context.child("damage"), damage::PARTITION);
+            let index = Some(disk::partition(context.child("index"), INDEX_PARTITION));
             let disk = disk::partition(context, PARTITION);
             let has_label = open::restore_label(&*disk, &*copies, spec.id()).await?;
-            let loaded = Self::load_records(disk, has_label, sizes, host.clone(), spec).await?;
+            let loaded =
+                Self::load_records(disk, index, has_label, sizes, host.clone(), spec).await?;
             loaded.store.log.check_one_chain(&loaded.leftovers).await?;
             Ok(Unstarted { copies: Some(copies), marks: Some(marks), ..loaded })
         };
@@ -183,6 +187,18 @@ impl Store {
         or_stop(&host, Self::try_load(disk, sizes, host.clone(), spec)).await.start().await
     }
 
+    #[cfg(test)]
+    async fn with_volumes(disks: [Box<dyn Disk>; 2], sizes: Sizes, host: Host) -> Self {
+        let ([disk, index], spec) = (disks, testing::chain::spec());
+        let load = async {
+            let has_label = open::check_label(&*disk, spec.id()).await?;
+            let log =
+                Self::load_records(disk, Some(index), has_label, sizes, host.clone(), spec).await?;
+            log.store.log.check_one_chain(&log.leftovers).await.map(|()| log)
+        };
+        or_stop(&host, load).await.start().await
+    }
+
     async fn try_load(
         disk: Box<dyn Disk>,
         sizes: Sizes,
@@ -190,11 +206,12 @@ impl Store {
         spec: Arc<ChainSpec>,
     ) -> Result<Unstarted, OpenError> {
         let has_label = open::check_label(&*disk, spec.id()).await?;
-        Self::load_records(disk, has_label, sizes, host, spec).await
+        Self::load_records(disk, None, has_label, sizes, host, spec).await
     }
 
     async fn load_records(
         disk: Box<dyn Disk>,
+        volume_files: Option<Box<dyn Disk>>,
         has_label: bool,
         sizes: Sizes,
         host: Host,
@@ -208,14 +225,16 @@ impl Store {
         let log = Arc::new(Log {
             host: host.clone(),
             files: Files::new(disk, spec.id()),
+            volume_files,
+            volumes_due: Notify::new(),
             spec,
             sizes,
             bytes: host.metric("store_bytes", "The block log's size on disk", Gauge::default()),
             damaged: host.metric("store_damaged", "Records found damaged", Counter::default()),
-            state: Mutex::new(State::new(Staging::new(
-                sizes.staged_write_bytes,
-                lane_credit_bytes,
-            ))),
+            state: Mutex::new(State::new(
+                Staging::new(sizes.staged_write_bytes, lane_credit_bytes),
+                sizes.paging,
+            )),
             reads: Semaphore::new(STORE_READS_MAX),
             found_unreadable: Notify::new(),
             found_damage: Notify::new(),
@@ -551,6 +570,22 @@ impl Store {
     ///
     /// Blocks that share a segment with a kept one may be back after a restart.
     pub async fn prune(&self, below: Height) {
+        let _hold = self.log.state.lock().index.keep_open(Height::GENESIS..=below);
+        loop {
+            // One volume at a time, since only an open one knows its segments.
+            let lowest = self.log.state.lock().index.volumes.lowest_closed();
+            let volume = lowest.map(|first| self.log.sizes.paging.volume_of(first));
+            match volume.filter(|volume| *volume.end() < below) {
+                Some(volume) => {
+                    drop(self.hold(*volume.start()).await);
+                    self.prune_open(volume.end().next()).await;
+                }
+                None => return self.prune_open(below).await,
+            }
+        }
+    }
+
+    async fn prune_open(&self, below: Height) {
         let _hold = self.hold(below).await;
         let spent = self.log.state.lock().index.prune(below);
         for name in spent {

@@ -38,6 +38,9 @@ pub const STORE_REMEMBERED_BATCHES_MAX: usize = 32_768;
 /// The heights in a page of the index. Open, each takes about 270 bytes of memory.
 pub const STORE_PAGE_HEIGHTS: u64 = 1024;
 
+/// The pages in a volume. A start reads the catalogues of at most one volume, and of the newest blocks.
+pub const STORE_VOLUME_PAGES: u64 = 16;
+
 /// The pages with so many of the newest blocks stay open, and so do so many that were read last.
 pub const STORE_NEWEST_HEIGHTS: u64 = 4096;
 pub const STORE_RECENT_PAGES: usize = 16;

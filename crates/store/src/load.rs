@@ -35,8 +35,11 @@ pub struct Leftovers {
 }
 
 impl Log {
-    /// Indexes the segments, and changes none.
-    pub(super) async fn load(&self, names: Vec<SegmentName>) -> Result<Leftovers, DiskError> {
+    /// Indexes the segments, and changes none. It reads only those that no summary covers.
+    pub(super) async fn load(&self, mut names: Vec<SegmentName>) -> Result<Leftovers, DiskError> {
+        let summaries = self.read_summaries().await;
+        let finalized = self.state.lock().index.recall(summaries, &mut names);
+        self.note_proved(finalized);
         let mut leftovers = Leftovers::default();
         for names in names.chunks(STORE_READS_MAX) {
             let outcomes = join_all(names.iter().map(|&name| self.load_segment(name))).await;
@@ -75,6 +78,9 @@ impl Log {
 
     /// A later segment may repair any earlier block, so the pages that it touches are opened first.
     async fn index_segment(&self, name: SegmentName, length: u32, edits: &[Edit]) -> Vec<Seam> {
+        let is_new = |edit: &&Edit| !self.state.lock().index.is_summarized(name, edit.height);
+        let edits = &Vec::from_iter(edits.iter().filter(is_new).cloned());
+        self.open_lenders(edits).await;
         let near = |edit: &Edit| edit.height.minus(1).0..=edit.height.next().0;
         let mut holds = Vec::new();
         for run in edits.iter().map(near).collect::<RangeInclusiveSet<u64>>() {
@@ -85,7 +91,7 @@ impl Log {
         index.load(name, length, edits);
         let seams = index.seams(edits);
         drop(holds);
-        index.close_pages(self.sizes.paging);
+        index.close_pages();
         seams
     }
 
@@ -115,7 +121,7 @@ impl Log {
         Ok(())
     }
 
-    async fn load_segment(&self, name: SegmentName) -> Result<Loaded, DiskError> {
+    pub(super) async fn load_segment(&self, name: SegmentName) -> Result<Loaded, DiskError> {
         let (file, length) = match self.files.open(name).await {
             // Opening writes only to a file that never got its header, as on a disk that is full.
             Err(DiskError::WriteFailed) => return Ok(Loaded::Empty),
@@ -179,6 +185,7 @@ impl Log {
                         "a file of the block log is readable again"
                     );
                     self.note_proved(highest_finalized(&edits));
+                    self.open_lenders(&edits).await;
                     self.state.lock().index.load_late(name, length, edits);
                 }
                 Ok(Loaded::Empty | Loaded::Foreign) => {}

@@ -7,7 +7,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tokio::sync::{Notify, Semaphore};
 use tollway_host::{
     Host, Watch,
-    disk::{self, DiskError, File},
+    disk::{self, Disk, DiskError, File},
     disk_waits::DiskWaits,
 };
 use tollway_protocol::{ChainSpec, Height};
@@ -17,6 +17,7 @@ use super::{files::Files, index::Paging, name::SegmentName, state::State};
 use crate::limits::{
     STORE_NEWEST_HEIGHTS, STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE, STORE_PAGE_HEIGHTS,
     STORE_RECENT_PAGES, STORE_SEGMENT_BYTES, STORE_STAGED_WRITE_BYTES, STORE_STAGING_CREDIT_BYTES,
+    STORE_VOLUME_PAGES,
 };
 
 pub struct Log {
@@ -24,6 +25,9 @@ pub struct Log {
     pub spec: Arc<ChainSpec>,
     pub sizes: Sizes,
     pub files: Files,
+    /// `None` for a command that only looks, which reads every segment.
+    pub volume_files: Option<Box<dyn Disk>>,
+    pub volumes_due: Notify,
     pub bytes: Gauge,
     pub damaged: Counter,
     pub state: Mutex<State>,
@@ -56,6 +60,7 @@ impl Sizes {
         staging_credit_bytes: STORE_STAGING_CREDIT_BYTES,
         paging: Paging {
             page_heights: STORE_PAGE_HEIGHTS,
+            volume_pages: STORE_VOLUME_PAGES,
             newest_heights: STORE_NEWEST_HEIGHTS,
             recent_pages: STORE_RECENT_PAGES,
         },

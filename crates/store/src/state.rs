@@ -9,7 +9,7 @@ use tollway_protocol::{Batch, Block, Hash, Height};
 
 use super::{
     edit::Edit,
-    index::{Committed, Index},
+    index::{Committed, Index, Paging},
     name::SegmentName,
     record::{Address, Commit},
     staging::Staging,
@@ -29,9 +29,9 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(staging: Staging) -> Self {
+    pub fn new(staging: Staging, paging: Paging) -> Self {
         Self {
-            index: Index::default(),
+            index: Index::new(paging),
             staging,
             recent: Recent::default(),
             unwritten: BTreeMap::new(),

@@ -284,7 +284,8 @@ async fn rotate(
         segment.seal().await?;
         let index = &mut log.state.lock().index;
         index.set_segment(segment.name, segment.length, true);
-        index.close_pages(log.sizes.paging);
+        index.close_pages();
+        log.volumes_due.notify_one();
     }
 }
 

@@ -175,6 +175,8 @@ impl NodeFiles {
         }
         if self.install_headers(examiner)? {
             examiner.learn_epochs(self, readable_files(&self.arrived(Section::Epochs))?)?;
+            // A mended file keeps its name, and may have blocks that no summary knows of.
+            remove_folder(&self.data.join(tollway_store::INDEX_PARTITION))?;
             for section in [Section::Snapshots, Section::Blocks, Section::Epochs] {
                 self.install_files(section, examiner)?;
             }

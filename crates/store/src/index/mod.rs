@@ -5,8 +5,10 @@
 mod copies;
 mod pages;
 mod paging;
+mod volumes;
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
 };
@@ -14,10 +16,14 @@ use std::{
 use rangemap::RangeSet;
 use tollway_protocol::{Hash, Height, Timestamp};
 
-pub use self::pages::{Hold, Paging};
 use self::{
     copies::{Copies, CopyOf},
     pages::Pages,
+    volumes::Volumes,
+};
+pub use self::{
+    pages::{Hold, Paging},
+    volumes::{Details, Summaries, Summary},
 };
 use super::{
     edit::{Change, Edit},
@@ -28,7 +34,9 @@ use super::{
 
 #[derive(Default)]
 pub struct Index {
-    /// By the number that addresses in memory have for each.
+    paging: Paging,
+    pub volumes: Volumes,
+    /// By the number that addresses in memory have for each. Those that only closed volumes need are left out.
     segments: BTreeMap<u32, SegmentInfo>,
     /// Files from two copies of the log can share a number. All but the first go by another in memory.
     aliases: BTreeMap<SegmentName, u32>,
@@ -97,6 +105,10 @@ pub struct Window {
 }
 
 impl Index {
+    pub fn new(paging: Paging) -> Self {
+        Self { paging, ..Self::default() }
+    }
+
     pub fn set_segment(&mut self, name: SegmentName, length: u32, is_sealed: bool) {
         let new = SegmentInfo { name, length: 0, needed_by: Height::GENESIS, is_sealed };
         let number = self.number_of(name).unwrap_or_else(|| self.choose_number(name));
@@ -125,6 +137,10 @@ impl Index {
 
     pub fn has_segment(&self, name: SegmentName) -> bool {
         self.number_of(name).is_some()
+    }
+
+    pub fn length_of(&self, name: SegmentName) -> Option<u32> {
+        Some(self.segments[&self.number_of(name)?].length)
     }
 
     /// Turns the addresses of a block's batches, as read from its `contents`, into those used in memory.
@@ -186,11 +202,13 @@ impl Index {
 
     /// Keeps the segment, unless it is gone already, until `height` is pruned.
     pub fn pin(&mut self, segment: u32, height: Height) {
-        self.segments.entry(segment).and_modify(|kept| kept.needed_by = kept.needed_by.max(height));
+        let Some(kept) = self.segments.get_mut(&segment) else { return };
+        kept.needed_by = kept.needed_by.max(height);
+        self.volumes.add_segment(*self.paging.volume_of(height).start(), segment);
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes + self.volumes.bytes
     }
 
     pub fn apply(&mut self, &Edit { height, block, ref change }: &Edit) {
@@ -331,7 +349,7 @@ impl Index {
         }
     }
 
-    /// Forgets all below `below`, whose page must be open. Returns the segments that nothing needs any more.
+    /// Forgets all below `below`, whose page and lower volumes must be open. Returns the segments that nothing needs any more.
     pub fn prune(&mut self, below: Height) -> Vec<SegmentName> {
         let commits = self.commits.extract_if(..below, |_, _| true).map(|(_, old)| old.block);
         let abandoned = self.uncommitted.extract_if(..(below, Hash::ZERO), |_| true);
@@ -339,6 +357,7 @@ impl Index {
             self.blocks.remove(&block);
         }
         self.pages.prune(below);
+        self.prune_volumes(below);
         self.copies.forget(Height::GENESIS..below);
         self.lost_commits.retain(|&height, _| height >= below);
         self.lost_blocks.retain(|_, stored| stored.height >= below);
@@ -346,7 +365,10 @@ impl Index {
             self.whole.remove(0..below.0);
             self.bare.remove(0..below.0);
         }
-        let is_spent = |_: &u32, kept: &mut SegmentInfo| kept.is_sealed && kept.needed_by < below;
+        let needed = LazyCell::new(|| self.volumes.needed());
+        let is_spent = |number: &u32, kept: &mut SegmentInfo| {
+            kept.is_sealed && kept.needed_by < below && !needed.contains(number)
+        };
         let spent = self.segments.extract_if(.., is_spent).map(|(_, kept)| {
             self.bytes -= u64::from(kept.length);
             kept.name

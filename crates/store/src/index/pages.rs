@@ -14,9 +14,10 @@ use tollway_protocol::{Height, Timestamp};
 
 pub type Run = RangeInclusive<Height>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Paging {
     pub page_heights: u64,
+    pub volume_pages: u64,
     /// No page is closed that has one of so many newest blocks.
     pub newest_heights: u64,
     /// Nor is one of so many that were held last.
@@ -25,9 +26,21 @@ pub struct Paging {
 
 impl Paging {
     pub(super) fn page_of(&self, height: Height) -> Run {
-        let first = Height(1).plus(height.minus(1).0 / self.page_heights * self.page_heights);
-        first..=first.plus(self.page_heights - 1)
+        run_of(height, self.page_heights)
     }
+
+    pub fn volume_of(&self, height: Height) -> Run {
+        run_of(height, self.volume_pages * self.page_heights)
+    }
+
+    pub fn pages_of_volume(self, first: Height) -> impl Iterator<Item = Run> {
+        (0..self.volume_pages).map(move |page| self.page_of(first.plus(page * self.page_heights)))
+    }
+}
+
+fn run_of(height: Height, length: u64) -> Run {
+    let first = Height(1).plus(height.minus(1).0 / length * length);
+    first..=first.plus(length - 1)
 }
 
 /// While it lives, the blocks at some heights can be found by their hashes.
@@ -49,6 +62,7 @@ pub struct Pages {
 pub struct Closed {
     pub(super) last: Height,
     pub(super) last_time: Timestamp,
+    /// Empty while its volume is closed.
     pub(super) segments: Box<[u32]>,
 }
 
@@ -73,6 +87,11 @@ impl Pages {
         Some(*self.by_last_time.range(time..).next()?.1)
     }
 
+    pub(super) fn insert(&mut self, first: Height, page: Closed) {
+        self.by_last_time.insert(page.last_time, first);
+        self.closed.insert(first, page);
+    }
+
     pub fn prune(&mut self, below: Height) {
         for (_, page) in self.closed.extract_if(..below, |_, page| page.last < below) {
             self.by_last_time.remove(&page.last_time);
@@ -80,11 +99,12 @@ impl Pages {
     }
 
     pub(super) fn is_in_use(&self, page: &Run) -> bool {
-        let is_held = |(heights, hold): &(Run, Weak<()>)| {
-            hold.strong_count() > 0
-                && heights.start() <= page.end()
-                && page.start() <= heights.end()
-        };
-        self.recent.contains(page.start()) || self.holds.iter().any(is_held)
+        self.recent.contains(page.start()) || self.is_held(page)
+    }
+
+    pub(super) fn is_held(&self, run: &Run) -> bool {
+        self.holds.iter().any(|(heights, hold)| {
+            hold.strong_count() > 0 && heights.start() <= run.end() && run.start() <= heights.end()
+        })
     }
 }

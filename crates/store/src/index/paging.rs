@@ -6,25 +6,32 @@ use tollway_protocol::{Hash, Height};
 
 use super::{
     Index,
-    pages::{Closed, Hold, Pages, Paging, Run},
+    pages::{Closed, Hold, Pages, Run},
 };
 use crate::{edit::Edit, limits::PROOF_DESCENDANTS_TOLERATED, name::SegmentName};
 
 impl Index {
+    /// Keeps open what is open at these heights.
+    pub fn keep_open(&mut self, heights: Run) -> Hold {
+        let alive = Arc::new(());
+        self.pages.holds.retain(|(_, hold)| hold.strong_count() > 0);
+        self.pages.holds.push((heights, Arc::downgrade(&alive)));
+        Hold { _alive: alive }
+    }
+
     /// Also returns the first height of each page that has to be opened.
-    pub fn hold(&mut self, heights: Run, paging: Paging) -> (Hold, Vec<Height>) {
-        let Pages { closed, holds, recent, .. } = &mut self.pages;
-        let (alive, first) = (Arc::new(()), *paging.page_of(*heights.start()).start());
+    pub fn hold(&mut self, heights: Run) -> (Hold, Vec<Height>) {
+        let (hold, paging) = (self.keep_open(heights.clone()), self.paging);
+        let (Pages { closed, recent, .. }, first) =
+            (&mut self.pages, *paging.page_of(*heights.start()).start());
         let wanted = closed.range(first..).map(|(&first, _)| first);
         let wanted = wanted.take_while(|first| first <= heights.end()).collect();
-        holds.retain(|(_, hold)| hold.strong_count() > 0);
-        holds.push((heights, Arc::downgrade(&alive)));
         recent.retain(|&other| other != first);
         recent.push_back(first);
         if recent.len() > paging.recent_pages {
             recent.pop_front();
         }
-        (Hold { _alive: alive }, wanted)
+        (hold, wanted)
     }
 
     /// A closed page's heights, and the segments to read for it with their lengths, oldest first.
@@ -47,7 +54,8 @@ impl Index {
     }
 
     /// Closes every page that can be.
-    pub fn close_pages(&mut self, paging: Paging) {
+    pub fn close_pages(&mut self) {
+        let paging = self.paging;
         let top = self.history().map_or(Height::GENESIS, |run| *run.end());
         let mut next = Height(1);
         while let Some((&height, _)) = self.commits.range(next..).next() {
@@ -102,8 +110,7 @@ impl Index {
         for run in Vec::from_iter(bare.cloned()) {
             self.bare.remove(run);
         }
-        self.pages.by_last_time.insert(page.last_time, first);
-        self.pages.closed.insert(first, page);
+        self.pages.insert(first, page);
     }
 
     #[cfg(test)]

@@ -378,7 +378,7 @@ fn a_backup_that_is_copied_into_a_used_log_is_read_whole() {
 #[test]
 fn damage_to_one_of_two_logs_hides_no_block_of_the_other() {
     let blocks = chain(12, 3, 3);
-    let paging = Paging { page_heights: 2, newest_heights: 2, recent_pages: 1 };
+    let paging = Paging { page_heights: 2, volume_pages: 4, newest_heights: 2, recent_pages: 1 };
     let both = [image(&blocks, 1), image(&blocks, 2)].concat();
     for (file, (_, bytes)) in both.iter().enumerate().filter(|(_, it)| it.0 != LABEL_NAME) {
         for at in (0..bytes.len()).step_by(211) {

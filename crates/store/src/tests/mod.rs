@@ -5,6 +5,7 @@ mod loading;
 mod pages;
 mod records;
 mod searches;
+mod volumes;
 
 use tollway_protocol::Block;
 

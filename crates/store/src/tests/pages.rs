@@ -13,8 +13,10 @@ use super::{
 };
 use crate::{Search, Sizes, Store, index::Paging};
 
-const PAGED: Sizes =
-    Sizes { paging: Paging { page_heights: 8, newest_heights: 8, recent_pages: 2 }, ..TINY };
+const PAGED: Sizes = Sizes {
+    paging: Paging { page_heights: 8, volume_pages: 4, newest_heights: 8, recent_pages: 2 },
+    ..TINY
+};
 
 /// The newest pages, those read last, and one at each end of a gap.
 const ENTRIES_MAX: usize = 8 * 8;
@@ -24,7 +26,7 @@ fn is_small(store: &Store) -> bool {
 }
 
 /// Reads the block in every way, and searches for a transfer of its time that it lacks.
-async fn check(store: &Store, block: &Arc<Block>) {
+pub(super) async fn check(store: &Store, block: &Arc<Block>) {
     let height = block.height();
     let found = Search::Found(Position { height, index: 4 });
     assert_eq!(store.find(&transfer(height.0, 4)).await, found);

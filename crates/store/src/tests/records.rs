@@ -136,7 +136,7 @@ fn fuzzed_segments() {
 fn fuzzed_catalogues() {
     fuzz("catalogues", &[encode(&edits(SOMEWHERE, SOMEWHERE).to_vec())], |bytes| {
         let Some(edits) = decode_exactly::<Vec<Edit>>(bytes) else { return false };
-        let mut index = index::Index::default();
+        let mut index = index::Index::new(crate::Sizes::REAL.paging);
         index.set_segment(NAME, 4000, true);
         edits.iter().for_each(|edit| index.apply(edit));
         _ = (index.history(), index.height_at(Timestamp(1000)));
