@@ -102,6 +102,8 @@ pub enum Request {
     Handover(u64),
     /// Which validators have lately answered the peer.
     Links,
+    /// Whether both blocks are of the peer's chain. The first is the lower.
+    OneChain([(Height, Hash); 2]),
 }
 
 impl Request {
@@ -126,6 +128,7 @@ impl Request {
             Self::Ancestors { top, .. } => Some(*top),
             Self::Finalizations { first, .. } => Some(*first),
             Self::Compare(theirs) => Some(theirs.header.height),
+            Self::OneChain([(lower, _), _]) => Some(*lower),
             _ => None,
         }
     }
@@ -157,6 +160,7 @@ impl Request {
             | Self::SignedHeight(_)
             | Self::Links
             | Self::FirstBlock
+            | Self::OneChain(_)
             | Self::Holdings
             | Self::ManifestHash(..)
             | Self::Choice
@@ -207,6 +211,8 @@ pub enum Response {
         /// Whether the peer's clock keeps it from voting, or would if it were a validator.
         is_clock_behind: bool,
     },
+    /// The peer has followed the hashes from the one block to the other.
+    OneChain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

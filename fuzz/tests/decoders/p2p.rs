@@ -75,6 +75,7 @@ fn requests() {
         Request::Finalizations { first: Height(3), count: 2 },
         Request::EnteredView,
         Request::Links,
+        Request::OneChain([(Height(3), Hash::ZERO), (Height(9), Hash::ZERO)]),
         Request::WriteSet { block: Hash::ZERO, offset: 1, length: 2 },
         Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),

@@ -160,6 +160,24 @@ impl Lineage {
         ancestry.into_iter().rev().map(|(header, _)| header).collect()
     }
 
+    /// Whether this node has followed the hashes from the second of these blocks down to the first.
+    pub async fn links(&self, blocks @ [(lower, _), (upper, _)]: [(Height, Hash); 2]) -> bool {
+        // The file lacks the very newest headers, which the log links.
+        let logged = self.store.history().filter(|run| run.contains(&upper));
+        let through = logged.map_or(upper, |run| *run.start());
+        let is_linked =
+            |state: &State| state.linked.get(&lower.0).is_some_and(|it| it.end > through.0);
+        if lower > upper || !self.state.read(is_linked) {
+            return false;
+        }
+        for (height, hash) in blocks {
+            if self.header(height).await.is_none_or(|header| header.hash() != hash) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Up to `count` headers from `top` down, for a peer, which checks them.
     pub async fn serve(&self, top: Height, count: u16) -> Response {
         let count = count.clamp(1, limits::FETCH_ANCESTORS_MAX).into();

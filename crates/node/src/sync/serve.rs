@@ -139,6 +139,9 @@ impl Server {
             }
             Request::Headers { top, count } => Some(headers(store, top, count).await),
             Request::Ancestors { top, count } => Some(conflicts.lineage.serve(top, count).await),
+            Request::OneChain(blocks) => {
+                conflicts.lineage.links(blocks).await.then_some(Response::OneChain)
+            }
             Request::Snapshot(request) => Some(self.snapshots.serve(request).await),
             Request::Compare(theirs) => {
                 let ours = conflicts.answer_comparison(peer, *theirs).await?;

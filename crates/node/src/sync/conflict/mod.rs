@@ -9,6 +9,7 @@ mod past;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::{collections::BTreeSet, sync::Arc};
 

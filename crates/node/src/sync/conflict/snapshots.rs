@@ -2,6 +2,7 @@
 
 use std::iter;
 
+use commonware_macros::select;
 use tollway_core::chain::ancestry::Ancestry;
 use tollway_protocol::{Finality, Finalization, Header};
 
@@ -20,9 +21,22 @@ pub enum Untied {
 }
 
 impl Conflicts {
-    /// Proves by hashes that these proven headers, consecutive and the highest first, are on this node's
-    /// chain, however far above its blocks they are. If they are not, the node halts.
+    /// Shows that these proven headers, consecutive and the highest first, are on this node's chain, however
+    /// far above its blocks they are. If they are not, the node halts.
     pub async fn tie(&self, ancestry: &[(Header, Option<Finalization>)]) -> Result<(), Untied> {
+        select! {
+            tied = self.tie_by_hashes(ancestry) => tied,
+            () = self.until_witnessed(ancestry) => {
+                if self.fits_own_chain(ancestry).await { Ok(()) } else { Err(Untied::OtherChain) }
+            },
+        }
+    }
+
+    /// It takes a request for every thousand blocks in between.
+    async fn tie_by_hashes(
+        &self,
+        ancestry: &[(Header, Option<Finalization>)],
+    ) -> Result<(), Untied> {
         let mut fetched: Ancestry;
         let mut lowest_run = ancestry;
         let stored = loop {

@@ -1,4 +1,4 @@
-use std::{future::ready, num::NonZeroU8};
+use std::{future::ready, num::NonZeroU8, time::Duration};
 
 use commonware_macros::select;
 use futures::FutureExt;
@@ -156,6 +156,71 @@ fn headers_that_come_only_now_and_then_still_tie_a_snapshot_to_the_nodes_blocks(
                 outcomes.push(node.may_skip_to(&carrier).await);
             }
             assert_eq!(outcomes.last(), Some(&expected), "{outcomes:?}");
+        });
+    }
+}
+
+/// The node has block 20, and peers take a second over each request for headers.
+#[test]
+fn a_quorum_of_witnesses_spares_the_headers_in_between_and_no_fewer_do() {
+    const REQUESTS: u64 = 8;
+    const TOP: usize = REQUESTS as usize * tollway_history::limits::FETCH_ANCESTORS_MAX as usize;
+    for (fork, witnesses, expected, is_quick) in [
+        (0, 3, Ok(()), true),
+        (0, 2, Ok(()), false),
+        // Twice as many liars as may be.
+        (20, 2, Err(Untied::OtherChain), false),
+    ] {
+        Testbed::run(4, 3, async |bed| {
+            let (chain, own) = (bed.headers(TOP, fork), bed.headers(20, 0));
+            let (carrier, host) = (bed.finality(chain[TOP].clone()), bed.host.clone());
+            let blocks = [&own[20], &chain[TOP]].map(|header| (header.height, header.hash()));
+            let peers = bed.peers(move |peer, request| match request {
+                Request::OneChain(asked) if asked == blocks && peer.index() <= witnesses => {
+                    ready(Some(Response::OneChain)).boxed()
+                }
+                Request::Ancestors { .. } => {
+                    let answer = ancestors_in(&chain, &request);
+                    host.sleep(Duration::from_secs(1)).map(|()| answer).boxed()
+                }
+                _ => ready(Some(Response::Nothing)).boxed(),
+            });
+            let (store, chain) = (store_with(&bed, &own[1..]).await, empty_chain(&bed));
+            let folder = |name| partition(bed.context(), name);
+            let node =
+                Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &chain, None).await;
+            let began = bed.host.clock();
+            assert_eq!(node.may_skip_to(&carrier).await, expected);
+            assert_eq!(node.is_halted(), expected.is_err());
+            let seconds = bed.host.since(began).as_secs();
+            assert!(if is_quick { seconds == 0 } else { seconds >= REQUESTS }, "{seconds} s");
+        });
+    }
+}
+
+#[test]
+fn a_node_is_a_witness_only_of_blocks_that_it_has_linked() {
+    for has_headers in [true, false] {
+        Testbed::run(4, 3, async |bed| {
+            let (chain, other) = (bed.headers(900, 0), bed.headers(900, 10));
+            let store = store_with(&bed, &[&chain[1..=30], &chain[890..]].concat()).await;
+            let served = Some(chain.clone()).filter(|_| has_headers);
+            let peers = bed.peers(move |_, request| {
+                let answer = served.as_ref().and_then(|chain| ancestors_in(chain, &request));
+                ready(answer.or(Some(Response::Nothing)))
+            });
+            let disk = partition(bed.context(), lineage::PARTITION);
+            let lineage = Lineage::start(&bed.host, &bed.spec, &peers, &store, disk).await;
+            lineage.until_refilled().await;
+            let links =
+                |blocks: [&Header; 2]| lineage.links(blocks.map(|it| (it.height, it.hash())));
+            assert!(links([&chain[892], &chain[900]]).await);
+            assert_eq!(links([&chain[20], &chain[900]]).await, has_headers);
+            assert_eq!(links([&chain[20], &chain[500]]).await, has_headers);
+            assert!(
+                !links([&other[20], &chain[900]]).await && !links([&chain[5], &other[900]]).await
+            );
+            assert!(!links([&chain[900], &chain[892]]).await);
         });
     }
 }
