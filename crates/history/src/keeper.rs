@@ -63,6 +63,7 @@ impl Keeper {
     /// Opens and places the pages of which nothing is known, one at a time, as their headers come.
     async fn read_pages(self, shelf: Arc<Shelf>) {
         let Reader { host, lineage, .. } = &*self.reader;
+        lineage.find_in_linked(|_| Some(())).await;
         loop {
             for page in shelf.pages_to_read(&lineage.linked()).into_iter().rev() {
                 let _hold = shelf.hold(Height(page.heights().start)).await;

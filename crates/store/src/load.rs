@@ -73,6 +73,7 @@ impl Log {
                 }
             }
         }
+        self.state.lock().index.close_recent_pages();
         Ok(leftovers)
     }
 

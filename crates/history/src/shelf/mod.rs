@@ -234,8 +234,11 @@ impl Shelf {
     }
 
     /// A height up to which all from this one is held and agreed, if that is known without opening a page.
+    /// It takes no hold, so a pass over the whole log keeps no page open.
     pub fn agreed_through(&self, height: Height) -> Option<Height> {
-        self.catalogue.lock().pages.agreed_through(height)
+        let catalogue = self.catalogue.lock();
+        let segment = catalogue.held_at(height).filter(|it| catalogue.agreed.contains(it));
+        segment.map(|segment| segment.last).or_else(|| catalogue.pages.agreed_through(height))
     }
 
     /// It is noted on disk, since a manifest never changes. The note does not say who has shares now.

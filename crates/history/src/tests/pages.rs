@@ -189,6 +189,19 @@ fn a_restart_claims_every_share_without_a_listing_and_reading_them_all_keeps_few
 }
 
 #[test]
+fn a_validator_that_keeps_every_block_keeps_no_old_page_open() {
+    Testbed::run(4, 3, async |bed| {
+        let (disk, blocks) = (filed(&bed).await, long_chain(&bed.spec, u64::MAX));
+        let (shelf, reader) = start(&bed, &disk, &blocks).await;
+        bed.host.spawn("keep", Keeper { reader, shelves: shelf.0.clone() }.run());
+        assert!(shelf.file_at(Height(100)).await.is_some());
+        settle(&bed).await;
+        // The lowest page stays open, since its second shares wait for the silent peers.
+        assert_eq!(shelf.entries_in_memory(), 4);
+    });
+}
+
+#[test]
 fn an_index_that_is_lost_or_damaged_costs_only_listings() {
     for is_lost in [true, false] {
         Testbed::run(4, 3, async |bed| {

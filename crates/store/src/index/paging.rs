@@ -53,6 +53,12 @@ impl Index {
         }
     }
 
+    /// For the end of a start, whose holds say nothing of what will be read.
+    pub fn close_recent_pages(&mut self) {
+        self.pages.recent.clear();
+        self.close_pages();
+    }
+
     /// Closes every page that can be.
     pub fn close_pages(&mut self) {
         let paging = self.paging;

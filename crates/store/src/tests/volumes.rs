@@ -110,6 +110,19 @@ fn neither_a_start_nor_memory_grows_with_the_history_and_every_block_is_still_fo
 }
 
 #[test]
+fn the_first_start_on_a_log_with_no_summaries_closes_all_its_old_volumes() {
+    let sizes = Sizes { paging: Paging { recent_pages: 16, ..PAGING }, ..SIZES };
+    let mut machine = Machine::new();
+    machine.run_with(sizes, async |store| store.keep(&chain(120, 2, 3)).await);
+    machine.boot(async |context| {
+        let disks = [PARTITION, INDEX_PARTITION].map(|it| folder(&context, it));
+        let store = Store::with_volumes(disks, sizes, host(&context)).await;
+        store.settle().await;
+        assert!(segments_in_memory(&store) < 12, "{}", segments_in_memory(&store));
+    });
+}
+
+#[test]
 fn pruning_removes_the_files_of_closed_volumes() {
     let (mut machine, blocks) = (Machine::new(), chain(240, 2, 3));
     run(&mut machine, async |store| store.keep(&blocks).await);
