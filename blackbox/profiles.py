@@ -137,6 +137,8 @@ class Profiles:
         base, now = self.at(place[0] - self.lag, account), self.at(place[0], account)
         own = {"unfreeze": False, "set_controller": base.controller is None}.get(kind, True)
         may = own if transfer.sender == account else transfer.sender == base.controller
+        if kind == "mandate" and transfer.sender != account:
+            may = may and transfer.sender == self.at(place[0] - 1, account).controller
         self.verdict("F3 only those whom the documents name control an account", may, place)
         if kind == "freeze":
             self.alter(account, frozen=True, controller=now.controller or 0)

@@ -23,6 +23,7 @@ is about admission, on seeded transfers that are made to collide.
 | Cancels, and copies in several lanes | A draw has its payee's id, so the duplicate rule decides | `a_draw_and_its_cancel_…` |
 | A replaced key | It ends what the account signed, in the same block too. A controller's mandates stay | `a_replaced_key_ends_its_own_…`, `a_controllers_mandate_that_the_key_has_raised_…` |
 | A controller | It prevails within a block. A pending mandate does not delay a freeze | `only_the_account_or_its_controller_…` |
+| A former controller | It gives none after the block in which it hands on | `a_controller_that_has_handed_on_…` |
 | A thief who fills the list | Ended mandates give way | `a_full_list_of_mandates_…` |
 | An opening | The mandate counts with the account | `a_mandate_that_is_given_at_an_opening_…` |
 | Privacy | A stranger always hears `no_mandate`. A payee reads its mandate and no more. The root is salted | `a_stranger_learns_nothing_…`, `a_root_confirms_no_guess_…`, the gateway's `an_owner_and_each_scope_…`, the program's `a_private_network_that_is_raised_…` |
@@ -47,6 +48,7 @@ These were weighed by argument, and only the chosen ones were built.
 |---|---|---|---|
 | When a period begins | With the first grant, or at a named moment | Multiples of the period since 1970 | Midnight in UTC is wrong for nearly every network, and a mandate given at 23:59 would allow two caps in a minute |
 | Which mandates a new key ends | Those that the account itself last signed | All | A lost card would otherwise stop a rider's fares until the issuer gave each again |
+| A controller's own new key | It ends nothing on the cards | Ending all that the old key gave | A routine change of the issuer's key would stop every rider's fares. A thief of that key can take the cards outright anyway. It is a known issue |
 | Draws just after a new key | All wait k blocks | Only those by the key's mandates | The window may hold a grant by the old key that took over the controller's mandate. The base cannot show which will end |
 | What a revoked mandate keeps | `used`, until its period ends or its room is needed | Nothing | Revoking and granting would reset the cap. Kept for good, a thief's periods of a century would fill the list |
 | The limit on drawn holds | 4 for a payee, within the 16 | Draws may fill only 12 of the 16 | A limit that differs by kind depends on the order of judging. Slices could then admit what one block refuses |

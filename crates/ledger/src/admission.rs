@@ -56,8 +56,9 @@ pub(crate) struct Subject {
     pub profile: Profile,
     /// Whether a transfer since then has made the same [`Claim`](tollway_protocol::Claim).
     pub is_claimed: bool,
-    /// Whether its key has been replaced since then, and how many mandates it has given.
+    /// Whether its key or its controller has been replaced since then, and how many mandates it has given.
     pub is_key_replaced: bool,
+    pub is_controller_replaced: bool,
     pub grants: u32,
     /// What has happened since then to its mandate for a draw's signer.
     pub mandate: MandateNote,
@@ -154,7 +155,8 @@ fn decide_action(
             party.can_pay(transfer.amount)
         }
         Action::Mandate { account, mandate } => {
-            control(is_controller || signer == account)?;
+            // A controller that has handed on is barred from the other changes by its claim.
+            control((is_controller && !subject.is_controller_replaced) || signer == account)?;
             let is_new = !mandate.is_revocation() && profile.mandate(mandate.to).is_none();
             let live = profile.mandates.iter().filter(|given| given.is_live()).count();
             require(

@@ -316,6 +316,7 @@ impl Reserve {
             profile: profile.unwrap_or_default(),
             is_claimed: false,
             is_key_replaced: false,
+            is_controller_replaced: false,
             grants: 0,
             mandate: MandateNote::default(),
         }
@@ -421,6 +422,7 @@ impl Subject {
         self.party.include(shard.debits(account), note);
         let Some(note) = note else { return };
         self.is_key_replaced |= note.is_key_replaced;
+        self.is_controller_replaced |= note.is_controller_replaced;
         self.grants += note.grants;
         if let Some(taken) = payee.and_then(|payee| shard.mandate(account, payee)) {
             self.mandate.include(taken);

@@ -238,6 +238,18 @@ fn only_the_account_or_its_controller_changes_a_mandate_and_the_controller_preva
 }
 
 #[test]
+fn a_controller_that_has_handed_on_gives_no_mandate() {
+    let mut chain = settled(&[]);
+    let hand_on = by(ISSUER, Action::SetController { account: RIDER, controller: OPERATOR }, 0);
+    let parting = || give(ISSUER, mandate(ISSUER, 900));
+    assert_eq!(chain.propose(&[hand_on, parting()]), [(1, Code::NotController)]);
+    for _ in 0..4 {
+        assert_eq!(chain.propose(&[parting()]), [(0, Code::NotController)]);
+    }
+    chain.push(&[give(OPERATOR, mandate(OPERATOR, 5))]);
+}
+
+#[test]
 fn a_stranger_learns_nothing_of_the_payer_and_a_payee_nothing_beyond_its_cap() {
     let stranger = |amount| by(AccountId(4), Action::draw(RIDER), amount);
     let mut chain = settled(&[grant(100)]);

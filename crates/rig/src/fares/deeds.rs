@@ -137,7 +137,9 @@ impl Deeds {
                 ])
             }
             Action::Mandate { mandate, .. } => {
+                let hands_on = |deed: &Deed| matches!(deed.action, Action::SetController { .. });
                 let controller = self.standing(subject, base.height).controller;
+                let controller = controller.filter(|_| !recent().any(hands_on));
                 let is_again = recent().any(|deed| {
                     deed.signer == signer
                         && mandate_in(&deed.action).is_some_and(|it| it.to == mandate.to)
