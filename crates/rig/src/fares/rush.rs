@@ -1,4 +1,5 @@
 //! `tollway-rig journeys`: a rush hour in which half the transfers are holds and captures, and a tenth are splits.
+//! Or one in which all are draws.
 //!
 //! A capture names its hold's position, so this traffic cannot be written as a trace. Captures are signed
 //! during the run, and all else before it.
@@ -15,8 +16,8 @@ use rayon::prelude::*;
 use tokio::sync::mpsc;
 use tollway_client::{Client, Delivered, Policy};
 use tollway_protocol::{
-    AccountId, Amount, Height, HoldId, Leg, Legs, Payee, SignedTransfer, Timestamp, Transfer,
-    test_seed::TestSeed,
+    AccountId, Action, Amount, Height, HoldId, Leg, Legs, Mandate, Payee, SignedTransfer,
+    Timestamp, Transfer, test_seed::TestSeed,
 };
 
 use crate::{
@@ -52,6 +53,9 @@ pub struct Rush {
     /// Send only plain payments between the same accounts, for comparison.
     #[arg(long)]
     plain: bool,
+    /// Send only draws. Every rider first gives one operator a mandate, which is not measured.
+    #[arg(long, conflicts_with = "plain")]
+    draws: bool,
 }
 
 /// Signed transfers, and how many captures go with them.
@@ -64,6 +68,7 @@ impl Rush {
     pub async fn run(self) -> Result<()> {
         let (scratch, funding) = (tempfile::tempdir()?, Funding::uniform(self.accounts, BALANCE));
         let network = LocalNetwork::launch(scratch.path(), &self.setup, &funding).await?;
+        let mandates = if self.draws { self.give_mandates(&network).await? } else { 0 };
         let usage = || Usage::of(network.process(0)?.id());
         let before = usage()?;
         let (mut waits, sent, last) = self.load(&network).await?;
@@ -75,8 +80,10 @@ impl Rush {
         let findings = audit::replay(&ledger, &folder.spec()?, &folder.opening_balances()?);
         ensure!(findings.kinds().is_empty(), "the ledger is wrong: {findings:?}");
         let ordered: usize = ledger.blocks.iter().map(|block| block.transfers.len()).sum();
+        let ordered = ordered - mandates;
         ensure!(ordered == sent, "{sent} transfers were certified, and the ledger has {ordered}");
         let with_terms: usize = ledger.blocks.iter().map(|block| block.with_terms.len()).sum();
+        let with_terms = with_terms - mandates;
         waits.sort_unstable();
         println!(
             "audit=clean transfers={sent} with_terms={with_terms} p50_ms={} p99_ms={} cpu_us={:.1} node_mb={}",
@@ -86,6 +93,31 @@ impl Rush {
             after.private_bytes >> 20,
         );
         Ok(())
+    }
+
+    /// Returns how many there are, once they all count.
+    async fn give_mandates(&self, network: &LocalNetwork) -> Result<usize> {
+        let folder = network.folder();
+        let (client, seed) = (Client::new(folder.spec()?.into(), folder.apis())?, folder.seed()?);
+        let give = |&account: &AccountId| {
+            let mandate =
+                Mandate::new(operator_of(account), Amount(99_999), Duration::from_hours(24));
+            let to = Action::Mandate { account, mandate }.into();
+            client
+                .new_transfer(account, to, Amount::ZERO)
+                .sign(client.spec(), &seed.account_key(account))
+        };
+        let (riders, mut last) =
+            (Vec::from_iter((OPERATORS + 1..self.accounts).map(AccountId)), None);
+        for riders in riders.chunks(self.rate as usize * 4) {
+            let signed: Vec<_> = riders.par_iter().map(give).collect();
+            for outcome in client.as_sole_signer().deliver(&signed, LIFETIME).await {
+                last = last.max(Some(outcome.position().with_context(|| format!("{outcome:?}"))?));
+            }
+        }
+        let counts_at = last.context("there are no riders")?.height.plus(client.spec().k());
+        network.wait_for(0, |status| status.executed_height > counts_at).await?;
+        Ok(riders.len())
     }
 
     /// The measured waits, how many transfers were sent, and the last one's block. Fails unless all are certified.
@@ -133,11 +165,17 @@ impl Rush {
     /// Time zero, and what to send in each tick.
     fn script(&self, client: &Client, seed: TestSeed) -> Result<(Instant, Vec<Tick>)> {
         let due_by = |tick: u32| (f64::from(self.rate) * (TICK * tick).as_secs_f64()) as usize;
+        let operators_keys =
+            Vec::from_iter((0..=OPERATORS).map(|it| seed.account_key(AccountId(it))));
         let sign_tick = |tick: u32, zero: Timestamp| {
             let (count, expires_at) =
                 (due_by(tick + 1) - due_by(tick), zero.plus(TICK * tick + LIFETIME));
             let sign = |it: Transfer| {
-                Transfer { expires_at, ..it }.sign(client.spec(), &seed.account_key(it.from))
+                let transfer = Transfer { expires_at, ..it };
+                match operators_keys.get(it.from.index()) {
+                    Some(key) => transfer.sign(client.spec(), key),
+                    None => transfer.sign(client.spec(), &seed.account_key(it.from)),
+                }
             };
             let batch = Vec::from_iter((0..count).filter_map(|_| self.transfer(client)).map(sign));
             let captures = count - batch.len();
@@ -160,6 +198,7 @@ impl Rush {
             || AccountId(if rand::random() { 1 } else { rand::random_range(2..=OPERATORS) });
         let rider = AccountId(rand::random_range(OPERATORS + 1..self.accounts));
         let made = match rand::random_range(0..100) {
+            _ if self.draws => Ok(client.new_draw(rider, operator_of(rider), FARE)),
             0..25 if !self.plain => return None,
             25..50 if !self.plain => {
                 client.new_hold(rider, operator(), Amount(900), Duration::from_hours(2))
@@ -172,4 +211,9 @@ impl Rush {
         };
         Some(made.expect("the terms are valid"))
     }
+}
+
+/// As with fares, account 1 has half of the riders.
+fn operator_of(AccountId(rider): AccountId) -> AccountId {
+    AccountId(if rider % 2 == 0 { 1 } else { 2 + rider % (OPERATORS - 1) })
 }
