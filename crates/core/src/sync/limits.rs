@@ -15,13 +15,9 @@ pub const FENCE_SPARE_ROUNDS_STOPPED: u32 = 10;
 /// Votes to finalize that wait for the others' word. A chain that commits needs two.
 pub const HELD_VOTES_MAX: usize = 64;
 
-/// A larger committee seals no votes. Each validator sends 21 n² bytes of them a block, which here takes 4 ms
+/// A larger committee seals no votes. Each validator sends 25 n² bytes of them a block, which here takes 5 ms
 /// at 1 Gbit/s, and soon costs more than the message delay that it saves. See `journal/sealed-votes.md`.
 pub const SEALING_VALIDATORS_MAX: usize = 150;
-
-/// After so many sealed votes with no quorum opened, a validator seals only that many views in each span.
-pub const UNOPENED_VOTES_MAX: u64 = 4;
-pub const SEALING_RETRY_VIEWS: u64 = 64;
 
 /// How often a validator says again which view it has entered, while the view before is not finalized.
 pub const ENTERED_VIEW_REPEAT: Duration = Duration::from_millis(200);

@@ -138,7 +138,7 @@ fn commits_wait_for_a_slow_validator_only_once_a_deserter_has_fallen_silent() {
         attack.slow_down(1, Traffic::All, 50);
         for (blocks, is_needed) in [(30, false), (24, true)] {
             let median = attack.commits(blocks).await[blocks / 2];
-            assert_eq!(median.as_millis() >= 100, is_needed, "{median:?}");
+            assert_eq!(median.as_millis() >= 60, is_needed, "{median:?}");
         }
     });
 }
@@ -148,7 +148,7 @@ fn liars_that_skip_votes_keep_their_lanes_and_leave_one_commit_in_five_to_the_sl
     attack(7, &[SkipVotes], async |attack| {
         attack.slow_down(1, Traffic::All, 50);
         let delays = attack.commits(15).await;
-        assert_eq!(delays.iter().filter(|it| it.as_millis() >= 100).count(), 3, "{delays:?}");
+        assert_eq!(delays.iter().filter(|it| it.as_millis() >= 60).count(), 3, "{delays:?}");
     });
 }
 

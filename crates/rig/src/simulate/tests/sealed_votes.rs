@@ -8,7 +8,11 @@ use tollway_protocol::Rules;
 use super::{calm_network, scene::Scene};
 use crate::{
     check::Act,
-    simulate::wires::{Group, Obstacle, Traffic},
+    lies::Lie,
+    simulate::{
+        Plan,
+        wires::{Group, Obstacle, Traffic},
+    },
 };
 
 #[test]
@@ -22,6 +26,20 @@ fn every_block_commits_by_sealed_votes_alone_and_by_held_votes_alone() {
             assert_eq!(scene.by_turn(), turns, "without {lost:?}");
         });
     }
+}
+
+/// Every liar gives false shares.
+#[test]
+fn blocks_commit_by_sealed_votes_alone_though_a_liar_casts_no_votes() {
+    let plan = calm_network(0, Rules::default());
+    let (liars, lies) = (plan.leaders().skip(3).take(1).collect(), vec![Lie::NoVotes]);
+    Scene::play(Plan { liars, lies, ..plan }, async |scene @ Scene(world)| {
+        let turns @ [leader, ..] = scene.by_turn();
+        scene.lose(0, turns, turns, Traffic::On(Channel::Entered));
+        let goal = scene.height(leader) + 10;
+        assert!(scene.within(11 * world.interval(), || scene.height(leader) >= goal).await);
+        assert_eq!(scene.by_turn(), turns);
+    });
 }
 
 /// The leader alone sees its block notarized, seals its vote, and is put back on an old disk. It nullifies

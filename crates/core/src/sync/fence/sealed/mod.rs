@@ -7,15 +7,18 @@
 //! 2. A voter's n shares fix a polynomial, whose value at zero encrypts the vote. It sends f more points
 //!    with the vote, so any q of the shares open it, and fewer say nothing.
 //! 3. With its own vote, a validator reveals its share of everyone's.
+//! 4. A vote has a short check of each of its shares, so that a false share is left out.
 //!
 //! A sealed vote outlives its sender's disk. So a validator replaces a peer's key before it answers that
 //! peer's [`super::VoteGuard`], and so never helps to open a vote that its answer did not cover.
 //!
-//! Only speed rests on opening: one false share prevents it, and the held votes then decide.
+//! Only speed rests on opening: if a false share passes its check, the held votes decide.
 
 mod polynomial;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -23,10 +26,12 @@ use rand::{Rng, SeedableRng, rngs::ChaCha20Rng};
 use tollway_protocol::{Hash, ValidatorIndex};
 
 use self::polynomial::{Interpolation, Value};
-use crate::sync::limits::{SEALING_RETRY_VIEWS, UNOPENED_VOTES_MAX};
 
 /// Validator i's share is the polynomial's value at i + 1, and the extra points follow.
 const SECRET_AT: u64 = 0;
+
+/// To find a false share that passes, a liar has to try about 2³² in the moments before the vote opens.
+type Check = [u8; 4];
 
 /// On the wire, it follows the sender's present key for the receiver.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,10 +39,12 @@ pub struct SealedVote {
     pub view: u64,
     /// The sender's share of each validator's vote in this view.
     pub shares: Vec<Value>,
-    extra_points: Vec<Value>,
+    pub extra_points: Vec<Value>,
     /// Shows whether the right secret was recovered, so that a false share cannot frame the voter.
     secret_hash: Hash,
     ciphertext: Vec<u8>,
+    /// Of each validator's share of this vote.
+    checks: Vec<Check>,
 }
 
 /// One validator's keys, and the sealed votes that it has. None of it may be saved.
@@ -50,15 +57,21 @@ pub struct Sealer {
     /// From a voter's shares to its secret, and then to each extra point.
     interpolations: Vec<Interpolation>,
     sealed_view: u64,
-    opened_view: u64,
-    /// How many votes it has sealed since a whole quorum's last opened here.
-    unopened: u64,
+    /// The validators whose shares last opened a vote, and the way from those to its secret. Most votes of a
+    /// view have the same.
+    last_openers: (Vec<usize>, Interpolation),
 }
 
 struct Peer {
     /// The key that it last gave this validator. Until it gives one, a key that nobody else has.
     key: Hash,
-    latest: Option<SealedVote>,
+    latest: Option<Received>,
+}
+
+struct Received {
+    sealed: SealedVote,
+    /// By validator: the shares of it that have passed their checks. A quorum of them opens it.
+    passed: BTreeMap<usize, Value>,
 }
 
 impl Sealer {
@@ -74,8 +87,7 @@ impl Sealer {
             peers: (0..validators as u64).map(peer).collect(),
             interpolations: targets.map(|at| Interpolation::new(&shares_at, at)).collect(),
             sealed_view: 0,
-            opened_view: 0,
-            unopened: 0,
+            last_openers: (Vec::new(), Interpolation::new(&[], SECRET_AT)),
         }
     }
 
@@ -92,11 +104,7 @@ impl Sealer {
         if view <= self.sealed_view {
             return None;
         }
-        // While liars keep them shut, they only load the slowest voter. All try again in the same views.
-        if self.unopened >= UNOPENED_VOTES_MAX && view % SEALING_RETRY_VIEWS >= UNOPENED_VOTES_MAX {
-            return None;
-        }
-        (self.sealed_view, self.unopened) = (view, self.unopened + 1);
+        self.sealed_view = view;
         let key_for = |index: u16| {
             Hash::tagged("key", &(self.seed, index, answers_given(ValidatorIndex(index))))
         };
@@ -106,62 +114,83 @@ impl Sealer {
         let own_shares = Vec::from_iter(self.peers.iter().map(|peer| share(peer.key, view)));
         let mut values = self.interpolations.iter().map(|to| to.apply(own_shares.iter().copied()));
         let secret = values.next().expect("the first is for the secret");
+        let secret_hash = hash_secret(secret);
         let sealed = SealedVote {
             view,
             shares: keys.iter().map(|&key| share(key, view)).collect(),
             extra_points: values.collect(),
-            secret_hash: hash_secret(secret),
+            secret_hash,
             ciphertext: apply_keystream(secret, vote),
+            checks: own_shares.iter().map(|&share| check(secret_hash, share)).collect(),
         };
         Some((keys, sealed))
     }
 
-    /// Takes a sealed vote, this validator's own included. If it completes a quorum, returns the
-    /// others' votes that open. That is tried once in a view, so liars cannot cause more work.
+    /// Takes a sealed vote, this validator's own included, and returns the others' votes that now open. It
+    /// takes one from each validator in a view, and tries each once, so liars can cause little work.
     pub fn receive(
         &mut self,
         voter: ValidatorIndex,
         key: Hash,
         sealed: SealedVote,
     ) -> Vec<(ValidatorIndex, Bytes)> {
-        let (validators, view) = (self.peers.len(), sealed.view);
-        if sealed.shares.len() != validators
-            || sealed.extra_points.len() != validators - self.quorum
-        {
+        let (validators, view, sender) = (self.peers.len(), sealed.view, voter.index());
+        let is_well_formed = sealed.shares.len() == validators
+            && sealed.checks.len() == validators
+            && sealed.extra_points.len() == validators - self.quorum;
+        let is_new = self.peers[sender].latest.as_ref().is_none_or(|last| last.sealed.view < view);
+        if !is_well_formed || !is_new {
             return Vec::new();
         }
-        self.peers[voter.index()] = Peer { key, latest: Some(sealed) };
-        let latest = (0..).map(ValidatorIndex).zip(&self.peers);
-        let latest = latest.filter_map(|(voter, peer)| Some((voter, peer.latest.as_ref()?)));
-        let votes = Vec::from_iter(latest.filter(|(_, sealed)| sealed.view == view));
-        if votes.len() < self.quorum || view <= self.opened_view {
-            return Vec::new();
+        let mut new = Received { sealed, passed: BTreeMap::new() };
+        let mut completed = Vec::new();
+        if new.take_share(sender, new.sealed.shares[sender], self.quorum) {
+            completed.push(sender);
         }
-        self.opened_view = view;
-        let mut opened = open(&votes, extra_points_at(validators, self.quorum));
-        if opened.len() >= self.quorum {
-            self.unopened = 0;
+        for (number, peer) in self.peers.iter_mut().enumerate() {
+            let Some(other) = peer.latest.as_mut().filter(|other| other.sealed.view == view) else {
+                continue;
+            };
+            if other.take_share(sender, new.sealed.shares[number], self.quorum) {
+                completed.push(number);
+            }
+            if new.take_share(number, other.sealed.shares[sender], self.quorum) {
+                completed.push(sender);
+            }
         }
-        opened.retain(|&(voter, _)| voter != self.me);
-        opened
+        self.peers[sender] = Peer { key, latest: Some(new) };
+        completed.sort_unstable();
+        completed.retain(|&number| number != self.me.index());
+        let open = |number| Some((ValidatorIndex(number as u16), self.open(number)?));
+        completed.into_iter().filter_map(open).collect()
+    }
+
+    /// The latest vote of this validator, if the shares that have passed open it.
+    fn open(&mut self, voter: usize) -> Option<Bytes> {
+        let Received { sealed, passed } = self.peers[voter].latest.as_ref()?;
+        let (openers, to_secret) = &mut self.last_openers;
+        if !passed.keys().eq(openers.iter()) {
+            *openers = passed.keys().copied().collect();
+            let shares_at = openers.iter().map(|&opener| opener as u64 + 1);
+            let known = shares_at.chain(extra_points_at(self.peers.len(), self.quorum));
+            *to_secret = Interpolation::new(&Vec::from_iter(known), SECRET_AT);
+        }
+        let secret = to_secret.apply(passed.values().chain(&sealed.extra_points).copied());
+        (hash_secret(secret) == sealed.secret_hash)
+            .then(|| apply_keystream(secret, &sealed.ciphertext).into())
     }
 }
 
-/// Those of one view's `votes` that their senders' shares open.
-fn open(
-    votes: &[(ValidatorIndex, &SealedVote)],
-    extra_points_at: impl Iterator<Item = u64>,
-) -> Vec<(ValidatorIndex, Bytes)> {
-    let shares_at = votes.iter().map(|(voter, _)| u64::from(voter.0) + 1);
-    let to_secret =
-        Interpolation::new(&Vec::from_iter(shares_at.chain(extra_points_at)), SECRET_AT);
-    let open_one = |&(voter, sealed): &(ValidatorIndex, &SealedVote)| {
-        let shares = votes.iter().map(|(_, other)| other.shares[voter.index()]);
-        let secret = to_secret.apply(shares.chain(sealed.extra_points.iter().copied()));
-        (hash_secret(secret) == sealed.secret_hash)
-            .then(|| (voter, apply_keystream(secret, &sealed.ciphertext).into()))
-    };
-    votes.iter().filter_map(open_one).collect()
+impl Received {
+    /// Returns whether this validator's share is the last that the vote needed.
+    fn take_share(&mut self, holder: usize, share: Value, quorum: usize) -> bool {
+        let SealedVote { secret_hash, checks, .. } = &self.sealed;
+        if self.passed.len() == quorum || check(*secret_hash, share) != checks[holder] {
+            return false;
+        }
+        self.passed.insert(holder, share);
+        self.passed.len() == quorum
+    }
 }
 
 fn extra_points_at(validators: usize, quorum: usize) -> impl Iterator<Item = u64> {
@@ -171,6 +200,12 @@ fn extra_points_at(validators: usize, quorum: usize) -> impl Iterator<Item = u64
 fn share(key: Hash, view: u64) -> Value {
     let bytes = Hash::of(&[b"share", &key.0, &view.to_le_bytes()]).0;
     std::array::from_fn(|half| u64::from_le_bytes(bytes.as_chunks().0[half]))
+}
+
+/// A share's holder knows it long before. It does not know the secret's hash, and so cannot prepare a false one.
+fn check(secret_hash: Hash, [low, high]: Value) -> Check {
+    let hash = Hash::of(&[b"check", &secret_hash.0, &low.to_le_bytes(), &high.to_le_bytes()]);
+    hash.0.as_chunks().0[0]
 }
 
 fn hash_secret(secret: Value) -> Hash {

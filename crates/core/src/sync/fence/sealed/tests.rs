@@ -55,23 +55,25 @@ impl Network {
 #[test]
 fn any_quorum_of_sealed_votes_opens_and_no_smaller_set_does() {
     for (validators, quorum) in [(4, 3), (6, 5), (7, 5)] {
-        let sent = Network::new(validators).vote(2);
+        let mut network = Network::new(validators);
         for set in 0..1 << validators {
-            let voters = (0..validators).filter(|voter| set >> voter & 1 == 1);
-            let votes = Vec::from_iter(voters.map(|it| (ValidatorIndex(it as u16), &sent[it].1)));
-            let opened = open(&votes, extra_points_at(validators, quorum));
-            assert_eq!(opened.len(), if votes.len() >= quorum { votes.len() } else { 0 });
+            let sent = network.vote(2 + set);
+            let voters = Vec::from_iter((0..validators).filter(|voter| set >> voter & 1 == 1));
+            network.deliver(&sent, voters.clone(), 0);
+            // Each is tried with whatever shares it has, as a curious receiver would.
+            let opened = voters.iter().filter(|&&voter| network.sealers[0].open(voter).is_some());
+            assert_eq!(opened.count(), if voters.len() >= quorum { voters.len() } else { 0 });
         }
     }
 }
 
 #[test]
-fn a_validator_opens_the_others_votes_as_the_quorum_completes_and_only_then() {
+fn a_validator_opens_the_others_votes_as_the_quorum_completes_and_each_only_once() {
     let mut network = Network::new(31);
     let sent = network.vote(2);
     assert_eq!(network.deliver(&sent, (10..30).chain([10]), 10), [0; 0]);
     assert_eq!(network.deliver(&sent, [30], 10), Vec::from_iter(11..31));
-    assert_eq!(network.deliver(&sent, 0..31, 10), [0; 0]);
+    assert_eq!(network.deliver(&sent, 0..31, 10), Vec::from_iter(0..10));
 }
 
 /// Validator 0 seals its vote and starts again on an old disk. It may nullify, going by what it is told.
@@ -106,13 +108,32 @@ fn no_view_is_sealed_twice() {
     }
 }
 
+/// The liars' votes come first, and have a true share only for the receiver.
 #[test]
-fn sealing_stops_while_no_quorum_opens_and_resumes_once_one_does() {
+fn the_honest_validators_votes_open_whatever_shares_f_liars_give() {
+    let mut network = Network::new(31);
+    let mut sent = network.vote(2);
+    for (_, sealed) in &mut sent[..10] {
+        sealed.shares[..30].fill([7; 2]);
+    }
+    assert_eq!(network.deliver(&sent, 0..30, 30), [0; 0]);
+    assert_eq!(network.deliver(&sent, [30], 30), Vec::from_iter(0..30));
+}
+
+#[test]
+fn a_false_share_that_passes_its_check_opens_nothing_in_the_voters_name() {
     let mut network = Network::new(4);
-    let sealer = &mut network.sealers[0];
-    let sealed = (2..SEALING_RETRY_VIEWS).filter(|&view| sealer.seal(view, &[], |_| 0).is_some());
-    assert!(sealed.eq(2..=UNOPENED_VOTES_MAX));
-    let sent = network.vote(SEALING_RETRY_VIEWS);
-    assert_eq!(network.deliver(&sent, 0..3, 0), [1, 2]);
-    assert!(network.sealers[0].seal(SEALING_RETRY_VIEWS + 20, &[], |_| 0).is_some());
+    let mut sent = network.vote(2);
+    sent[1].1.shares[0] = [7; 2];
+    sent[0].1.checks[1] = check(sent[0].1.secret_hash, [7; 2]);
+    assert_eq!(network.deliver(&sent, 0..4, 3), [1, 2]);
+}
+
+#[test]
+fn the_largest_committees_sealed_vote_fits_a_message() {
+    let validators = crate::sync::limits::SEALING_VALIDATORS_MAX;
+    let quorum = validators - (validators - 1) / 3;
+    let mut sealer = Sealer::new(ValidatorIndex(0), validators, quorum, Hash::ZERO);
+    let (keys, sealed) = sealer.seal(1, &[0; 128], |_| 0).unwrap();
+    assert!(tollway_protocol::encode(&(keys[0], sealed)).len() <= 4096);
 }
