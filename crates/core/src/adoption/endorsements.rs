@@ -1,6 +1,9 @@
 //! Which states a node may take without executing their blocks.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::{
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    time::{Duration, SystemTime},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::Hash;
@@ -37,6 +40,8 @@ pub struct Endorsements {
     by_block: BTreeMap<(Hash, PeerId), Endorsement>,
     /// The blocks that each has endorsed, the oldest first.
     blocks: BTreeMap<PeerId, VecDeque<Hash>>,
+    /// When f + 1 came to agree on each recent block, the oldest first.
+    agreed_at: VecDeque<(Hash, SystemTime)>,
 }
 
 impl Endorsements {
@@ -52,6 +57,27 @@ impl Endorsements {
                 self.by_block.remove(&(oldest, from));
             }
         }
+    }
+
+    /// Call it after [`Self::note`], for each block.
+    pub fn time_agreement(&mut self, roster: &Roster, block: Hash, now: SystemTime) {
+        if self.agreed_at(block).is_none() && self.agreed(roster, block).is_some() {
+            self.agreed_at.push_back((block, now));
+            self.agreed_at.drain(..self.agreed_at.len().saturating_sub(ENDORSEMENTS_KEPT));
+        }
+    }
+
+    /// How long f + 1 others took to execute a block that `arrived` here then, if they have.
+    ///
+    /// They cannot have begun before they had executed its `parent`. In an overload that is long after it
+    /// arrived, and counting the wait would make the slowest node seem no slower than they are.
+    pub fn others_took(&self, block: Hash, parent: Hash, arrived: SystemTime) -> Option<Duration> {
+        let began = self.agreed_at(parent).map_or(arrived, |at| at.max(arrived));
+        Some(self.agreed_at(block)?.duration_since(began).unwrap_or_default())
+    }
+
+    fn agreed_at(&self, block: Hash) -> Option<SystemTime> {
+        self.agreed_at.iter().rfind(|(agreed, _)| *agreed == block).map(|&(_, at)| at)
     }
 
     /// What f + 1 validators say of a block, and who they are. One of them is honest, and has executed it.

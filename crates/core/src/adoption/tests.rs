@@ -56,6 +56,23 @@ fn a_flood_of_endorsements_pushes_out_only_its_senders_own() {
 }
 
 #[test]
+fn the_others_time_for_a_block_runs_from_its_arrival_or_from_when_they_had_executed_its_parent() {
+    let (roster, mut all) = (Roster::new((0..4).map(PeerId), 4), Endorsements::default());
+    let at = |millis| std::time::UNIX_EPOCH + ms(millis);
+    for (from, block, millis) in
+        [(0, 1, 700), (1, 1, 900), (2, 1, 950), (0, 2, 1200), (1, 2, 1450), (0, 3, 1600)]
+    {
+        let said = endorsement(block, block, block);
+        all.note(PeerId(from), &[said]);
+        all.time_agreement(&roster, said.block, at(millis));
+    }
+    let took = [(1, 400), (2, 500), (2, 1000), (3, 1500)].map(|(block, arrived)| {
+        all.others_took(Hash([block; 32]), Hash([block - 1; 32]), at(arrived))
+    });
+    assert_eq!(took, [Some(ms(500)), Some(ms(550)), Some(ms(450)), None]);
+}
+
+#[test]
 fn a_node_rests_only_if_it_is_slow_and_others_are_not() {
     for (case, took_ms, endorsed_after_ms, weight, rests) in [
         ("it has slack", 390, Some(100), 1000, false),

@@ -76,15 +76,17 @@ impl Lanes {
         }
     }
 
-    /// Goes on duty for each lane whose vouches are overdue.
+    /// Goes on duty for each lane whose vouches are overdue. A slow node first waits as long again, for the
+    /// vouches of those that take over.
     pub(super) fn take_over_duties(&mut self, now: SystemTime) {
         let is_about_to_cut = self.is_about_to_cut(now);
+        let patience = self.limits.vouch_patience() * if self.is_slow { 2 } else { 1 };
         let mut is_owed = false;
         for Lane { log, duty, .. } in &mut self.lanes {
             let Some(oldest) = log.between(log.checked().number, log.held().number).next() else {
                 continue;
             };
-            duty.is_on |= now >= oldest.staged_at + self.limits.vouch_patience();
+            duty.is_on |= now >= oldest.staged_at + patience;
             is_owed |= duty.is_on || is_about_to_cut;
         }
         if is_owed && is_about_to_cut {

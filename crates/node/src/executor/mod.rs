@@ -9,7 +9,6 @@ use std::{
     future::pending,
     mem::take,
     ops::ControlFlow,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -308,13 +307,8 @@ impl Executor {
             self.execute_until(abandon, before.clone(), block.header().time, block.clone(), |it| {
                 it.transfers().collect()
             });
-        let mut execution = pin!(execution);
-        let (endorsed_after, Execution { result, write_set, took }) = select! {
-            execution = &mut execution => (None, execution),
-            () = self.write_sets.until_endorsed(block.hash()) => {
-                (Some(self.host.since(arrived)), execution.await)
-            },
-        };
+        let Execution { result, write_set, took } = execution.await;
+        let endorsed_after = self.write_sets.others_took(block, arrived);
         *self.running.lock() = None;
         let is_only_a_bound = matches!(result, Err(Abandoned { done: 0 }));
         let timing = Timing { weight: block.weight(), took, is_only_a_bound, endorsed_after };

@@ -3,17 +3,19 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tollway_core::adoption::{Endorsement, Endorsements, Suppliers, WriteSetId};
+use tollway_core::adoption::{
+    Endorsement, Endorsements, Suppliers, WriteSetId, limits::ENDORSEMENTS_KEPT,
+};
 use tollway_host::{Host, Priority, Watch, watch::or_never};
 use tollway_p2p::{PeerId, Peers, Request, Response};
-use tollway_protocol::Hash;
+use tollway_protocol::{Block, Hash};
 
 use crate::{chain::ChainHandle, limits};
 
@@ -57,7 +59,12 @@ impl WriteSets {
 
     pub fn hear(&self, from: PeerId, endorsements: &[Endorsement]) {
         if !endorsements.is_empty() && self.peers.is_validator(from) {
-            self.endorsements.update(|all| all.note(from, endorsements));
+            self.endorsements.update(|all| {
+                all.note(from, endorsements);
+                for endorsement in endorsements.iter().take(ENDORSEMENTS_KEPT) {
+                    all.time_agreement(self.peers.roster(), endorsement.block, self.host.clock());
+                }
+            });
         }
     }
 
@@ -130,9 +137,9 @@ impl WriteSets {
         self.endorsements.read(|all| all.agreed(self.peers.roster(), block).is_some())
     }
 
-    /// Waits until f + 1 validators have endorsed the block.
-    pub(super) async fn until_endorsed(&self, block: Hash) {
-        self.endorsements.until(|all| all.agreed(self.peers.roster(), block).is_some()).await;
+    /// See [`Endorsements::others_took`].
+    pub(super) fn others_took(&self, block: &Block, arrived: SystemTime) -> Option<Duration> {
+        self.endorsements.read(|all| all.others_took(block.hash(), block.header().parent, arrived))
     }
 
     /// Waits until the block's root is known, and some holder has not been `asked`.
