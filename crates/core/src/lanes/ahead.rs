@@ -71,34 +71,38 @@ impl Ahead {
 }
 
 impl Lanes {
-    /// Marks how far past what is ready a cut may go now. All lanes' parts together fit in one answer.
+    /// Marks how far past what is ready a cut may go now. What the leader would have to supply fits in one answer.
     ///
-    /// While validators are silent, readiness waits for the slowest of the rest. So a cut may then take a burst
-    /// of what nearly a quorum holds. The silent are among the f, so over f of those holders are still honest.
+    /// While validators are silent, readiness waits for the slowest of the rest. So a cut may then take what nearly
+    /// a quorum holds. The silent are among the f, so over f of those holders are still honest, and can supply it.
     pub(super) fn look_ahead(&mut self, now: SystemTime) {
-        let is_allowed = self.is_leading && now >= self.ahead.allowed_at;
+        let may_supply = self.is_leading && now >= self.ahead.allowed_at;
         // A newer sender would make voters wait until they had executed more than the block's base.
         let is_in_base =
             |signed: &SignedTransfer| signed.transfer.signer().0 < self.ahead.accounts[0];
-        let silent = self.lanes.len().saturating_sub(1 + self.lately_heard(now).count());
-        let spared =
-            if is_allowed { silent.min(self.epoch.faults()) / SILENT_A_SPARED_HOLDER } else { 0 };
-        for Lane { log, claims, .. } in &mut self.lanes {
-            let widely_held =
+        let is_known = |slot: &Slot| {
+            slot.checked().is_some_and(|batch| batch.transfers().iter().all(is_in_base))
+        };
+        let heard =
+            BTreeSet::from_iter(self.lately_heard(now).map(|(id, _)| id).chain(self.own_lane));
+        let (faults, burst) = (self.epoch.faults(), self.limits.burst());
+        let silent = (self.lanes.len() - heard.len()).min(faults);
+        let spared = if self.is_leading { silent / SILENT_A_SPARED_HOLDER } else { 0 };
+        // Voters may have to repair a burst for each of f liars, however few of those are still heard.
+        let room_if_heard = burst * faults as u64 / (faults - silent).max(1) as u64;
+        for (id, Lane { log, claims, .. }) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
+            let held =
                 if spared > 0 { claims.held_by(self.epoch.quorum() - 1 - spared) } else { 0 };
-            let mut length = 0;
-            let fits = |slot: &&Slot| {
-                length += slot.batch.weight() + HEADER_TRANSFERS;
-                // An older batch would be ready by now, if the others had it.
-                let is_new = now < slot.arrived_at + self.limits.vouch_patience();
-                let can_supply = is_new && length <= ANSWER_TRANSFERS_MAX / self.limits.lanes;
-                let others_can = slot.tip.number <= widely_held && length <= self.limits.burst();
-                is_allowed
-                    && (can_supply || others_can)
-                    && slot.checked().is_some_and(|batch| batch.transfers().iter().all(is_in_base))
-            };
-            let ahead = log.between(claims.ready(), log.checked().number).take_while(fits);
-            claims.ahead = ahead.last().map_or(0, |slot| slot.tip.number);
+            let room = if heard.contains(&id) { room_if_heard } else { burst };
+            claims.spread = last_within(log.between(claims.ready(), held), room, is_known);
+
+            // An older batch would have spread by now, if the others had it.
+            let is_new = |slot: &Slot| now < slot.arrived_at + self.limits.vouch_patience();
+            let can_supply = |slot: &Slot| may_supply && is_new(slot) && is_known(slot);
+            let newest = log.between(claims.ready().max(claims.spread), log.checked().number);
+            let supplied =
+                last_within(newest, ANSWER_TRANSFERS_MAX / self.limits.lanes, can_supply);
+            claims.ahead = supplied.max(claims.spread);
         }
     }
 
@@ -182,4 +186,18 @@ impl Lanes {
             }
         }
     }
+}
+
+/// The number of the last of `slots` within so many transfers, of which each `fits`. 0 if there is none.
+fn last_within<'a>(
+    slots: impl Iterator<Item = &'a Slot>,
+    room: u64,
+    fits: impl Fn(&Slot) -> bool,
+) -> u64 {
+    let mut length = 0;
+    let is_within = |slot: &&Slot| {
+        length += slot.batch.weight() + HEADER_TRANSFERS;
+        length <= room && fits(slot)
+    };
+    slots.take_while(is_within).last().map_or(0, |slot| slot.tip.number)
 }

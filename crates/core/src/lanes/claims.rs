@@ -18,6 +18,8 @@ pub struct Claims {
     ready: u64,
     /// That of the last which this node, as leader, may cut though it is not ready.
     pub ahead: u64,
+    /// That of the last of those which others hold widely enough to supply.
+    pub spread: u64,
     pace: Bucket,
     /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
     owed: VecDeque<(u64, SystemTime)>,
@@ -83,6 +85,7 @@ impl Claims {
             by_validator: vec![Holding::default(); limits.lanes as usize],
             ready: 0,
             ahead: 0,
+            spread: 0,
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
             owed: VecDeque::new(),
             lapses: 0,

@@ -430,7 +430,7 @@ impl Lanes {
                 number,
                 salt: cut.salt,
                 tag: reach.tag,
-                ready: lane.claims.ready(),
+                ready: lane.claims.ready().max(lane.claims.spread),
                 base: None,
             };
             (lane.sought, lane.ask_at) = ((reach.batches > 0).then_some(sought), now);

@@ -46,7 +46,7 @@ pub(super) struct Sought {
     pub number: u64,
     pub salt: Salt,
     pub tag: [u8; 6],
-    /// The last batch that was ready here when the cut came.
+    /// The last batch that was ready here when the cut came, or that enough others held.
     pub ready: u64,
     /// Where what the leader has supplied begins, while this node lacks that batch.
     pub base: Option<LaneTip>,

@@ -176,3 +176,23 @@ fn only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder() {
         assert_eq!(cut.reaches[1].batches, batches_cut, "{holders} holders of {heard}");
     }
 }
+
+/// Of ten validators three are silent, and one of the rest claims nothing new.
+#[test]
+fn with_f_silent_a_cut_takes_several_bursts_without_the_last_holder_and_leaves_others_to_supply_them()
+ {
+    for (lane, batches_cut) in [(1, 4), (9, 1)] {
+        let mut network = Network::led_by_the_first(10, 1);
+        let batches = network.batches(lane, 4, LONGEST);
+        network.send(lane, 0, &batches);
+        network.run(1100);
+        (1..7).for_each(|from| network.claim(from, 2, LaneTip::default(), 0));
+        (1..6).for_each(|from| network.claim(from, lane, tip(&batches[3]), 0));
+        network.run(200);
+        let cut = network.choose(0, 1000);
+        assert_eq!(cut.reaches[lane].batches, batches_cut, "lane {lane}");
+        network.seek(0, 0, &cut);
+        network.apply(0, Event::Repair(peer(6), Repair::Lacking(vec![lane as u16])));
+        assert_eq!(network.repairs, []);
+    }
+}
