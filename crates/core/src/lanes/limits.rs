@@ -25,7 +25,7 @@ pub const FRAME_MEMORY: Duration = Duration::from_secs(1);
 /// How long forwarded transfers should wait in the queue of a validator whose lane is full.
 pub const FORWARDED_WAIT: Duration = Duration::from_millis(80);
 
-/// How long a missing batch has to arrive unasked, and then how often one more peer is asked for it.
+/// How long a missing batch has to arrive unasked, and then how often one more peer is asked for it, at least.
 pub const REPAIR_TICK: Duration = Duration::from_millis(20);
 
 /// A request that has had no answer for this long is taken to be lost with its connection.

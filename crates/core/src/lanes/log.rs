@@ -197,9 +197,22 @@ impl Log {
         self.has_room_for(self.limits.batch_length)
     }
 
-    /// Whether the next batch is here, and born of a block that this node has not committed.
-    pub fn awaits_block(&self) -> bool {
-        self.early.get(&(self.end().number + 1)).is_some_and(|slot| slot.birth() > self.time)
+    /// The next batch's birth, if it is here and born of a block that this node has not committed.
+    pub fn awaited_birth(&self) -> Option<Timestamp> {
+        self.early.get(&(self.end().number + 1)).map(Slot::birth).filter(|&birth| birth > self.time)
+    }
+
+    /// The hash of the batch with this number, if it is here with all before it. It may wait only for a block.
+    pub fn hash_once_committed(&self, number: u64) -> Option<Hash> {
+        if number <= self.end().number {
+            return self.hash_at(number);
+        }
+        self.awaited_birth()?;
+        let follow = |tip: LaneTip, next| {
+            let slot: &Slot = self.early.get(&next)?;
+            (slot.batch.signed.header.previous == tip).then_some(slot.tip)
+        };
+        Some((self.end().number + 1..=number).try_fold(self.end(), follow)?.hash)
     }
 
     /// Adds the batch if it is the next, and otherwise gives it back.

@@ -250,8 +250,8 @@ struct Lane {
     overdue: u64,
     /// When one more peer may be asked.
     ask_at: SystemTime,
-    /// How many peers have been asked for what the cut names, since an answer was last of use.
-    unanswered: usize,
+    /// How many peers have been asked for what it lacks, since an answer was last of use.
+    unanswered: u32,
 }
 
 impl Lane {
@@ -408,6 +408,8 @@ impl Lanes {
                     lane.claims.forget_above(tip.number);
                 }
             }
+            // Nothing was asked for while it waited for this block.
+            self.repair_at.get_or_insert(now);
         }
         // Batches may have been waiting for this block, or for an account that it opened.
         self.check_at = Some(now);

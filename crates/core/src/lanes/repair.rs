@@ -2,8 +2,11 @@
 //!
 //! Each peer has at most one request to answer, so one that stalls holds up only that request. An
 //! answer has to follow on from what this node has, so a false one leaves nothing behind.
+//!
+//! A node that is short of cores or link seems to lack much, and asking for it would make it shorter still. So
+//! it asks for nothing that is here already, and asks less often as answers get slower or bring nothing.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rand::RngExt;
 use tollway_protocol::{
@@ -16,12 +19,14 @@ use super::{
     log::{Slot, Stage},
     pace::Bucket,
 };
-use crate::PeerId;
+use crate::{PeerId, voter::majority};
 
 /// This node's dealings with one other.
 pub(super) struct Exchange {
     /// The request that the peer has not answered yet.
     asked: Option<Asked>,
+    /// When it last answered, and how long that had taken.
+    answered: Option<(SystemTime, Duration)>,
     /// When an answer of the peer's was last of no use. Those that failed longest ago are asked first.
     pub failed_at: SystemTime,
     /// A lane of which its tag differed from ours, and when it may next be asked about such a one.
@@ -56,6 +61,7 @@ impl Exchange {
     pub fn new(limits: &LaneLimits, now: SystemTime) -> Self {
         Self {
             asked: None,
+            answered: None,
             failed_at: now,
             disputed: None,
             dispute_at: now,
@@ -66,6 +72,14 @@ impl Exchange {
 
     fn is_free(&self, now: SystemTime) -> bool {
         self.asked.is_none_or(|asked| now >= asked.at + REQUEST_LOST)
+    }
+
+    /// How long the peer has taken to answer, or has left a request open, if it was asked within `memory`.
+    fn delay(&self, memory: Duration, now: SystemTime) -> Duration {
+        let open =
+            self.asked.map(|asked| (asked.at, now.duration_since(asked.at).unwrap_or_default()));
+        let recent = open.into_iter().chain(self.answered).filter(|&(at, _)| now < at + memory);
+        recent.map(|(_, delay)| delay).max().unwrap_or_default()
     }
 }
 
@@ -86,7 +100,9 @@ impl Lane {
         });
         sought.filter(|&sought @ Sought { number, .. }| {
             number > log.committed().number
-                && !log.hash_at(number).is_some_and(|hash| sought.is(LaneTip { number, hash }))
+                && !log
+                    .hash_once_committed(number)
+                    .is_some_and(|hash| sought.is(LaneTip { number, hash }))
         })
     }
 
@@ -108,23 +124,40 @@ impl Lane {
 }
 
 impl Lanes {
-    /// Runs every [`REPAIR_TICK`] while anyone claims what this node lacks.
+    /// How long a batch has to arrive unasked, and a holder to answer before another is asked.
+    ///
+    /// It is a [`REPAIR_TICK`] unless a majority of validators have lately taken longer. Liars are too few to set it.
+    fn repair_pause(&self, now: SystemTime) -> Duration {
+        let memory = self.epoch.rules().batch_lifetime();
+        let delay = |peer: PeerId| self.exchanges[peer.index()].delay(memory, now);
+        let mut delays = Vec::from_iter(self.roster.validators().map(delay));
+        let index = delays.len() - majority(delays.len());
+        (*delays.select_nth_unstable(index).1).clamp(REPAIR_TICK, REQUEST_LOST)
+    }
+
+    /// Runs after each [pause](Self::repair_pause) while anyone claims what this node lacks.
     pub(super) fn repair_tick(&mut self, now: SystemTime) {
         self.request_missing(now);
         self.ask_leader(now);
-        // An honest gateway has then committed a block that this node has not. Until it has, it could
-        // not take the answers.
-        let awaiting = self.lanes.iter().filter(|lane| lane.log.awaits_block()).count();
+        let awaiting = self.lanes.iter().filter_map(|lane| lane.log.awaited_birth()).count();
         let (is_behind, mut is_lacking) = (awaiting > self.epoch.faults(), false);
         for (gateway, lane) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
-            let worth = lane.claims.worth_repairing(gateway, self.epoch.faults() + 1);
-            lane.overdue = if lane.is_closed_at(self.time) || (is_behind && lane.log.awaits_block())
-            {
+            // No answer could be taken until that block is committed here. But a liar may have made it up, so it
+            // has to be notarized, or awaited by so many lanes that one is honest.
+            let awaits_block = lane
+                .log
+                .awaited_birth()
+                .is_some_and(|birth| is_behind || birth <= self.notarized.time);
+            lane.overdue = if lane.is_closed_at(self.time) || awaits_block {
                 0
             } else {
-                worth
+                lane.claims.worth_repairing(gateway, self.epoch.faults() + 1)
             };
-            is_lacking |= lane.needs().next().is_some();
+            if lane.needs().next().is_some() {
+                is_lacking = true;
+            } else {
+                (lane.ask_at, lane.unanswered) = (now, 0);
+            }
         }
         for peer in self.roster.validators() {
             let exchange = &mut self.exchanges[peer.index()];
@@ -136,28 +169,33 @@ impl Lanes {
                 self.request(peer, lane, now);
             }
         }
-        self.repair_at = is_lacking.then(|| now + REPAIR_TICK);
+        self.repair_at = is_lacking.then(|| now + self.repair_pause(now));
     }
 
     /// Asks one more holder for each lane that is short: first those that the cut names, and then
     /// those that were asked for longest ago.
     ///
     /// For the cut it asks twice as many each time, and so does a leader for what it may soon owe. Liars
-    /// can see to it that they are asked first, and f of them would otherwise cost f ticks.
+    /// can see to it that they are asked first, and f of them would otherwise cost f ticks. For anything else
+    /// it waits twice as long each time.
     pub(super) fn request_missing(&mut self, now: SystemTime) {
         let is_due = |(_, lane): &(_, &Lane)| now >= lane.ask_at && lane.needs().next().is_some();
         let due = (0..).map(ValidatorIndex).zip(&self.lanes).filter(is_due);
         let mut due =
             Vec::from_iter(due.map(|(id, lane)| (lane.unfound().is_none(), lane.ask_at, id)));
         due.sort_unstable();
+        let pause = self.repair_pause(now);
         for (_, _, id) in due {
             let lane = &self.lanes[id.index()];
-            for _ in
-                0..=if lane.unfound().is_some() || self.is_leading { lane.unanswered } else { 0 }
-            {
+            let (holders, pause) = if lane.unfound().is_some() || self.is_leading {
+                (1 + lane.unanswered, pause)
+            } else {
+                (1, pause.saturating_mul(2_u32.saturating_pow(lane.unanswered)).min(REQUEST_LOST))
+            };
+            for _ in 0..holders {
                 let Some(holder) = self.pick_holder(id, now) else { break };
                 let lane = &mut self.lanes[id.index()];
-                (lane.ask_at, lane.unanswered) = (now + REPAIR_TICK, lane.unanswered + 1);
+                (lane.ask_at, lane.unanswered) = (now + pause, lane.unanswered + 1);
                 self.request(holder, id, now);
             }
         }
@@ -195,7 +233,11 @@ impl Lanes {
             Repair::Ahead(batches) => return self.take_ahead(from, batches, now),
             Repair::Batches { lane, .. } | Repair::Headers { lane, .. } => ValidatorIndex(lane),
         };
-        let asked = self.exchanges[from.index()].asked.take_if(|asked| asked.lane == lane);
+        let exchange = &mut self.exchanges[from.index()];
+        let asked = exchange.asked.take_if(|asked| asked.lane == lane);
+        if let Some(asked) = asked {
+            exchange.answered = Some((now, now.duration_since(asked.at).unwrap_or_default()));
+        }
         let is_of_use = match (asked, message) {
             (Some(asked), Repair::Batches { batches, .. }) => {
                 self.take_batches(from, asked, batches, now)

@@ -318,3 +318,71 @@ fn a_crumb_does_not_pass_for_a_full_answer_however_small_the_window() {
     let took = network.time_until(2000, |network| network.named(0, &cut).is_some());
     assert!(took.is_some_and(|ms| ms <= 3 * TICK_MS + 2 * DELAY_MS), "{took:?}");
 }
+
+#[test]
+fn what_waits_only_for_a_commit_is_not_asked_for_though_a_cut_names_it() {
+    let requests = |is_notarized: bool, is_cut: bool| {
+        let mut network = Network::new(7, 1);
+        let birth = network.top().header().time.plus(network.limits.interval);
+        let fares = network.fares(1);
+        let batch = network.node.batch(1, LaneTip::default(), birth, &fares);
+        let last = tip(&batch);
+        network.send(1, 0, &[batch]);
+        network.run(2 * DELAY_MS);
+        if is_notarized {
+            network.apply(0, Event::Notarized(birth, Duration::ZERO));
+        }
+        if is_cut {
+            network.seek(0, 2, &network.cut_to(&[(1, last)]));
+        } else {
+            (1..7).for_each(|from| network.claim(from, 1, last, 0));
+        }
+        network.run(200);
+        network.repairs.len()
+    };
+    assert_eq!([requests(true, false), requests(false, true)], [0, 0]);
+    assert!(requests(false, false) > 0, "a liar may have made the block up");
+}
+
+/// The gateway shows this node a batch that can never be taken, and then the one that the cut names.
+#[test]
+fn a_false_batch_that_waits_for_a_block_does_not_hide_what_a_cut_names() {
+    let mut network = Network::new(7, 1);
+    let (real, fares) = (network.batches(6, 2, 1), network.fares(1));
+    let birth = network.top().header().time.plus(network.limits.interval);
+    let made_up = network.node.batch(6, LaneTip::default(), birth, &fares);
+    network.send(6, 0, &[made_up, real[1].clone()]);
+    network.run(2 * DELAY_MS);
+    network.apply(0, Event::Notarized(birth, Duration::ZERO));
+    network.seek(0, 2, &network.cut_to(&[(6, tip(&real[1]))]));
+    assert_eq!(network.asked_by(0), [2]);
+}
+
+#[test]
+fn a_lane_whose_answers_bring_nothing_is_asked_for_ever_less_often() {
+    let mut network = Network::new(31, 1);
+    let last = tip(&network.batches(30, 1, 1)[0]);
+    network.lie = Box::new(|lane, _| Some((Repair::Batches { lane, batches: Vec::new() }, 1)));
+    (1..31).for_each(|from| network.claim(from, 30, last, 0));
+    network.run(1000);
+    assert_eq!(network.asked_by(0).len(), 6);
+}
+
+/// Each cut names a batch that comes 300 ms later, and every answer takes as long.
+#[test]
+fn a_node_whose_answers_are_all_slow_soon_asks_one_holder_for_a_cut_and_later_forgets_that() {
+    let mut network = Network::new(31, 1);
+    network.lie = Box::new(|lane, _| Some((Repair::Batches { lane, batches: Vec::new() }, 300)));
+    let batches = network.batches(30, 3, 1);
+    let asked = [(0, 0), (1, 400), (2, 5000)].map(|(number, rest_ms)| {
+        network.run(rest_ms);
+        let (last, before) = (tip(&batches[number]), network.asked_by(0).len());
+        (1..31).for_each(|from| network.claim(from, 30, last, 0));
+        network.seek(0, 1, &network.cut_to(&[(30, last)]));
+        network.run(250);
+        network.send(30, 0, &batches[number..=number]);
+        network.run(2 * DELAY_MS);
+        network.asked_by(0).len() - before
+    });
+    assert_eq!(asked, [30, 1, 30]);
+}
