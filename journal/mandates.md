@@ -66,3 +66,39 @@ A draw takes from two accounts: money and cap from the payer, and an id and a fe
 | Judge the payee's side first, and then the payer's | A draw that the payer's side refuses has still used its payee's fee and id, so a block could leave out a transfer that fits. That breaks A12 |
 | Judge by payer, check the payees afterwards, and start again on one thread if one is short | One poor payee would put every block on one thread |
 | **Find first which payers a payee could link, and judge only those in order** | The verdicts are exactly those of the block's order, so the rule and the models need no word of shards |
+
+## What it costs
+
+**The ledger alone,** in ms of one core for a block of 45,000, from `cargo bench -p tollway-ledger`. All 12 million riders have a mandate for one operator, who signs every draw.
+*Fares* are the same payments by the riders themselves. The machine was oversubscribed, and each figure is one run, so differences under a tenth mean little.
+
+| | Admit fares | Admit draws | Execute fares | Execute draws |
+|---|--:|--:|--:|--:|
+| As first written, in two runs | 35, 31 | 77, 89 | 56, 54 | 190, 212 |
+| With four small changes together | 26 | 66 | 55 | 163 |
+| The same on three threads, in ms of the clock | 17 | 38 | 30 | 98 |
+
+With no profiles at all, payments took 15 to 22 ms to admit. The four changes followed a profile, and were not timed apart:
+
+- A profile's first cell was found twice, once to prefetch it and once to read it. One of a single cell is now decoded in place.
+- Checking for a shorter form copied the terms.
+- Execution read each transfer in its payer's order, with no prefetch.
+- The one thread that adds a hot payee's ids read each draw again.
+
+**So in the ledger a draw costs 5.1 µs and a fare 1.8, which is not "little more".** Over half of a draw's execution is the second tree. A leaf holds 16 balances
+but only 4 cells, so 45,000 cold riders share 12,000 tiles of balances, and touch about 29,000 tiles of cells. An array of `used` alone would be as dense as the
+balances, and might save 1 µs. It needs a fifth tree in snapshots and write sets, and a second place for a period's end, so it was not tried.
+
+## What went wrong
+
+- **A controller that had handed on could still give itself a mandate for k − 1 blocks.** Its other changes are barred by its own claim, and a mandate has a claim of
+  its own. The models had the same gap, since they were written from the same rule. A second reader found it.
+- **`pay --cap` without `--batch` was accepted and ignored.** The parser waives a required option that conflicts with a given one.
+
+## Left to do
+
+- Gateways do not count pending drawn holds, so a payee's fifth is spread before it is refused. A payer's own holds are no different.
+- A mandate has no proof, like the rest of a profile.
+- A new genesis could carry controllers and mandates. Until it does, keyless riders need an owner's key that somebody keeps.
+- A client of 0.3.0 pays, holds, opens and reads balances at version 5. Its `statement` and `export` stop at the first mandate or draw, and say only that the node's answer is malformed.
+- While a network is at version 4, a lying validator can put a draw in its lane. New nodes refuse the draw, and nodes of 0.3.0 cannot read its batch. That was not tried.

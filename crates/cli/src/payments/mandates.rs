@@ -30,10 +30,9 @@ pub struct Limit {
 
 /// The mandate that a new account begins with.
 #[derive(Args, Clone, Copy, Default)]
-#[command(next_help_heading = "A new account's mandate")]
 #[command(mut_arg("cap", |cap| cap.requires("mandate_to")))]
 pub struct AtOpening {
-    /// An account that may draw from it.
+    /// An account that may draw from the new one, within --cap and --per.
     #[arg(long, value_name = "ACCOUNT", requires = "cap")]
     mandate_to: Option<AccountId>,
     #[command(flatten)]

@@ -12,7 +12,8 @@ use tollway_protocol::{AccountId, Amount, Code, Timestamp, Transfer, TransferId}
 use super::Reserve;
 use crate::{
     admission::Facts,
-    summary::{Shard, add_to_signers, shard_in},
+    prefetch::prefetch,
+    summary::{Shard, SignersPart, add_to_signers, shard_in},
 };
 
 /// The draws from one shard's payers that would each be admitted alone, in the block's order.
@@ -36,7 +37,7 @@ struct Stake {
 /// Indexes are those in the block.
 #[derive(Default)]
 pub(super) struct Judged {
-    admitted: Vec<usize>,
+    admitted: Vec<SignersPart>,
     pub refused: Vec<(usize, Code)>,
     pub entangled: Vec<(usize, Facts)>,
 }
@@ -70,6 +71,7 @@ impl Reserve {
         let judge_shard = |(shard, Draws { facts, .. }): (&mut Shard, Draws)| {
             let (mut judged, mut ids) = (Judged::default(), HashMap::with_capacity(facts.len()));
             shard.make_room_for_draws(facts.len());
+            facts.iter().for_each(|&(index, _)| prefetch(transfers[index]));
             for (index, mut facts) in facts {
                 let draw = transfers[index];
                 if entangled.contains(&draw.payer()) {
@@ -83,7 +85,7 @@ impl Reserve {
                     Ok(_) => {
                         ids.insert(id, draw.expires_at);
                         shard.add_to_second_account(draw);
-                        judged.admitted.push(index);
+                        judged.admitted.push(SignersPart::of(draw));
                     }
                     Err(code) => judged.refused.push((index, code)),
                 }
@@ -91,8 +93,7 @@ impl Reserve {
             judged
         };
         let judged: Vec<Judged> = shards.par_iter_mut().zip(draws).map(judge_shard).collect();
-        let admitted = judged.iter().flat_map(|judged| &judged.admitted);
-        add_to_signers(shards, admitted.map(|&index| transfers[index]));
+        add_to_signers(shards, judged.iter().flat_map(|judged| &judged.admitted));
         judged
     }
 }

@@ -11,6 +11,7 @@ use super::{Breach, Damaged};
 use crate::{
     Profile,
     limits::TASK_ITEMS_MIN,
+    prefetch::prefetch,
     tree::{Leaf, Span, Tree},
 };
 
@@ -19,6 +20,9 @@ type Link = [u8; 4];
 
 /// A link to the next, and then a part of the encoding. Zeros follow the encoding.
 type Cell = [u8; 32];
+
+/// A cell and its number.
+type Found<'a> = (u32, &'a Cell);
 
 const CELL_PAYLOAD: usize = size_of::<Cell>() - size_of::<Link>();
 const LEAF_HEADS: usize = size_of::<Leaf>() / size_of::<Link>();
@@ -83,12 +87,12 @@ impl Profiles {
     /// What memory holds, unchecked.
     #[inline]
     pub fn get(&self, account: AccountId) -> Option<Profile> {
-        if self.is_empty() { None } else { self.read(self.head(account)) }
+        if self.is_empty() { None } else { self.read(self.cell(self.head(account))) }
     }
 
     /// [`Self::get`] of each account, with their cache misses overlapped.
     pub fn each(&self, accounts: &[AccountId]) -> impl Iterator<Item = Option<Profile>> {
-        self.each_head(accounts).into_iter().map(|head| self.read(head))
+        self.each_first_cell(accounts).into_iter().map(|first| self.read(first))
     }
 
     /// Checks all that [`Self::get`] reads against the trees' committed roots.
@@ -98,7 +102,7 @@ impl Profiles {
             None => Ok(()),
         };
         confirm(&self.heads, account.index() / LEAF_HEADS, heads)?;
-        let mut chain = self.chain(self.head(account));
+        let mut chain = self.chain(self.cell(self.head(account)));
         chain.try_for_each(|(number, _)| confirm(&self.cells, locate(number).0, cells))
     }
 
@@ -112,21 +116,22 @@ impl Profiles {
     ) -> Result<Self, Breach> {
         edits.par_sort_unstable_by_key(|edit| (edit.account, edit.turn, edit.index));
         let by_account = Vec::from_iter(edits.chunk_by(|one, next| one.account == next.account));
-        let rewrite = |(edits, head): (&&[Edit], u32)| {
+        let rewrite = |(edits, first): (&&[Edit], Option<Found>)| {
             let account = edits[0].account;
-            let mut profile = self.read(head).unwrap_or_default();
+            let mut profile = self.read(first).unwrap_or_default();
             profile.pass_time(time);
             for &Edit { index, transfer, .. } in *edits {
                 let applied = profile.apply(transfer, Position { height, index }, time, version);
                 applied.ok_or(Breach::Unauthorized(account))?;
             }
             profile.forget_ended_mandates();
-            let chain = self.chain(head).map(|(number, _)| number).collect();
+            let chain = self.chain(first).map(|(number, _)| number).collect();
             Ok(Rewrite { account, bytes: profile.encode(), chain })
         };
         let task = |group: &[&[Edit]]| -> Result<Vec<Rewrite>, Breach> {
-            let heads = self.each_head(&Vec::from_iter(group.iter().map(|edits| edits[0].account)));
-            group.iter().zip(heads).map(rewrite).collect()
+            group.iter().for_each(|edits| prefetch(edits[0].transfer));
+            let accounts = Vec::from_iter(group.iter().map(|edits| edits[0].account));
+            group.iter().zip(self.each_first_cell(&accounts)).map(rewrite).collect()
         };
         let rewrites: Result<Vec<_>, _> = by_account.par_chunks(TASK_ITEMS_MIN).map(task).collect();
         self.write(rewrites?.into_iter().flatten())
@@ -178,36 +183,42 @@ impl Profiles {
         head_in(self.heads.leaf(account.index() / LEAF_HEADS), account)
     }
 
-    /// Also starts fetching each first cell into the cache.
-    fn each_head(&self, accounts: &[AccountId]) -> Vec<u32> {
+    /// Also starts fetching each into the cache.
+    fn each_first_cell(&self, accounts: &[AccountId]) -> Vec<Option<Found<'_>>> {
         let leaves = Vec::from_iter(accounts.iter().map(|account| account.index() / LEAF_HEADS));
         let leaves = self.heads.each_leaf(&leaves).into_iter().zip(accounts);
         let heads = Vec::from_iter(leaves.map(|(leaf, &account)| head_in(leaf, account)));
         let firsts = heads.iter().filter(|&&head| head != 0).map(|&head| locate(head).0);
-        let firsts = self.cells.each_leaf(&Vec::from_iter(firsts));
-        firsts.into_iter().flatten().for_each(crate::prefetch::prefetch);
-        heads
+        let mut leaves = self.cells.each_leaf(&Vec::from_iter(firsts)).into_iter();
+        let first_cell = |head: u32| {
+            let leaf = if head == 0 { None } else { leaves.next()? };
+            let cell: &Cell = &leaf?.as_chunks().0[locate(head).1];
+            prefetch(cell);
+            Some((head, cell))
+        };
+        heads.into_iter().map(first_cell).collect()
     }
 
-    fn read(&self, head: u32) -> Option<Profile> {
-        if head == 0 {
-            return None;
+    fn read(&self, first: Option<Found>) -> Option<Profile> {
+        let (link, payload) = first?.1.split_first_chunk()?;
+        if *link == Link::default() {
+            return Profile::decode(payload);
         }
         let mut bytes = Vec::with_capacity(size_of::<Leaf>());
-        for (_, cell) in self.chain(head) {
+        for (_, cell) in self.chain(first) {
             bytes.extend_from_slice(&cell[size_of::<Link>()..]);
         }
         Profile::decode(&bytes)
     }
 
-    fn chain(&self, head: u32) -> impl Iterator<Item = (u32, &Cell)> {
-        let numbered = |number: u32| {
-            let (leaf, at) = locate(Some(number).filter(|&number| number != 0)?);
-            Some((number, &self.cells.leaf(leaf)?.as_chunks().0[at]))
-        };
-        let next =
-            move |&(_, cell): &(u32, &Cell)| numbered(u32::from_le_bytes(*cell.first_chunk()?));
-        std::iter::successors(numbered(head), next).take(CHAIN_CELLS_MAX)
+    fn cell(&self, number: u32) -> Option<Found<'_>> {
+        let (leaf, at) = locate(Some(number).filter(|&number| number != 0)?);
+        Some((number, &self.cells.leaf(leaf)?.as_chunks().0[at]))
+    }
+
+    fn chain<'a>(&'a self, first: Option<Found<'a>>) -> impl Iterator<Item = Found<'a>> {
+        let next = |&(_, cell): &Found| self.cell(u32::from_le_bytes(*cell.first_chunk()?));
+        std::iter::successors(first, next).take(CHAIN_CELLS_MAX)
     }
 }
 

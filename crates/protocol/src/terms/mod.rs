@@ -268,7 +268,7 @@ impl Terms {
             | Action::Cancel => (false, false, is_zero),
         };
         // With a second encoding, a sender could make a payment that its payee cannot quote.
-        let has_shorter_form = !matches!(Payee::from(*self), Payee::Terms(_));
+        let has_shorter_form = self.shorter_form().is_some();
         if is_to_self {
             Err(Code::SelfTransfer)
         } else if lacks_amount {
@@ -279,17 +279,22 @@ impl Terms {
             Ok(())
         }
     }
+
+    #[inline]
+    fn shorter_form(&self) -> Option<Payee> {
+        let is_bare = self.key.is_none() && self.reference.is_empty();
+        match self.action {
+            Action::Pay { to } if is_bare => Some(Payee::Account(to)),
+            Action::Open { owner, controller: None } if is_bare => Some(Payee::New(owner)),
+            _ => None,
+        }
+    }
 }
 
 /// The shortest form, which is the only valid one.
 impl From<Terms> for Payee {
     fn from(terms: Terms) -> Self {
-        let is_bare = terms.key.is_none() && terms.reference.is_empty();
-        match terms.action {
-            Action::Pay { to } if is_bare => Self::Account(to),
-            Action::Open { owner, controller: None } if is_bare => Self::New(owner),
-            _ => Self::Terms(terms),
-        }
+        terms.shorter_form().unwrap_or(Self::Terms(terms))
     }
 }
 

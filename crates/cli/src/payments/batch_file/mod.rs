@@ -9,7 +9,8 @@ use tollway_protocol::{AccountId, Action, Amount, Order, Payee, Timestamp, Trans
 
 use super::mandates::AtOpening;
 
-const MANDATE_HELP: &str = "An account that may draw from every account that the file opens";
+const MANDATE_HELP: &str =
+    "An account that may draw from every account that the file opens, within --cap and --per";
 
 const CONTROLLER_NAMES: &[&str] = &["controller", "controller_id", "controller_account"];
 
