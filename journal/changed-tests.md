@@ -579,9 +579,9 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_block_under_way_has_one_more_bound_to_commit`, `the_grace_does_not_grow_with_the_bound`, `a_leader_that_has_not_cleared_what_it_inherited_gets_no_grace` | Said how long an eviction waited | `a_majority_evicts_at_once_though_a_block_is_backed` | The grace is gone | Accepted. The rule that they tested is gone, and the new test demands its opposite |
 | `a_leader_that_stalls_holds_the_chain_up_for_a_bound_or_two_and_is_evicted`, now `a_leader_that_stalls_holds_the_chain_up_for_a_bound_at_most_and_is_evicted`; `empty_blocks_that_are_committed_do_not_save_their_leader`, `blocks_that_are_notarized_and_not_finalized_hold_the_chain_up_an_interval_longer_than_none` | Hold-ups of 1,110, 1,924 and 1,960 ms, within 140 either way | 840, 1,563 and 1,690, within the same. The liars of these tests, of `late` and of `just-in-time` aim at the new deadlines, and `slow-quorum` has one voter give up as `postpone` does | They failed for being too quick | Accepted. Every upper bound fell, and the lower ones still show that each lie does harm. `slow-quorum` now differs from `postpone` only in who sees the block, so no test has it without a voter that gives up |
 | `with_f_down_no_commit_waits_for_the_slowest_validator_to_derive_its_block` | Waited for the status to show a commit, and then read the tip's date | Waits for the tip. The 150 ms are the same | One poll fell between the two, and so timed the parent: 528 ms, where the other 19 took 27 to 37 | Accepted. The test was wrong: it could time the parent. The limit and the blocks that it judges are the same |
-| `sealing_stops_while_no_quorum_opens_and_resumes_once_one_does` | Sealing paused after four views that did not open | `the_honest_validators_votes_open_whatever_shares_f_liars_give` | [False shares are left out](sealed-votes.md#checking-the-shares), so the pause is gone | Verdict: pending |
-| `any_quorum_of_sealed_votes_opens_and_no_smaller_set_does`; `a_validator_opens_the_others_votes_as_the_quorum_completes_and_only_then`, now `…_and_each_only_once` | Called a free function on each set; no vote opened after the quorum's | Delivers each set and tries each vote; later votes open too, once | The same | Verdict: pending |
-| `commits_wait_for_a_slow_validator_only_once_a_deserter_has_fallen_silent`, `liars_that_skip_votes_keep_their_lanes_and_leave_one_commit_in_five_to_the_slowest` | A commit counted as having waited for the validator that is 50 ms slow if it took 100 ms | If it takes 60. The others take 25 to 35 | Such a commit now waits for it once, and takes 75 to 80 ms | Verdict: pending |
+| `sealing_stops_while_no_quorum_opens_and_resumes_once_one_does` | Sealing paused after four views that did not open | `the_honest_validators_votes_open_whatever_shares_f_liars_give` | [False shares are left out](sealed-votes.md#checking-the-shares), so the pause is gone | Accepted. The rule that it tested is gone, and the new test demands more: that the votes open |
+| `any_quorum_of_sealed_votes_opens_and_no_smaller_set_does`; `a_validator_opens_the_others_votes_as_the_quorum_completes_and_only_then`, now `…_and_each_only_once` | Called a free function on each set; no vote opened after the quorum's | Delivers each set and tries each vote; later votes open too, once | The same | Accepted. Every set below a quorum is still tried, and must open nothing. The second still demands an exact list at each step |
+| `commits_wait_for_a_slow_validator_only_once_a_deserter_has_fallen_silent`, `liars_that_skip_votes_keep_their_lanes_and_leave_one_commit_in_five_to_the_slowest` | A commit counted as having waited for the validator that is 50 ms slow if it took 100 ms | If it takes 60. The others take 25 to 35 | Such a commit now waits for it once, and takes 75 to 80 ms | Accepted. The number only tells two kinds of commit apart, and is still above the slow validator's delay. The quick ones have a tighter bound than before, and the counts are the same |
 | Promise R7 | "…and repairs itself." | Adds "Damage to its memory that no check has met yet makes it one of the f." | [Only some refused accounts are proved](bugs/bug-damaged-profile-refuses.md), and [the index of live ids is unchecked](bugs/bug-damaged-live-id.md) | The wording is accepted: it excuses only damage to memory that is not yet noticed |
 | `a_network_that_0_3_0_wrote_opens_whole_and_goes_on` and `backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date`, which are new | Asserted that a founder's log was pruned as soon as it was ready | Wait until it is, before any export | Pruning now needs a fresh poll, so it comes later after a start | Accepted. The same bound must hold before any export |
 | Promise C8 | "…and makes no other." | Adds "A run that has printed its outcome has finished, even if it is then killed." | No order of steps closes that gap | Accepted. It gives up only the moment between the result and the exit. Of 30 commands that were killed twice and typed again, none paid more than that allows |
@@ -602,3 +602,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `reports_a_refusal`, which two tests of `begin` in `operating/ceremony.rs` call | Read `tollway_peers_refusing` with a credential, before the node had a block | Demands the same value on the operator's own listener | [Such a node cannot tell whether a credential has expired](bugs/bug-wiped-node-revives-a-credential.md). It failed with that fix, and the changelog has the step | Accepted, as a changed rule. The value and the wait are the same, and a new test demands the `not_ready` |
 | Promise C14 | A `--save` file could be moved while its `.tollway-used-UID` stayed, and only the same user's run was stopped | Any user's run is. The whole folder may be moved only if the runs share their notes | [A run with nothing else in common is a first run](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. It promises more than before, and names the one move that it does not allow. C1 is kept only because that move is ruled out: it still pays twice, and the guide says so |
 | `checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first` | Lanes of 20 batches, and checks of 16 | Lanes of 40, and checks of 32 | A check holds 2,048 transfers, where it held 1,024 | Accepted. Only the sizes follow the constant, and each order is still exact |
+| `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, now `an_id_stays_taken_though_a_bit_of_its_print_flips` | Flipped each of the 160 bits of a sender and id | Flips each of the 64 bits of their secret hash, and demands that another hash is not taken for it | An entry keeps only that hash | Accepted. Every stored bit is still flipped. The old entry also survived several flips in one field, which no test or promise asked for |
