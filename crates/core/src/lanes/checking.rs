@@ -92,7 +92,7 @@ impl Lanes {
     /// Adds so many signatures to the next round. That waits a third of the time until the block is due, which
     /// leaves the rest for verifying and for the vouches to travel. A block that is overdue may be cut at any time.
     fn join_round(&mut self, signatures: u64, now: SystemTime) -> Round {
-        let latest = match self.next_block_in(now) {
+        let latest = match self.next_cut_in(now) {
             Duration::ZERO => self.opening_at(now),
             left => now + whole_milliseconds((left / 3).min(self.limits.frame_pause_max())),
         };

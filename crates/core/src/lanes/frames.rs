@@ -79,7 +79,7 @@ impl Lanes {
     pub(super) fn send_frame(&mut self, batch: Option<LaneBatch>, now: SystemTime) {
         self.advance_ready(now);
         self.take_over_duties(now);
-        self.frame_at = now + self.frame_pause(now);
+        self.frame_at = now + self.timed_frame_pause(now).unwrap_or_else(|| self.frame_pause(now));
         let load = self.load(now);
         let queued = self.queued.filter(|_| !load.is_closed);
         let room = queued.map_or(Room::Closed, |queued| load.offer(queued));
@@ -130,7 +130,7 @@ impl Lanes {
     ///
     /// A claim is repeated in case it was lost: soon if it is of an uncommitted batch, and otherwise rarely.
     fn due_claims(&self, salt: Salt, now: SystemTime) -> Vec<Option<Claim>> {
-        let pause = match self.next_block_in(self.claimed_at) {
+        let pause = match self.next_cut_in(self.claimed_at) {
             Duration::ZERO => self.limits.report_pause(),
             left => self.limits.report_pause().min(left / 3),
         };
@@ -180,7 +180,7 @@ impl Lanes {
     /// Only what is said just before a block has to be quick. Once the block is due, frequent frames
     /// would only get in the votes' way.
     pub(super) fn frame_pause(&self, now: SystemTime) -> Duration {
-        let spare = match self.next_block_in(now) {
+        let spare = match self.next_cut_in(now) {
             Duration::ZERO => self.limits.report_pause().max(self.limits.interval / 16),
             left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
         };
@@ -189,7 +189,10 @@ impl Lanes {
 
     /// What waits this long, and then as long again for a frame, is still sent before the frames' rush.
     pub(super) fn gathering(&self, now: SystemTime) -> Duration {
-        (self.next_block_in(now).saturating_sub(FRAME_RUSH) / 2).min(2 * FRAME_PAUSE_MAX)
+        if let Some(pause) = self.timed_frame_pause(now) {
+            return pause.saturating_sub(TICK_MIN) / 2;
+        }
+        (self.next_cut_in(now).saturating_sub(FRAME_RUSH) / 2).min(2 * FRAME_PAUSE_MAX)
     }
 
     /// A gateway with transfers waiting is about to write a batch, and one frame serves for both.

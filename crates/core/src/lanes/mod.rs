@@ -38,6 +38,7 @@ mod message;
 mod owed;
 mod pace;
 mod repair;
+mod slicing;
 #[cfg(test)]
 mod tests;
 mod vouching;
@@ -192,6 +193,7 @@ pub struct Lanes {
     stance: Stance,
     expectation: Expectation,
     ahead: Ahead,
+    slicing: slicing::Slicing,
     /// A batch's lifetime after the last block that refused a lane's worth of junk.
     junk_until: Timestamp,
 
@@ -319,6 +321,7 @@ impl Lanes {
             stance: Stance::Absent,
             expectation: Expectation::new(now),
             ahead: Ahead::new(now),
+            slicing: Default::default(),
             junk_until: Timestamp(0),
             checks_free: checks_max,
             verified: Arc::default(),
@@ -424,6 +427,7 @@ impl Lanes {
     }
 
     fn seek(&mut self, leader: ValidatorIndex, cut: &Cut, parent: &Prefix, now: SystemTime) {
+        self.note_cut(cut, parent, now);
         self.is_leading = Some(leader) == self.own_lane;
         self.ahead.note_cut(self.roster.peer_of(leader), now);
         for (index, (lane, reach)) in self.lanes.iter_mut().zip(&cut.reaches).enumerate() {
@@ -574,10 +578,6 @@ impl Lanes {
         self.lately_heard(now)
             .filter(|(_, heard)| heard.stance == Stance::Complaining(term))
             .count()
-    }
-
-    pub fn next_block_in(&self, now: SystemTime) -> Duration {
-        self.next_block_at.duration_since(now).unwrap_or_default()
     }
 
     /// Other lanes are checked and made ready at the pace of the budget, or of this node's own if that is

@@ -98,7 +98,7 @@ impl Lanes {
 
     /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block.
     pub(super) fn is_about_to_cut(&self, now: SystemTime) -> bool {
-        let left = self.next_block_in(now);
+        let left = self.next_cut_in(now);
         self.is_leading && !left.is_zero() && left <= self.limits.leader_rush()
     }
 
@@ -106,7 +106,10 @@ impl Lanes {
     /// then verify it while the commit waits, so they do that at once.
     pub(super) fn is_too_late_for_vouches(&self, arrived_at: SystemTime) -> bool {
         let (tick, due) = (self.limits.tick(), self.notarized.began_at + self.limits.interval);
-        self.is_validator() && (due - 4 * tick..due + tick).contains(&arrived_at)
+        // Vouches take longer than a slice.
+        let is_late =
+            self.slice_spacing().is_some() || (due - 4 * tick..due + tick).contains(&arrived_at);
+        self.is_validator() && is_late
     }
 
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins

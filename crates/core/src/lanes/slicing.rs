@@ -1,0 +1,72 @@
+//! The lanes' timing while blocks are committed in slices.
+//!
+//! A cut is then always near, and a frame in every tick would cost a large committee a core. So frames go at a few
+//! fixed times between two cuts, of which one reaches the leader just before it cuts.
+
+use std::time::{Duration, SystemTime};
+
+use tollway_protocol::Prefix;
+
+use super::{Cut, Lanes, limits::TICK_MIN};
+use crate::leaders::Delay;
+
+/// The lanes go back to the timing of whole blocks once so many in a row have had work and no slice. One can
+/// be a quiet block whose only transfers came just before its close.
+const UNSLICED_BLOCKS_MAX: u8 = 2;
+
+#[derive(Default)]
+pub(super) struct Slicing {
+    unsliced_blocks: u8,
+    /// How long after their times the leader's slices arrive.
+    distance: Delay,
+}
+
+impl Lanes {
+    pub(super) fn note_cut(&mut self, cut: &Cut, parent: &Prefix, now: SystemTime) {
+        let has_work = cut.reaches.iter().any(|reach| reach.batches > 0);
+        let is_unsliced = has_work && cut.slice().is_none() && !parent.header().is_slice();
+        let unsliced = &mut self.slicing.unsliced_blocks;
+        *unsliced = if is_unsliced { unsliced.saturating_add(1) } else { 0 };
+        // A block's first slice may have waited for a commit.
+        if let Some(spacing) = self.slice_spacing().filter(|_| parent.header().is_slice()) {
+            self.slicing.distance.record(spacing - self.next_cut_in(now));
+        }
+    }
+
+    /// `None` unless slices are expected.
+    pub(super) fn slice_spacing(&self) -> Option<Duration> {
+        let rules = self.spec.epoch_at(self.executed).rules();
+        let is_slicing = rules.slices() > 1 && self.slicing.unsliced_blocks < UNSLICED_BLOCKS_MAX;
+        is_slicing.then(|| rules.slice_spacing())
+    }
+
+    /// Until the next block or slice is due. It is zero once a block is overdue.
+    pub fn next_cut_in(&self, now: SystemTime) -> Duration {
+        match self.slice_spacing() {
+            Some(spacing) if now < self.next_block_at + self.limits.interval => {
+                until_next(self.next_block_at, spacing, now)
+            }
+            _ => self.next_block_at.duration_since(now).unwrap_or_default(),
+        }
+    }
+
+    /// Until the next of the fixed times for a frame, if slices are expected.
+    pub(super) fn timed_frame_pause(&self, now: SystemTime) -> Option<Duration> {
+        let (spacing, tick) = (self.slice_spacing()?, self.limits.tick());
+        let frames = spacing.div_duration_f64(tick * 5 / 2) as u32;
+        // The leader needs a tick in which to check the batches.
+        let last_call = self.next_block_at - self.slicing.distance.median() - tick;
+        // A frame that is a little early counts as this one.
+        let early = TICK_MIN / 2;
+        (frames > 0).then(|| early + until_next(last_call, spacing / frames, now + early))
+    }
+}
+
+/// Of the times that are a whole number of periods from `mark`.
+fn until_next(mark: SystemTime, period: Duration, now: SystemTime) -> Duration {
+    let rest = |span: Duration| Duration::from_nanos((span.as_nanos() % period.as_nanos()) as u64);
+    match mark.duration_since(now) {
+        Ok(left) => rest(left),
+        Err(past) => period - rest(past.duration()),
+    }
+}
