@@ -93,3 +93,47 @@ impl Schedule {
         self.commit_time <= self.rules.slice_spacing() * QUICK_SPACINGS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollway_protocol::Version;
+
+    use super::*;
+
+    /// When each slice of the block of time 500 is cut, if the one before was at 0 and there is always work.
+    fn cuts(commit_ms: u64) -> Vec<u64> {
+        let rules = Rules { version: Version::SLICES, ..Rules::default() };
+        let commit_time = Duration::from_millis(commit_ms);
+        let schedule = Schedule { rules, time: Timestamp(500), commit_time };
+        let is_overlapping = schedule.awaited_view(5) == Some(3);
+        // The first waits for its parent's commit.
+        let (mut cuts, mut last, mut now) = (Vec::new(), 0, Timestamp(commit_ms));
+        while let Some(slice) = schedule.next(last, now) {
+            (last, now) = (slice, now.max(schedule.due(slice)));
+            cuts.push(now.0);
+            now = now.plus(if is_overlapping { commit_time * 2 / 3 } else { commit_time });
+        }
+        cuts
+    }
+
+    #[test]
+    fn slower_commits_leave_fewer_slices_and_none_that_would_hold_up_the_close() {
+        assert_eq!(cuts(50), [63, 125, 188, 250, 313, 375, 438]);
+        assert_eq!(cuts(90), [90, 150, 210, 270, 330, 390, 450]);
+        assert_eq!(cuts(120), [120, 200, 280, 360, 440]);
+        assert_eq!(cuts(150), [150, 300]);
+        assert_eq!(cuts(240), [240]);
+        assert_eq!(cuts(260), [0; 0]);
+    }
+
+    #[test]
+    fn a_cut_that_is_still_open_counts_by_its_age_and_only_in_its_own_term() {
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let mut tempo = Tempo::default();
+        tempo.note_cut(5, at(0));
+        tempo.note_final(5, at(50));
+        tempo.note_cut(6, at(60));
+        let took = |view, now| tempo.commit_time(view, at(now)).as_millis();
+        assert_eq!([took(7, 100), took(7, 400), took(1001, 400)], [50, 340, 0]);
+    }
+}

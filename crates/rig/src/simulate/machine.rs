@@ -54,6 +54,8 @@ pub struct Machine {
     /// False for a node of a real network, which waits for its operator.
     pub may_begin: Mutex<bool>,
     pub checkpoint: Mutex<Option<Arc<ChainSpec>>>,
+    /// The last protocol version that its next start runs, unless genesis has a later one.
+    pub newest_version: Mutex<Version>,
     running: Mutex<Option<Running>>,
 }
 
@@ -89,6 +91,7 @@ impl Machine {
             choice: Mutex::default(),
             may_begin: Mutex::new(true),
             checkpoint: Mutex::default(),
+            newest_version: Mutex::new(Version::NEWEST),
             running: Mutex::default(),
         }
     }
@@ -210,7 +213,7 @@ async fn run_node(
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: *machine.first_height.lock(),
         snapshot_interval: world.plan.snapshot_interval,
-        newest_version: world.plan.version.max(Version::NEWEST),
+        newest_version: world.plan.version.max(*machine.newest_version.lock()),
         may_begin: *machine.may_begin.lock(),
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice,

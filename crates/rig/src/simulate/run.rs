@@ -172,6 +172,7 @@ impl World {
         self.diary(|diary| diary.calm.iter_mut().for_each(|calm| calm.end = self.moment()));
 
         let heard = self.diary(|diary| diary.exchanges.len());
+        self.sleep(LAST_WRITES).await;
         // The ledger has only whole blocks.
         let sliced = self.record.lock().slices.top();
         if let Some(open) = sliced {
@@ -179,7 +180,6 @@ impl World {
             let debt = self.insist("close the last block", is_closed).await.err();
             failures.extend(debt.map(|debt| format!("in the calm: the network did not {debt}")));
         }
-        self.sleep(LAST_WRITES).await;
         self.diary(|diary| diary.exchanges.truncate(heard));
         self.machines.iter().for_each(|machine| drop(machine.stop(self, false)));
         failures

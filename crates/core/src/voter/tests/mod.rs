@@ -3,6 +3,7 @@
 mod changes;
 mod derivation;
 mod following;
+mod slices;
 
 use std::time::SystemTime;
 

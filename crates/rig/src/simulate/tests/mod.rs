@@ -26,6 +26,7 @@ mod scene;
 mod sealed_votes;
 mod searches;
 mod shares;
+mod slices;
 mod slow_execution;
 mod slow_validators;
 mod stale_nodes;

@@ -1,0 +1,309 @@
+//! Blocks that are committed in slices.
+
+use std::time::Duration;
+
+use tollway_core::term::Term;
+use tollway_p2p::Channel;
+use tollway_protocol::{Edit, Header, Rules, Version, limits::BATCH_TRANSFERS_MAX};
+
+use super::{
+    between, calm_network,
+    scene::{Said, Scene},
+};
+use crate::{
+    lies::Lie::{self, *},
+    simulate::{
+        Plan, Tally,
+        overload::{Bulk, Overload},
+        plan::{Aim, Fate, Fault},
+        run::run,
+        simulate,
+        wires::{Group, Obstacle, Traffic},
+    },
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A slice, a commit over these wires, and a gateway's frame.
+const GATE_WAIT: Duration = Duration::from_millis(150);
+
+fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+fn slicing(seed: u64) -> Plan {
+    calm_network(seed, Rules::default()).with_slices()
+}
+
+impl Scene {
+    fn last_final(&self, node: usize) -> Header {
+        self.gateway(node).node.blocks().last_final().expect("it has a block").clone()
+    }
+
+    /// How long a fare takes to be certified.
+    async fn time_fare(&self, node: usize) -> Duration {
+        let began = self.0.elapsed();
+        assert_eq!(self.submit(node, self.fare()).await, Said::Certified);
+        self.0.elapsed() - began
+    }
+
+    /// A gateway writes its lane only once it has seen a batch's lifetime pass.
+    async fn warm_up(&self, node: usize) {
+        self.0.sleep(self.0.plan.rules.batch_lifetime()).await;
+        assert!(self.pays_within(PATIENCE, node).await);
+        self.0.sleep(self.0.interval() * 2).await;
+    }
+
+    /// Offers so many fares every 40 ms, and counts the views and the blocks that are finalized meanwhile.
+    async fn views_and_blocks(&self, node: usize, fares: usize, span: Duration) -> (u64, u64) {
+        let (first, end) = (self.last_final(node), self.0.elapsed() + span);
+        while self.0.elapsed() < end {
+            let fares = Vec::from_iter((0..fares).map(|_| self.fare()));
+            futures::join!(self.offer(node, fares), self.0.sleep(ms(40)));
+        }
+        let last = self.last_final(node);
+        assert_eq!(Term::of(last.view), Term::of(first.view), "the leader was replaced");
+        (last.view - first.view, last.height.above(first.height))
+    }
+
+    /// Returns a final slice that holds a fare.
+    async fn begin_block(&self, node: usize) -> Header {
+        let height = self.height(node);
+        assert!(self.within(PATIENCE, || self.height(node) > height).await);
+        self.time_fare(node).await;
+        let slice = self.last_final(node);
+        assert!(slice.is_slice() && slice.count() == 1, "{slice:?}");
+        slice
+    }
+}
+
+#[test]
+fn a_fare_is_certified_within_a_slice_and_a_commit_and_an_idle_chain_has_no_slices() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [_, gateway, ..] = scene.by_turn();
+        scene.warm_up(gateway).await;
+        for pause in 0..40 {
+            world.sleep(ms(7 * pause % 50)).await;
+            let took = scene.time_fare(gateway).await;
+            assert!(took < GATE_WAIT, "fare {pause} took {took:?}");
+        }
+        world.sleep(world.interval()).await;
+        let (views, blocks) = scene.views_and_blocks(gateway, 0, ms(3000)).await;
+        assert_eq!((views, blocks), (6, 6));
+    });
+}
+
+#[test]
+fn slices_stop_within_a_block_of_views_slowing_and_come_back_with_their_speed() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [_, gateway, ..] = scene.by_turn();
+        scene.warm_up(gateway).await;
+        // The second round of votes is slow, which is no leader's fault.
+        let slow = |traffic| {
+            let (from, to) = (Group::from_iter(0..4), Group::from_iter(0..4));
+            Obstacle { from, to, traffic, loss: 0.0, delay: ms(240)..=ms(240), keeps_order: false }
+        };
+        for is_slow in [false, true, false] {
+            world.wires.clear(0);
+            if is_slow {
+                world.wires.obstruct(0, slow(Traffic::FinalizeVotes));
+                world.wires.obstruct(0, slow(Traffic::On(Channel::SealedVotes)));
+            }
+            scene.views_and_blocks(gateway, 1, ms(if is_slow { 500 } else { 2000 })).await;
+            let (views, blocks) = scene.views_and_blocks(gateway, 1, ms(3000)).await;
+            let is_right = if is_slow { views == blocks } else { views >= 40 };
+            assert!(is_right && blocks >= 5, "{views} views and {blocks} blocks, slow: {is_slow}");
+        }
+    });
+}
+
+#[test]
+fn no_slice_follows_a_full_block() {
+    let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
+    let plan = calm_network(0, rules).with_slices();
+    let addresses = [0, 1, 2];
+    let clients = addresses.map(|address| Bulk { address, senders: 40, rate: 1024 });
+    let overload = Overload { during: ms(6000)..ms(10_000), clients: clients.into() };
+    let outcome = run(Plan { overload: Some(overload), ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    let after_full = outcome.headers.array_windows().filter(|[parent, _]| parent.transfers > 960);
+    let views = Vec::from_iter(after_full.map(|[parent, child]| child.view - parent.view));
+    assert!(views.len() >= 5 && views.iter().all(|&views| views == 1), "{views:?}");
+}
+
+#[test]
+fn a_dead_leaders_block_is_closed_with_the_time_and_the_fare_of_its_slice() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [leader, _, gateway, _] = scene.by_turn();
+        scene.warm_up(gateway).await;
+        let slice = scene.begin_block(gateway).await;
+        world.machines[leader].stop(world, true);
+        assert!(scene.within(PATIENCE, || scene.height(gateway) >= slice.height.0).await);
+        let block = scene.gateway(gateway).node.store.block_at(slice.height).await.unwrap();
+        let Header { view, time, entries_root, .. } = *block.header();
+        assert_eq!((time, entries_root), (slice.time, slice.entries_root));
+        assert!(Term::of(view) > Term::of(slice.view));
+    });
+}
+
+#[test]
+fn a_slice_outlives_a_power_cut_of_every_validator() {
+    for seed in 0..3 {
+        Scene::play(slicing(seed), async |scene @ Scene(world)| {
+            let [_, gateway, ..] = scene.by_turn();
+            scene.warm_up(gateway).await;
+            let slice = scene.begin_block(gateway).await;
+            let disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, true)));
+            world.sleep(PATIENCE).await;
+            world.machines.iter().zip(disks).for_each(|(it, disk)| it.start(world, disk));
+            assert!(scene.pays_within(PATIENCE, gateway).await);
+            let block = scene.gateway(gateway).node.store.block_at(slice.height).await.unwrap();
+            assert_eq!(
+                (block.header().time, block.header().entries_root),
+                (slice.time, slice.entries_root)
+            );
+        });
+    }
+}
+
+/// A term runs out in the middle of a block.
+#[test]
+fn no_fare_waits_for_a_whole_block_when_the_next_leader_takes_over() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [_, _, gateway, _] = scene.by_turn();
+        scene.warm_up(gateway).await;
+        let next_term = Term::of(scene.last_final(gateway).view).next().first_view();
+        while scene.last_final(gateway).view + 30 < next_term {
+            scene.views_and_blocks(gateway, 1, ms(500)).await;
+        }
+        while scene.last_final(gateway).view < next_term + 16 {
+            let took = scene.time_fare(gateway).await;
+            assert!(took < GATE_WAIT, "{took:?} in view {}", scene.last_final(gateway).view);
+        }
+        assert_eq!(scene.status(gateway).evictions.len(), 0);
+        assert!(Term::of(world.record.lock().view) == Term::of(next_term));
+    });
+}
+
+#[test]
+fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        for machine in &world.machines {
+            *machine.newest_version.lock() = Version::SLICES;
+            machine.start(world, machine.stop(world, false));
+            assert!(scene.pays_within(PATIENCE, machine.number).await);
+            assert!(scene.within(PATIENCE, || scene.status(machine.number).voting).await);
+        }
+        scene.change(0, Vec::new()).await;
+        let (views, blocks) = scene.views_and_blocks(0, 1, ms(2000)).await;
+        assert_eq!(views, blocks);
+        scene.change(0, vec![Edit::Version(Version::SLICES)]).await;
+        scene.warm_up(0).await;
+        assert!(scene.views_and_blocks(0, 1, ms(2000)).await.0 >= 28);
+    });
+}
+
+/// No block can be closed while the victim is down and after it is back, so its last votes are for slices.
+#[test]
+fn a_restarted_validator_answers_for_the_height_of_a_slice_that_it_finalized() {
+    for seed in 0..3 {
+        let rules = Rules { block_interval_ms: 8000, ..Rules::default() };
+        let mut plan = calm_network(seed, rules).with_slices();
+        plan.workload.reads = 8;
+        let victim = Aim::Machine(plan.leaders().nth(2).expect("terms never end"));
+        let crash = |at| {
+            between(
+                at,
+                at + 10,
+                Fault::Crash { victim, fuse: None, loses_power: true, disk: Fate::Intact },
+            )
+        };
+        let episodes = (0..6).map(|number| crash(20_000 + 5300 * number)).collect();
+        let outcome = run(Plan { episodes, storm: ms(50_000), ..plan });
+        assert_eq!(outcome.failures, [""; 0], "seed {seed}");
+        assert!(outcome.events["slice_finalized"] >= 10, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_missed_a_blocks_finalization_fetches_it_before_it_takes_the_next_slice() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [leader, .., deaf] = scene.by_turn();
+        scene.warm_up(leader).await;
+        let slice = scene.begin_block(leader).await;
+        for channel in
+            [Channel::Votes, Channel::SealedVotes, Channel::Certificates, Channel::Repairs]
+        {
+            scene.lose(0, Group::from_iter(0..4), [deaf], Traffic::On(channel));
+        }
+        assert!(scene.within(PATIENCE, || scene.height(leader) == slice.height.0).await);
+        world.sleep(ms(20)).await;
+        assert!(scene.height(deaf) < slice.height.0);
+        world.wires.clear(0);
+        scene.time_fare(leader).await;
+        assert!(scene.within(ms(150), || scene.last_final(deaf).height > slice.height).await);
+        assert!(scene.last_final(deaf).is_slice());
+        let proof = scene.gateway(deaf).node.store.finality(slice.height).await.unwrap();
+        assert!(proof.descendants.is_empty() && proof.verify(&world.spec).is_ok());
+    });
+}
+
+/// The liars lead first. Among seven, three honest validators are slow enough to follow anything.
+fn with_liars(validators: usize, lie: Lie) -> Plan {
+    let plan = Plan { validators, lies: vec![lie], storm: ms(12_000), ..slicing(0) };
+    let turns = Vec::from_iter(plan.leaders().take(validators));
+    let (liars, slow) = (&turns[..(validators - 1) / 3], &turns[4..]);
+    let fault = Fault::SlowDerivation { machines: slow.iter().copied().collect(), delay: ms(20) };
+    let (victim, disk) = (Aim::Machine(turns[3]), Fate::Wiped);
+    let wipe = between(8000, 9000, Fault::Crash { victim, fuse: None, loses_power: true, disk });
+    let episodes = match lie {
+        SliceAsBlock => vec![wipe],
+        _ => vec![between(0, 12_000, fault)],
+    };
+    Plan { liars: liars.iter().copied().collect(), lies_from: Some(ms(6000)), episodes, ..plan }
+}
+
+#[test]
+fn no_lie_about_slices_breaks_a_promise() {
+    for (&lie, validators) in Lie::about_slices().iter().flat_map(|lie| [(lie, 4), (lie, 7)]) {
+        let outcome = run(with_liars(validators, lie));
+        assert_eq!(outcome.failures, [""; 0], "{lie} among {validators}");
+        let has = |event: &str| outcome.events.contains_key(event);
+        assert!(has(&format!("lie: {lie}")) && has("slice_finalized"), "{lie} among {validators}");
+        if matches!(lie, RewriteSlice | RedateSlice | NeverClose) {
+            assert!(has("lying_leader_replaced"), "{lie} among {validators}");
+        }
+    }
+}
+
+fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
+    let with_fares = |mut plan: Plan| {
+        plan.workload.fares = 2;
+        plan.with_slices()
+    };
+    let tally = simulate(plans.map(with_fares), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+    tally
+}
+
+#[test]
+fn every_promise_is_kept_with_slices_under_faults_and_lies() {
+    let tally = keeps_every_promise((0..16).map(Plan::draw));
+    assert!(tally.seeds_with("slice_closed_by_another_leader") >= 4, "{tally}");
+}
+
+#[test]
+fn every_promise_is_kept_with_slices_beside_slow_voters() {
+    let tally = keeps_every_promise((0..6).map(Plan::with_slow_voters));
+    for event in ["slice_finalized", "finalized_unsaved"] {
+        assert!(tally.seeds_with(event) >= 3, "{event}\n{tally}");
+    }
+}
+
+#[test]
+fn every_promise_is_kept_with_slices_while_validators_come_and_go() {
+    let tally = keeps_every_promise((0..5).map(Plan::with_handovers));
+    for event in ["slice_finalized", "handed_over"] {
+        assert!(tally.seeds_with(event) >= 2, "{event}\n{tally}");
+    }
+}
