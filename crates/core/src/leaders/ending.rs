@@ -14,6 +14,8 @@ pub enum Grievance {
     /// The oldest work that is overdue is a batch of this lane.
     Overdue(ValidatorIndex),
     ChangeOmitted,
+    /// The term has lasted as long as one with slices may. That is nobody's fault.
+    TimeIsUp,
 }
 
 /// A term that ended before its last view.
@@ -45,7 +47,9 @@ impl fmt::Display for Cause {
             Self::Evicted(Some(Grievance::Overdue(lane))) => {
                 write!(formatter, "it did not commit lane {}'s batches in time", lane.0)
             }
-            Self::Evicted(None) => write!(formatter, "other validators complained"),
+            Self::Evicted(None | Some(Grievance::TimeIsUp)) => {
+                write!(formatter, "other validators complained")
+            }
             Self::Abandoned => write!(formatter, "it gave up, or its view failed"),
         }
     }

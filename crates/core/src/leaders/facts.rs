@@ -31,8 +31,10 @@ pub struct Facts {
     /// Whether this term has an uncommitted block that a majority have voted for, and that this validator
     /// has accepted and may still finalize.
     pub is_block_backed: bool,
-    /// Whether it has derived or fetched an uncommitted block of this term. It may follow without one.
+    /// Whether it has derived or fetched an uncommitted block or slice of this term. It may follow without one.
     pub holds_block: bool,
+    /// Whether the next block may be committed in slices.
+    pub may_slice: bool,
     /// Whether this node has yet to execute what it needs in order to judge the next block.
     pub awaits_execution: bool,
     /// How long a quorum takes to answer this node.

@@ -39,6 +39,10 @@ pub const DELAY_SAMPLES: usize = 5;
 /// of the validators and then for the other, and yet rare delays do not add up over a term.
 pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
 
+/// With slices a term's views last about a minute, and eight times as long under a leader that cuts none. So
+/// a term also ends after so many block intervals, and no sooner than they take at half a second each.
+pub const SLICED_TERM_INTERVALS: u32 = 160;
+
 /// So many evictions leave the bound as it is: a short row of liars says nothing about the network.
 pub const STRIKES_FREE: u32 = 3;
 

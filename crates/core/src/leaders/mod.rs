@@ -13,6 +13,7 @@
 //! | Back | The rest of the bound is for the commit, which may take longer while nobody complains | [`Watchdog::deadline`] |
 //! | Excuse | Such a commit does not count against the next, nor do this node's own stalls and waits | [`Watchdog::excuse`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
+//! | Rotate | With slices, a term ends after 160 block intervals, however few views it has had | the same |
 //! | Evict | When a majority complains, vote to end the term | the same |
 //!
 //! A complaint is not a vote: it is not signed, stored or passed on. It takes a majority, since f + 1
@@ -38,7 +39,7 @@ use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use self::{
     backoff::{Backoff, Failure},
-    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLIP_DIVISOR, quorums_part},
+    limits::{COMPLAINT_LASTS, ENDINGS_KEPT, SLICED_TERM_INTERVALS, SLIP_DIVISOR, quorums_part},
     waits::Waits,
 };
 pub use self::{
@@ -176,6 +177,10 @@ impl Watchdog {
             _ if facts.change_omitted_in == Some(self.tenure.term) => {
                 Some(Grievance::ChangeOmitted)
             }
+            // Just after a commit, when the next block has time to spare.
+            _ if self.has_had_its_time(&self.tenure, facts, self.beat.at) => {
+                Some(Grievance::TimeIsUp)
+            }
             _ if now < deadline => self.passed_over(since, facts, bound).map(Grievance::Overdue),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
@@ -207,6 +212,11 @@ impl Watchdog {
             evicts,
             review_at,
         }
+    }
+
+    fn has_had_its_time(&self, tenure: &Tenure, facts: &Facts, at: SystemTime) -> bool {
+        let interval = self.interval.max(Rules::default().block_interval());
+        facts.may_slice && at >= tenure.entered_at + interval * SLICED_TERM_INTERVALS
     }
 
     /// Under a long bound or long waits a batch expires before its deadline, and the one that replaces it has
@@ -324,6 +334,10 @@ impl Watchdog {
 
     fn note_end(&mut self, old: Tenure, facts: &Facts, now: SystemTime) {
         let Facts { committed_view, votes_heard, .. } = *facts;
+        // The others may have entered the term a little sooner.
+        if self.has_had_its_time(&old, facts, now + self.interval) {
+            return;
+        }
         let has_run_out = old.view.max(committed_view) + 1 >= old.term.next().first_view();
         let cause = if old.has_had_majority {
             Cause::Evicted(old.complaint.map(|(grievance, _)| grievance))

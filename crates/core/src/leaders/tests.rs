@@ -43,6 +43,7 @@ impl Validator {
             complaints: 0,
             is_block_backed: false,
             holds_block: true,
+            may_slice: false,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
             votes_heard: VotesHeard::default(),
@@ -126,6 +127,24 @@ impl Validator {
 
     fn causes(&self) -> Vec<(u64, Cause)> {
         self.watchdog.endings().map(|ending| (ending.term.0, ending.cause)).collect()
+    }
+}
+
+#[test]
+fn with_slices_a_leader_that_cuts_none_is_replaced_after_eighty_seconds_and_not_blamed() {
+    for (may_slice, expected) in [(false, None), (true, Some(150))] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| facts.may_slice = may_slice);
+        // It entered the term ten blocks before time 0.
+        let complains_after = (1..400).find(|block| {
+            assert!(validator.is_content_until(block * INTERVAL_MS));
+            validator.commit();
+            validator.decision.stance != Stance::Content
+        });
+        assert_eq!(complains_after, expected);
+        validator.evict();
+        assert_eq!(validator.causes().is_empty(), may_slice);
+        assert_eq!(validator.watchdog.strikes(at(validator.ms)) == 0, may_slice);
     }
 }
 

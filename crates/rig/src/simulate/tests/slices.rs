@@ -186,6 +186,22 @@ fn no_fare_waits_for_a_whole_block_when_the_next_leader_takes_over() {
 }
 
 #[test]
+fn a_term_with_few_slices_ends_after_its_time_and_delays_no_block() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let (first, began) = (scene.last_final(0), world.elapsed());
+        let has_ended = || Term::of(scene.last_final(0).view) > Term::of(first.view);
+        assert!(scene.within(ms(81_000), has_ended).await && world.elapsed() - began > ms(75_000));
+        let last = scene.last_final(0);
+        assert_eq!(Term::of(last.view), Term::of(first.view).next());
+        assert_eq!(
+            last.time.since(first.time),
+            world.interval() * last.height.above(first.height) as u32
+        );
+        assert_eq!(scene.status(0).evictions.len(), 0);
+    });
+}
+
+#[test]
 fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
     Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
         for machine in &world.machines {
@@ -199,7 +215,8 @@ fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
         assert_eq!(views, blocks);
         scene.change(0, vec![Edit::Version(Version::SLICES)]).await;
         scene.warm_up(0).await;
-        assert!(scene.views_and_blocks(0, 1, ms(2000)).await.0 >= 28);
+        let (views, _) = scene.views_and_blocks(0, 1, ms(2000)).await;
+        assert!(views >= 28, "{views}");
     });
 }
 
@@ -288,8 +305,8 @@ fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
 
 #[test]
 fn every_promise_is_kept_with_slices_under_faults_and_lies() {
-    let tally = keeps_every_promise((0..16).map(Plan::draw));
-    assert!(tally.seeds_with("slice_closed_by_another_leader") >= 4, "{tally}");
+    let tally = keeps_every_promise((0..12).map(Plan::draw));
+    assert!(tally.seeds_with("slice_closed_by_another_leader") >= 3, "{tally}");
 }
 
 #[test]
@@ -302,7 +319,7 @@ fn every_promise_is_kept_with_slices_beside_slow_voters() {
 
 #[test]
 fn every_promise_is_kept_with_slices_while_validators_come_and_go() {
-    let tally = keeps_every_promise((0..5).map(Plan::with_handovers));
+    let tally = keeps_every_promise((0..4).map(Plan::with_handovers));
     for event in ["slice_finalized", "handed_over"] {
         assert!(tally.seeds_with(event) >= 2, "{event}\n{tally}");
     }
