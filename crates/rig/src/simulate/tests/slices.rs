@@ -63,7 +63,8 @@ impl Scene {
         }
         let last = self.last_final(node);
         assert_eq!(Term::of(last.view), Term::of(first.view), "the leader was replaced");
-        (last.view - first.view, last.height.above(first.height))
+        let closed = |it: &Header| if it.is_slice() { it.height.minus(1) } else { it.height };
+        (last.view - first.view, closed(&last).above(closed(&first)))
     }
 
     /// Returns a final slice that holds a fare.

@@ -1,0 +1,135 @@
+# Slices: a certificate before the block is whole
+
+**Problem.** Among 100 validators at 90,000 transfers a second the p99 wait was about 610 ms, of which 500 were the wait for the next block. A gate needs under 200.
+
+**Choice.** Commit each block in up to eight views, 62.5 ms apart. A *slice* is the first entries of the block, and an ordinary view of the engine finalizes it. The *close* makes the block whole.
+Blocks still come every 500 ms with k = 3, and each has one root. This is protocol version 6. **No product node runs it:** only `tollway-rig node` and the simulation do. [What is left](#what-is-left) says why.
+
+## The options
+
+| Way | Among four, p50 and p99 in ms | Verdict |
+|---|---|---|
+| Whole blocks | 327, 569 | |
+| Blocks of 100 ms with k = 15 | 128, 253 and 123, 177 | Among 100 the budget fell to 1,024, a third of all transfers were forwarded, and the p99 was 528. Executing costs twice as much, and it needs a new genesis |
+| Six slices | 113, 162 | |
+| **Eight slices** | **104, 149** | **Built.** Budgets, reviews and execution stay at 500 ms |
+| One round of votes | | It tolerates a fifth lying, not a third, and gains about 15 ms |
+| Voting ahead of a notarization | | No gain alone, and it breaks the vote guard |
+
+Those are a rough trial's figures, with 20 ms round trips, no burn, and the timers and load of one lane among 100. Among 100 that trial had a p50 of 198 and a p99 of 396 in calm.
+With 33 killed it had a p99 of 4.5 s against 1.8, since it went on cutting three views a block. It had no [following](following.md).
+
+## The design
+
+A block is dated by its close. Slice j of the block of time T is due at T − (8 − j) × 62.5 ms. A leader that cuts no slices runs the protocol of version 5.
+
+A slice has an ordinary header, with its block's height, parent, time and carried state, and all of the block's entries so far. [Two marks](../docs/wire.md#certificates) keep it from passing for a block.
+Its certificate has the same bytes as any other, so clients of 0.3.0 verify it. No header names a slice as its parent, so a node that missed some fetches only the newest.
+
+**Types.** `Block` is whole, and `Slice` is not. Both give their contents as a `Prefix`, and `Proposed` is either. `Finality::verify` refuses a slice, and only certificates use `verify_prefix`.
+The tree keeps slices beside its blocks (`core/chain/slices.rs`), so `Chain::get` and `entries` never give one. The trial had one type with a flag, and three of its four bugs were code that took a slice for a block.
+
+### A voter's rules
+
+1. After a slice comes a later slice of the same block, or its close, with the same time and carried state. It is derived as that slice's entries and then the cut's.
+2. Its reserve is its block's, less the slices before it. The limits on size are for the sum. Only a close records a change, and there are no slices if k = 0.
+3. **A block's first slice gets a vote only once its parent is committed, by a finalization of its own that is on disk.**
+4. A voter waits for a slice's own time, less the clocks' tolerance.
+
+Rule 3 was not in the trial. Without it a slice's finalization can commit the block before, whose only proof is then a header that nothing else keeps. Snapshots, boundaries, handovers, shares and `Store::proved` would each have to allow for that.
+With it, no proof of a block has a slice in it, and no slice is ever repeated. **It has a price.** Among 100 the median commit takes 91 ms, so the first slice is about 30 ms late, and that lands in the p99.
+The leader could send its cut sooner and let voters wait. That would win back 10 to 20 ms, but a close that no quorum finalizes would then end the term. It was not tried.
+
+### Invariants
+
+| | | Planted against it |
+|---|---|---|
+| 1 | A final slice begins every later final header of its height | `slice-redated`, `slice-rewritten`, `close-followed-on-any-parent`, `slice-debits-forgotten` |
+| 2 | Any notarized slice can be closed by an empty cut | `slice-cannot-be-closed` |
+| 3 | Only whole blocks are executed, enter the live ids or the headers, move the tip, or support an absence | `slice-taken-for-block` |
+| 4 | Before a validator votes to finalize a slice, the slice and its batches are on its own disk or a majority has said that they are on theirs. Before it votes for a first slice, its parent's proof is on its own disk or a majority has voted for it. A gateway has the slice and its proof on disk before a client hears of it | `slice-not-saved`, `slice-before-its-parents-proof` |
+| 5 | A vote to finalize a slice of block n counts as a vote at height n or above in every answer about freshness, whether or not the slice was saved, and after a restart too | `sliced-height-forgotten` |
+
+### Why that is safe, with votes that follow
+
+The engine's finalized views form one chain of proposals, each of which names its parent's view. Take any notarized proposal, and its first honest voter to follow. That one heard a majority vote for the same block **on the same parent view**.
+So at least ⌊(f + 1) / 2⌋ + 1 honest validators derived it from that very parent by rule 1. If nobody followed, f + 1 did. By induction, every later proposal of a height begins with a final slice's entries, and the next height follows only a close.
+A position is a height and an index into those entries, so it never changes.
+
+**Following needed one change.** A follower used to compare the header's `parent` with its proposal's. A close names the block before, and not the slice that it goes on from, so that check would pass for a block that drops a final slice.
+The majority's votes are now counted by their parent's view. For whole blocks that is the same check.
+
+The same honest validators have the parent's proof on disk, and as many have each final slice. That is the margin of lost disks that blocks have. Whoever sees a final slice can so fetch its parent's proof, and commits the parent by that.
+
+After a restart a validator catches up to the last finalization that it may have voted in, and counts a final slice's height. An open vote for a slice that it lacks counts as one block higher, as for a block. That can be up to seven too high, which delays reads and is safe.
+No slice counts as a committee's last block, since the old validators still have to close it.
+
+Every transfer is charged against the base and all earlier debits, those of earlier slices included. What slices admit is also admitted when judged as one block, so an auditor needs no boundaries.
+An absence needs a whole block that is later than the expiry, and a transfer in an open block expires no sooner than that block's time. A slice that is notarized and abandoned has given no certificate, and nothing has to be undone.
+
+## A leader's policy
+
+`core/proposer/tempo.rs` goes by the slowest of the leader's last three commits, and an open one counts by its age.
+
+| A commit takes | Slices |
+|---|---|
+| Up to two spacings, 125 ms | Each is cut once it is due and the last is notarized: seven at 90 ms, five at 120 |
+| Up to 250 ms | Each waits until the last is final, and has to be final before the close is due: two at 150 ms, one at 240 |
+| Longer | None |
+
+- A slice is cut only if it has work, so an idle chain has two views a second.
+- None follows a block of seven eighths of the budget, or a term that failed. A leader that takes over from one whose term ran out goes on with the next slice.
+- A slice takes no lane past its equal part, so a full block is as fair as before. An inherited block that is an interval late is closed with nothing added.
+- A term of 1,000 views now lasts 62 s. So that a leader which cuts no slices cannot stay eight times as long, every term ends after 160 intervals, just after a commit and with no blame.
+  We weighed complaining of a leader that could slice and does not. One token slice, or 60 ms of delay, would get a liar past any such test.
+
+**Lanes** (`core/lanes/slicing.rs`). A cut is always near, so the usual rush of frames would never end: 12,000 frames a second at each of 100 validators, against 4,000. Frames go at fixed times instead, three to a slice among 100.
+One is timed to reach the leader a tick before it cuts, by how late its slices arrive. Vouches take longer than a slice, so every validator verifies every signature. After two blocks with work and no slice, all of this goes back to the timing of whole blocks.
+
+## What it meets
+
+Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.rs` (*slices*) and `rig/simulate/tests/open_blocks.rs` (*open*). [Open blocks](open-blocks.md) has the reasons for those rows.
+
+| Feature | What must hold | State and test |
+|---|---|---|
+| Block tree | A final slice enters it though never derived, and a notarized one is no dead end | Done. *rules:* `a_final_slice_is_published_once…`, `a_notarized_slice_outlasts…` |
+| Following | Both votes follow for slices, and only on the majority's parent | Done. *rules:* `a_close_is_followed_only…`. *slices:* `…beside_slow_voters` |
+| Mandates, taps, holds, controls | What slices admit is valid as one block | Done. The ledger's `what_slices_admit…`. The drawn schedules in *slices* send every kind, draws included |
+| A leader fails in mid-block | The next closes its slice | Done. *slices:* `a_dead_leaders_block…` |
+| A term runs out | No fare waits for a whole block | Done. *slices:* `no_fare_waits…`, `a_term_with_few_slices…` |
+| Repeats | No slice is repeated | Done. *rules:* `a_slice_is_never_repeated` |
+| Catching up | The top may be a slice, whose parent is committed by its own proof | Done. *slices:* `a_node_that_missed…`, and the drawn schedules |
+| Restart | The recovered height of votes covers slices | Done. *slices:* `a_restarted_validator…` |
+| Wipe, fence, guard, sealed votes | They count views, and are unchanged | The drawn schedules |
+| Block log | A slice shares its block's batches, and gets no fingerprints | Done. The store's `a_slice_is_kept_beside…`. Each repeats the outline so far, which was not measured |
+| Power loss | A final slice and its proof outlive it | Done. *slices:* `a_slice_outlives…`. *open:* `a_lone_node…`, `after_a_power_cut…` |
+| `export-state` | The newest proved slice counts as the last block | Done. *open:* `an_export_after…` and two more |
+| Choice of chain | None gives up a final slice | Done. *open:* `a_choice_that_gives_up…` |
+| Halts | A slice that another chain does not begin with halts the node | Done, but for a node that skips by a snapshot. *open:* `a_node_whose_slice…` |
+| Backups | A slice does not pass for its block | The data folder's `a_slice_does_not_pass_for_its_block` |
+| Handovers, changes | The old validators close the last block | Done. *slices:* `…while_validators_come_and_go` |
+| Headers, shares, statements, feed | Whole blocks only | By the types. *rules:* `a_peer_cannot_give…`. The liar `slice-as-block` |
+| Mempool | A slice sends certificates once, and a debit counts once | Done. The checker, in every schedule |
+| Look-ups, duplicates, `/v1/blocks/n`, `/v1/freshness` | They search the slice, or wait for the close | Done. *open:* `any_node_proves…`, `an_open_block_is_waited_for…` |
+| Promises | None holds up a slice | Done. `no_slice_waits_after_a_block_that_had_none` |
+| Slow views, full blocks | Slices stop | Done. *slices:* `slices_stop_within…`, `no_slice_follows_a_full_block` |
+| Junk | Only a block with no slices lengthens its cut | So a full block that has slices gives junk its room. **No test** |
+| Deadlines | A slice that is backed gets a block's patience | *slices:* `slices_stop_within…`. **A lying leader can keep the old wait for 80 s** |
+| Upgrade | A rolled network is raised, and then slices | Simulated. *slices:* `a_network_slices_once…`. **Not from 0.3.0's programs** |
+| Limits in views | `VOTE_VIEWS_AWAY_MAX`, `VIEWS_RETAINED` and `ENGINE_MAILBOX` cover an eighth of the time | **Unchanged, and not studied** |
+| Execution and adoption | The base is needed 440 ms sooner. Without it a leader only delays slices | **Unchanged** |
+| Clients | They leave a slow gateway after 1.25 s, which is too long for a gate | **Not begun** |
+| Checkers | None is relaxed | The checker of cuts follows each slice, by the parent views in honest votes. Runs end with a close |
+
+`tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, close early, and serve a slice as a block.
+
+## Measured
+
+Four validators and the load on four shared cores, with 20 ms round trips, the burn and 10,000 transfers a second, for 12 s. It is one run each, beside other work.
+Whole blocks had a p99 of 578 ms, at 53 µs of CPU a transfer. With slices the p50 was 121 ms, and each second's p99 from 161 to 174, at 65 µs.
+The first second's was 519, since the promise about freshness held up the first slice after an idle block. [It is shorter now](certificates-confirm.md).
+
+## What is left
+
+- The rows in bold above.
+- The blackbox and the rig's fault runs have not been run against real processes that slice.
