@@ -271,3 +271,34 @@ fn a_node_whose_slice_another_chain_does_not_begin_with_halts_and_still_proves_i
         }
     });
 }
+
+/// Two runs of one seed differ only from the first fare on. So both chains have the same parent and time at
+/// that height, and the second has more entries.
+#[test]
+fn two_chains_that_differ_only_in_the_entries_of_an_open_block_halt_each_other() {
+    let mut first = None;
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        scene.open_a_block().await;
+        let paid = scene.pay(FOLLOWER, scene.fare()).await.unwrap();
+        first = Some((paid, world.machines[FOLLOWER].stop(world, true)));
+    });
+    let (lost, disk) = first.unwrap();
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        scene.open_a_block().await;
+        let mut other = scene.fare().transfer;
+        other.amount.0 += 1;
+        scene.pay(FOLLOWER, world.sign(other)).await.unwrap();
+        let later = scene.pay(FOLLOWER, scene.fare()).await.unwrap().header;
+        let shared = |header: &Header| (header.height, header.parent, header.time, header.carried);
+        assert_eq!(shared(&later), shared(&lost.header));
+        assert!(lost.header.is_slice() && later.entries > lost.header.entries);
+
+        world.machines[FOLLOWER].stop(world, false);
+        world.sleep(2 * world.interval()).await;
+        scene.start_on([(FOLLOWER, disk)]).await;
+        let have_halted = || (0..=FOLLOWER).all(|node| scene.status(node).conflicting_chain);
+        assert!(scene.within(PATIENCE, have_halted).await);
+        assert_eq!(scene.height(FOLLOWER), lost.header.height.0 - 1);
+        assert_eq!(scene.find(FOLLOWER, lost.signed).await.unwrap().header, lost.header);
+    });
+}

@@ -9,9 +9,9 @@ use tollway_datadir::{
 };
 use tollway_host::{data_files, durable::Readers};
 use tollway_node::Choice;
-use tollway_protocol::{AccountId, Amount, ChainSpec, Height};
+use tollway_protocol::{AccountId, Amount, ChainSpec, Change, Edit, Height, Limits};
 
-use super::{FOLLOWER, Paid, sliced};
+use super::{FOLLOWER, PATIENCE, Paid, sliced};
 use crate::simulate::{Plan, disk::Image, payers::first_balances, tests::scene::Scene};
 
 /// Fares from one account to another, the last of them certified by a slice just before the power failed.
@@ -25,12 +25,18 @@ struct Outage {
 
 impl Outage {
     fn at(gateway: usize, plan: Plan) -> Self {
+        Self::in_block(gateway, plan, async |_| Height(20))
+    }
+
+    /// `prepare` gives the height at which the power is to fail.
+    fn in_block(gateway: usize, plan: Plan, prepare: impl AsyncFnOnce(&Scene) -> Height) -> Self {
         let mut outage = None;
         Scene::play(plan.clone(), async |scene @ Scene(world)| {
-            let mut paid = scene.pay_into_slice(gateway, |_| true).await;
-            while paid.last().is_some_and(|it| it.header.height < Height(20)) {
-                paid.extend(scene.pay_into_slice(gateway, |number| number > 3).await);
+            let (height, mut paid) = (prepare(scene).await, Vec::<Paid>::new());
+            while paid.last().is_none_or(|it| it.header.height < height) {
+                paid.extend(scene.pay_into_slice(gateway, |number| number > 2).await);
             }
+            assert_eq!(paid.last().map(|it| it.header.height), Some(height));
             let (spec, keys) = (world.spec.at_genesis(), world.genesis_keys.to_vec());
             outage = Some(Self { plan, spec, keys, paid, disks: scene.cut_all_power() });
         });
@@ -112,4 +118,27 @@ fn an_export_under_a_choice_that_gives_up_the_slice_is_refused() {
     let choice = Choice { slice: Some(slice.hash()), ..choice };
     let last = outage.export(disk, Some(choice), Some(slice.height)).unwrap();
     assert!(outage.has_every_fare(&last) && !last.lacks_later_block);
+}
+
+/// The old validators sign the slices of their last block, and the new ones those after their empty first.
+#[test]
+fn an_export_has_the_slice_on_either_side_of_a_handover() {
+    for blocks_after in [0, 2] {
+        let outage = Outage::in_block(0, sliced(0), async |scene @ Scene(world)| {
+            scene.change(0, Vec::new()).await;
+            let spec = scene.gateway(0).node.spec.clone();
+            let ended = spec.newest_epoch();
+            let edits = vec![Edit::Limits(Limits::from(ended.rules()))];
+            let change = Change::ending(ended, 16, world.now().plus(PATIENCE), edits);
+            world.machines[0].offer(world, world.seed.approve(&spec, ended, change)).await;
+            assert!(scene.within(PATIENCE, || spec.newest_epoch().number() > ended.number()).await);
+            world.learn_epochs(&spec);
+            spec.newest_epoch().first_height().minus(1).plus(blocks_after)
+        });
+        let slice = &outage.last().header;
+        let last = outage.export(&outage.disks[0], None, Some(slice.height)).unwrap();
+        assert!(outage.has_every_fare(&last) && !last.lacks_later_block, "{blocks_after}");
+        assert_eq!(last.spec.epoch_at(slice.height).committee(), blocks_after / 2);
+        assert_eq!(last.block.unwrap().verify_prefix(&last.spec), Ok(slice));
+    }
 }
