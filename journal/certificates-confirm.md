@@ -44,4 +44,13 @@ another's answers take 150 ms longer. Times are the mean, the p10 and the p99, i
 So a fare now waits as long beside the slow validator as in calm. With whole blocks the p99 does not move, since it is the wait for the next block. The earlier answer gains nothing here, even with 490 ms to execute a block.
 The fares gain from hurried declines only because they share those rounds.
 
+The same with slices, before their frames were timed, and with 800 fares. In the third case the gateway takes 250 ms to execute a block. In the fourth, 100 fares come 617 ms apart. Times are the mean and the p99.
+
+| | Calm | Slow answers | Slow execution | Sparse |
+|---|---|---|---|---|
+| Before | 172, 284 | 294, 435 | 173, 290 | 174, 296 |
+| Certificates confirm | 142, 284 | 148, 435 | 143, 291 | 165, 286 |
+| And promises are short | 136, **209** | 139, **215** | 138, 246 | 149, **217** |
+| And the earlier answer counts | 136, 209 | 139, 215 | 135, **210** | 149, 217 |
+
 **Tests.** `simulate/tests/confirmations.rs`. Each fails without its change, and the one with a stopped clock fails if any lane counts.

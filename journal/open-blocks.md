@@ -29,7 +29,8 @@ A node with an earlier slice goes along. One with a later slice refuses: at the 
 Two headers of one height conflict unless the earlier could be a slice of the later, by its parent, time, carried state, number and counts. Headers cannot show that one list of entries begins another.
 So whoever has the longer list checks the shorter one's root: a node that fetches a later slice or the close, and a node that a peer shows an earlier slice.
 
-**Not covered.** A node that skips its open block by a snapshot compares only the headers. A second chain whose block has the same parent and time, and more entries, then goes unnoticed there.
+A node that skips its open block by a snapshot never has that block's entries. So it shows its slice to every peer, without waiting, and they halt if it is not theirs.
+**Not covered:** if all of them have pruned that block, only the headers are compared. A second chain whose block has the same parent and time, and more entries, then goes unnoticed.
 
 ## Exports
 
@@ -47,3 +48,4 @@ Any sign that the block was closed, or had a later slice, makes the export say t
 - **`/v1/transfers/{from}/{id}`** says `pending` or `unknown` until the close, which is within the k blocks that it may lag.
 
 **Tests.** `simulate/tests/open_blocks.rs`. Its exports write a simulated disk out after a power cut, and run the real `export-state` code on it.
+Ten parts were switched off in turn. Nine failed a test at once, and the tenth, comparing the slice's header, got a test of its own.

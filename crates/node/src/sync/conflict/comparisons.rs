@@ -45,10 +45,17 @@ impl Conflicts {
             let Some(ours) = self.own_finality(halted.unwrap_or(Height(u64::MAX))).await else {
                 continue;
             };
-            let asked = if halted.is_some() { usize::MAX } else { 1 };
-            let peers = self.peers.shuffled().into_iter().take(asked);
-            join_all(peers.map(|peer| self.compare_with(peer, &ours))).await;
+            if halted.is_some() {
+                self.clone().show_to_all(ours).await;
+            } else if let Some(&peer) = self.peers.shuffled().first() {
+                self.compare_with(peer, &ours).await;
+            }
         }
+    }
+
+    pub(super) async fn show_to_all(self, ours: Finality) {
+        join_all(self.peers.shuffled().into_iter().map(|peer| self.compare_with(peer, &ours)))
+            .await;
     }
 
     /// Whether this proof, if it is genuine and conflicts, is a reason to halt. Neither a chain that the

@@ -24,6 +24,12 @@ impl Conflicts {
     /// Shows that these proven headers, consecutive and the highest first, are on this node's chain, however
     /// far above its blocks they are. If they are not, the node halts.
     pub async fn tie(&self, ancestry: &[(Header, Option<Finalization>)]) -> Result<(), Untied> {
+        if let Some((open, (lowest, _))) = self.open_slice.get().zip(ancestry.last())
+            && lowest.height > open.finality.header.height
+        {
+            // This node will skip the block that should begin with it, so only its peers can tell.
+            self.host.spawn("show_slice", self.clone().show_to_all(open.finality));
+        }
         select! {
             tied = self.tie_by_hashes(ancestry) => tied,
             () = self.until_witnessed(ancestry) => {

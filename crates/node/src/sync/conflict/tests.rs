@@ -7,7 +7,7 @@ use tollway_host::{
     testing::Testbed,
 };
 use tollway_p2p::testing::{ScriptedPeers, ancestors_in};
-use tollway_protocol::Timestamp;
+use tollway_protocol::{Block, Timestamp};
 use tollway_store::testing::store_with;
 
 use super::*;
@@ -263,5 +263,38 @@ fn a_peers_block_is_compared_with_the_header_that_outlives_this_nodes_own() {
         }
         node.answer_comparison(PeerId(1), bed.finality(bed.headers(40, 40).remove(40))).await;
         assert!(node.is_halted());
+    });
+}
+
+#[test]
+fn a_node_that_skips_its_open_block_halts_for_a_header_that_cannot_close_it_and_shows_its_slice() {
+    Testbed::run(4, 3, async |bed| {
+        let genesis = bed.spec.genesis_header();
+        let child = |view, time| {
+            Block::seal(&genesis, view, Timestamp(time), genesis.carried, vec![], vec![])
+        };
+        let slice = Arc::new(Slice::of(child(1, 500), 1));
+        let (proof, shown) = (bed.finality(slice.header().clone()), Watch::new(0));
+        let (own, count) = (proof.clone(), shown.clone());
+        let peers = bed.peers(move |_, request| {
+            if matches!(request, Request::Compare(proof) if *proof == own) {
+                count.update(|count| *count += 1);
+            }
+            ready(None)
+        });
+        let store = Store::open(bed.context(), bed.host.clone(), bed.spec.clone(), None).await;
+        let (folder, chain) = (|name| partition(bed.context(), name), empty_chain(&bed));
+        let conflicts =
+            Conflicts::start(folder, &bed.host, &bed.spec, &peers, &store, &chain, None).await;
+        conflicts.keep_slice(slice, &proof).await;
+
+        let far = Header { height: Height(50), ..child(60, 25_000).header().clone() };
+        assert_eq!(conflicts.tie(&[(far, None)]).await, Ok(()));
+        bed.host.sleep(limits::COMPARISON_INTERVAL / 2).await;
+        assert_eq!(shown.get(), 3);
+
+        assert!(conflicts.fits_own_chain(&[(child(2, 500).header().clone(), None)]).await);
+        assert!(!conflicts.fits_own_chain(&[(child(2, 501).header().clone(), None)]).await);
+        assert!(conflicts.is_halted());
     });
 }
