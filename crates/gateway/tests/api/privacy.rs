@@ -146,7 +146,7 @@ fn every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so() {
             assert_eq!(node.status_of(&path, &stranger).await, 403, "{path}");
             refused += 1;
         }
-        assert_eq!(refused, 13);
+        assert_eq!(refused, 14);
     });
 }
 

@@ -82,7 +82,7 @@ pub struct Simulate {
     // to the mempool or the client. See `journal/simulation.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting"])]
     overload: bool,
-    /// Also send so many splits, holds, freezes, cancels and taps in each block interval.
+    /// Also send so many splits, holds, freezes, cancels, taps and draws in each block interval.
     //
     // It tries every kind of transfer under the drawn faults. It is off so that each seed keeps the run that it had
     // when it was last looked at. Use it after a change to the ledger. See `journal/fares.md`.
