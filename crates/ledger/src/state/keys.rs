@@ -17,7 +17,7 @@ use crate::{
     admission::KeyStatus,
     limits::{CHECKSUMMED_KEYS, PREFETCHED_TOGETHER},
     prefetch::prefetch,
-    tree::{Leaf, Span, Tree},
+    tree::{Leaf, Tree},
 };
 
 const PAGE_BYTES: usize = CHECKSUMMED_KEYS * KEY_BYTES;
@@ -167,9 +167,17 @@ impl State {
         let transfers: Vec<&SignedTransfer> = transfers.into_iter().collect();
         let mut keyed = Vec::with_capacity(transfers.len());
         let (mut quoted, mut taps) = (Vec::new(), Vec::new());
+        let signatories = transfers.iter().flat_map(|signed| {
+            [Some(signed.transfer.signatory()), signed.transfer.cosignatory()].into_iter().flatten()
+        });
+        let opened =
+            self.opened_keys_of(signatories.filter(|it| it.key.is_none()).map(|it| it.account));
         let key_of = |Signatory { account, key }: Signatory| match key {
             Some(&named) => Ok(Some(named)),
-            None => self.first_key(account),
+            None => match opened.binary_search_by_key(&account, |(account, _)| *account) {
+                Ok(at) => Ok(Some(opened[at].1)),
+                Err(_) => self.first_key(account),
+            },
         };
         for group in transfers.chunks(PREFETCHED_TOGETHER) {
             group.iter().for_each(|signed| self.0.genesis_keys.prefetch(signed.transfer.signer()));
@@ -188,6 +196,27 @@ impl State {
             && (taps.is_empty() || SignedTap::are_signed_by(spec, taps)))
     }
 
+    /// The confirmed first keys of those of the accounts that were opened after genesis, ascending. It is empty
+    /// if any is damaged.
+    fn opened_keys_of(
+        &self,
+        accounts: impl Iterator<Item = AccountId>,
+    ) -> Vec<(AccountId, PublicKey)> {
+        if self.0.opened_keys.leaves() == 0 {
+            return Vec::new();
+        }
+        let ranked = |account| Some((self.rank_among_opened(account)?, account));
+        let mut opened = Vec::from_iter(accounts.filter(|&it| self.has(it)).filter_map(ranked));
+        opened.sort_unstable();
+        opened.dedup();
+        let indexes = Vec::from_iter(opened.iter().map(|(rank, _)| rank / LEAF_KEYS));
+        let leaves = self.0.opened_keys.confirmed_leaves(&indexes, self.bare_summary().keys_root);
+        let key = |((rank, account), leaf): ((usize, _), Leaf)| {
+            (account, PublicKey(leaf.as_chunks().0[rank % LEAF_KEYS]))
+        };
+        opened.into_iter().zip(leaves.into_iter().flatten()).map(key).collect()
+    }
+
     fn unconfirmed_key(&self, account: AccountId) -> Option<PublicKey> {
         let Some(rank) = self.rank_among_opened(account) else {
             return Some(PublicKey(self.0.genesis_keys.as_chunks().0[account.index()]));
@@ -197,16 +226,12 @@ impl State {
     }
 
     fn confirm(&self, account: AccountId, key: PublicKey) -> Result<(), DamagedKey> {
-        let Some(rank) = self.rank_among_opened(account) else {
+        if self.rank_among_opened(account).is_none() {
             let is_intact = self.0.genesis_keys.confirms(account, key);
             return is_intact.then_some(()).ok_or(DamagedKey::Genesis(account));
-        };
-        let tree = &self.0.opened_keys;
-        Span::new(tree.leaves(), 0, rank / LEAF_KEYS)
-            .and_then(|span| tree.excerpt(span, self.bare_summary().keys_root))
-            .filter(|excerpt| excerpt.leaves[0].as_chunks().0[rank % LEAF_KEYS] == key.0)
-            .map(drop)
-            .ok_or(DamagedKey::Opened(account))
+        }
+        let is_intact = self.opened_keys_of([account].into_iter()) == [(account, key)];
+        is_intact.then_some(()).ok_or(DamagedKey::Opened(account))
     }
 
     fn rank_among_opened(&self, account: AccountId) -> Option<usize> {

@@ -15,6 +15,9 @@ use crate::{
     tree::{Excerpt, Leaf, Span, Tree},
 };
 
+/// 32 MB, which is work for every core. Any number gives the same tree.
+const CHUNKS_JOINED_TOGETHER: usize = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadChunk {
     #[error("the bytes are not chunk {0} of this state")]
@@ -129,10 +132,9 @@ impl Restore {
         if hidden.is_none() && self.needs_hidden {
             return Err(BadChunk::Mismatch);
         }
-        let (mut trees, mut rest) = ([Tree::EMPTY; _], &chunks[..]);
+        let (mut trees, mut rest) = ([Tree::EMPTY; _], chunks.into_iter());
         for (tree, (leaves, root)) in trees.iter_mut().zip(self.layout().0) {
-            let own = rest.split_off(..Span::count(leaves, CHUNK_LEVELS));
-            *tree = join(own.expect("no chunk is missing"), leaves, root)?;
+            *tree = join(rest.by_ref().take(Span::count(leaves, CHUNK_LEVELS)), leaves, root)?;
         }
         Ok(State(Arc::new(Parts::of_trees(self.summary, self.genesis_keys.clone(), hidden, trees))))
     }
@@ -143,10 +145,23 @@ impl Restore {
 }
 
 /// Checks the root once more, since a chunk may have been checked against another state.
-fn join(chunks: &[Chunk], count: usize, root: Hash) -> Result<Tree, BadChunk> {
-    let leaves: Vec<&Leaf> = chunks.iter().flat_map(|chunk| &chunk.leaves).collect();
-    let tree = Tree::build(leaves.len(), |index, leaf| *leaf = *leaves[index]);
-    (leaves.len() == count && tree.root() == root).then_some(tree).ok_or(BadChunk::Mismatch)
+///
+/// It frees the chunks as it goes, or a restore would need twice the memory of its state.
+fn join(
+    mut chunks: impl Iterator<Item = Chunk>,
+    count: usize,
+    root: Hash,
+) -> Result<Tree, BadChunk> {
+    let mut tree = Tree::EMPTY;
+    loop {
+        let some = Vec::from_iter(chunks.by_ref().take(CHUNKS_JOINED_TOGETHER));
+        if some.is_empty() {
+            break;
+        }
+        let leaves: Vec<&Leaf> = some.iter().flat_map(|chunk| &chunk.leaves).collect();
+        tree = tree.extended(leaves.len(), |index, leaf| *leaf = *leaves[index]);
+    }
+    (tree.leaves() == count && tree.root() == root).then_some(tree).ok_or(BadChunk::Mismatch)
 }
 
 impl Layout {

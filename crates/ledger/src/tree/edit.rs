@@ -19,14 +19,17 @@ use crate::{
 impl Tree {
     /// A tree of this many leaves, each written by `fill` from its index.
     pub fn build(leaves: usize, fill: impl Fn(usize, &mut Leaf) + Sync) -> Self {
-        let indexes: Vec<usize> = (0..leaves).collect();
+        Self::EMPTY.extended(leaves, fill)
+    }
+
+    /// The tree with so many more leaves. `fill` is given their numbers from 0.
+    pub fn extended(&self, more: usize, fill: impl Fn(usize, &mut Leaf) + Sync) -> Self {
+        let indexes: Vec<usize> = (self.leaves..self.leaves + more).collect();
         let write = |&index: &usize, leaf: &mut Leaf| {
-            fill(index, leaf);
+            fill(index - self.leaves, leaf);
             Ok::<_, Damaged>(())
         };
-        Self::EMPTY
-            .edit(&indexes, |&index| index, write)
-            .expect("an empty tree has no leaf to damage")
+        self.edit(&indexes, |&index| index, write).expect("a new leaf has no hash to differ from")
     }
 
     /// The tree after `apply` has made each change, in order, to the leaf that `leaf_of` gives.

@@ -62,6 +62,38 @@ impl Tree {
         siblings.reverse();
         Some(Excerpt { leaves, siblings }).filter(|excerpt| excerpt.root(span) == root)
     }
+
+    /// Copies of the leaves at `indexes`, which ascend. `None` unless all exist and hash to `root`.
+    ///
+    /// It is several times quicker than an excerpt of each. Going down a level at a time lets the cache misses
+    /// overlap, a row that paths share is hashed once, and no hash waits for another.
+    pub fn confirmed_leaves(&self, indexes: &[usize], root: Hash) -> Option<Vec<Leaf>> {
+        let mut paths = vec![(&self.top, root); indexes.len()];
+        let (mut cells, mut recorded) = (Vec::new(), Vec::new());
+        for level in (1..=depth(self.leaves)).rev() {
+            let mut last_row = None;
+            for ((node, hash), &index) in paths.iter_mut().zip(indexes) {
+                let row = match *node {
+                    Node::Empty => return None,
+                    Node::Tile(tile) => tile.row(index, level),
+                    Node::Branch(branch) => {
+                        *node = &branch.children[turn(index, level)];
+                        &branch.hashes
+                    }
+                };
+                if last_row.replace(index / width(level)) != Some(index / width(level)) {
+                    cells.push(row.as_flattened());
+                    recorded.push(*hash);
+                }
+                *hash = Hash(row[turn(index, level)]);
+            }
+        }
+        let copy = |((node, _), &index): (&(&Node, _), _)| self.leaf_in(node, index).copied();
+        let leaves: Vec<Leaf> = paths.iter().zip(indexes).map(copy).collect::<Option<_>>()?;
+        cells.extend(leaves.iter().map(Leaf::as_slice));
+        recorded.extend(paths.iter().map(|(_, hash)| *hash));
+        (Hash::of_each(&cells) == recorded).then_some(leaves)
+    }
 }
 
 impl Excerpt {

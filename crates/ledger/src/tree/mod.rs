@@ -153,6 +153,21 @@ mod tests {
         Hash(level.try_into().unwrap())
     }
 
+    #[test]
+    fn no_leaf_is_confirmed_whose_own_subtree_is_sound_but_in_the_wrong_place() {
+        let mut tree =
+            Tree::build(1000, |index, leaf| leaf[..8].copy_from_slice(&index.to_le_bytes()));
+        let (root, indexes) = (tree.root(), [3, 70, 71, 999]);
+        assert!(tree.confirmed_leaves(&indexes, root).is_some());
+        let Node::Branch(top) = &mut tree.top else { panic!("it has several tiles") };
+        let Node::Branch(lower) = &mut Arc::make_mut(top).children[0] else { panic!() };
+        let lower = Arc::make_mut(lower);
+        lower.children.swap(1, 2);
+        let swapped = tree.clone();
+        assert_eq!(swapped.confirmed_leaves(&indexes, root), None);
+        assert!(swapped.confirmed_leaves(&[3, 999], root).is_some());
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -183,6 +198,13 @@ mod tests {
                 let indexes: Vec<usize> = (0..=leaves.len()).collect();
                 let expected: Vec<_> = indexes.iter().map(|&index| leaves.get(index)).collect();
                 prop_assert_eq!(tree.each_leaf(&indexes), expected);
+                for step in [1, 7] {
+                    let some = Vec::from_iter((0..leaves.len()).step_by(step));
+                    let expected = Vec::from_iter(leaves.iter().copied().step_by(step));
+                    prop_assert_eq!(tree.confirmed_leaves(&some, tree.root()), Some(expected));
+                    prop_assert_eq!(tree.confirmed_leaves(&some, Hash([1; 32])), None);
+                }
+                prop_assert_eq!(tree.confirmed_leaves(&indexes, tree.root()), None);
                 for (index, leaf) in leaves.iter().enumerate() {
                     let span = Span::new(leaves.len(), 0, index).unwrap();
                     prop_assert_eq!(tree.excerpt(span, tree.root()).unwrap().leaves, [*leaf]);

@@ -29,6 +29,7 @@ impl Conflicts {
             if !self.is_witnessed(self.spec.epoch_at(top.height), blocks).await {
                 self.host.sleep(limits::BACKFILL_PAUSE).await;
             } else if stored() == Some(height) {
+                tracing::info!(from = %height, to = %lowest.height, "a quorum has linked its blocks to later ones");
                 return self.descendant.set(Some((height, lowest.clone())));
             }
         }
