@@ -603,3 +603,5 @@ It found no test that had gone, and no assertion that had been eased, without an
 | Promise C14 | A `--save` file could be moved while its `.tollway-used-UID` stayed, and only the same user's run was stopped | Any user's run is. The whole folder may be moved only if the runs share their notes | [A run with nothing else in common is a first run](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. It promises more than before, and names the one move that it does not allow. C1 is kept only because that move is ruled out: it still pays twice, and the guide says so |
 | `checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first` | Lanes of 20 batches, and checks of 16 | Lanes of 40, and checks of 32 | A check holds 2,048 transfers, where it held 1,024 | Accepted. Only the sizes follow the constant, and each order is still exact |
 | `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, now `an_id_stays_taken_though_a_bit_of_its_print_flips` | Flipped each of the 160 bits of a sender and id | Flips each of the 64 bits of their secret hash, and demands that another hash is not taken for it | An entry keeps only that hash | Accepted. Every stored bit is still flipped. The old entry also survived several flips in one field, which no test or promise asked for |
+| `a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come`, and the model of the vote guard | The grafted proposal had another parent's hash | It has another parent's view too | [No header names the slice that it goes on from](slices.md), so a follower counts votes by the parent's view | Accepted. The engine takes the hash from the view, and a view has one notarized block, so a graft cannot differ in the hash alone. An honest one of the majority has still compared the hashes |
+| The end of a simulated run with slices | Read the last sliced height before the last writes | Reads it after them, and demands that its block is closed | Seed 379 with `--slices --fares 3` failed P1: a liar gave a certificate in the last moment, and the ledger was cut off before that block's close | Accepted. The test was wrong, no verdict changed, and runs without slices are the same. A block that is never closed still fails |
