@@ -26,7 +26,12 @@ impl Batch {
     /// # Panics
     /// If there are no transfers, or too many.
     pub fn new(transfers: &[SignedTransfer]) -> Self {
-        let mut bytes = Vec::with_capacity(transfers.len() * TRANSFER_BYTES_MIN);
+        Self::of(transfers.iter())
+    }
+
+    /// The same for transfers that do not lie side by side.
+    pub fn of<'a>(transfers: impl Iterator<Item = &'a SignedTransfer>) -> Self {
+        let mut bytes = Vec::with_capacity(transfers.size_hint().0 * TRANSFER_BYTES_MIN);
         for transfer in transfers {
             transfer.serialize(&mut bytes).expect("writing to memory cannot fail");
         }
@@ -55,9 +60,9 @@ impl Batch {
     pub fn without(&self, slots: &[usize]) -> Option<Self> {
         let mut slots = slots.iter().peekable();
         let is_kept = |(slot, _): &(usize, _)| slots.next_if_eq(&slot).is_none();
-        let kept = self.transfers.iter().copied().enumerate().filter(is_kept);
-        let kept: Vec<_> = kept.map(|(_, signed)| signed).collect();
-        (!kept.is_empty()).then(|| Self::new(&kept))
+        let kept = self.transfers.iter().enumerate().filter(is_kept);
+        let mut kept = kept.map(|(_, signed)| signed).peekable();
+        kept.peek().is_some().then(|| Self::of(kept))
     }
 
     /// Whether the transfers at these slots still have the hashes that they were checked by. Memory can fail.

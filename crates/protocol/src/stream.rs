@@ -1,9 +1,14 @@
 //! The binary form of the API, for volume: one [`Submission`] in, a stream of [`Event`]s out.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes, BytesMut};
 
-use crate::{Absence, Code, Hash, Inclusion, Malformed, SignedTransfer, decode, encode};
+use crate::{
+    Absence, Code, Hash, Inclusion, Malformed, SignedTransfer, decode, encode,
+    limits::TRANSFER_BYTES_MIN,
+};
 
 pub const CONTENT_TYPE: &str = "application/octet-stream";
 
@@ -22,6 +27,21 @@ pub const FRAME_BYTES_MAX: usize = 1 << 20;
 pub struct Submission {
     pub network: Hash,
     pub transfers: Vec<SignedTransfer>,
+}
+
+impl Submission {
+    /// What [`decode`](crate::decode) gives, without copying each transfer several times.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::read(bytes).map_err(|_| Malformed("encoding"))
+    }
+
+    fn read(mut bytes: &[u8]) -> io::Result<Self> {
+        let (network, count) = <(Hash, u32)>::deserialize(&mut bytes)?;
+        let mut transfers =
+            Vec::with_capacity((bytes.len() / TRANSFER_BYTES_MIN).min(count as usize));
+        (0..count).try_for_each(|_| SignedTransfer::take_into(&mut bytes, &mut transfers))?;
+        <()>::try_from_slice(bytes).map(|()| Self { network, transfers })
+    }
 }
 
 /// A row is a transfer's index in its submission.

@@ -3,12 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use rand::RngExt;
-use tollway_protocol::{LaneTip, ValidatorIndex};
+use tollway_protocol::{Block, LaneTip, ValidatorIndex};
 
 use super::{
     Action, Capacity, Claim, Frame, Heard, Lane, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
     claims::Mismatch,
-    limits::{FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
+    limits::{CROWDED_PART, FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
     log::{Slot, Stage},
 };
 use crate::PeerId;
@@ -184,7 +184,26 @@ impl Lanes {
             Duration::ZERO => self.limits.report_pause().max(self.limits.interval / 16),
             left => left.saturating_sub(FRAME_RUSH) * 2 / 3,
         };
-        (self.limits.tick() + spare).min(self.limits.frame_pause_max())
+        let pause = (self.limits.tick() + spare).min(self.limits.frame_pause_max());
+        let is_spared = self.is_crowded && !self.is_leading && self.slice_spacing().is_none();
+        if is_spared { pause.max(self.crowded_pause(now)) } else { pause }
+    }
+
+    /// In place of the rush, one frame goes just after the last vouches before the block are due.
+    fn crowded_pause(&self, now: SystemTime) -> Duration {
+        match self.next_cut_in(now).saturating_sub(self.limits.tick() * 3 / 2) {
+            Duration::ZERO => self.limits.report_pause(),
+            left => left.min(self.limits.report_pause()),
+        }
+    }
+
+    /// Takes a block that has just been committed. Among 100 the rush is half of all frames, and gains a
+    /// transfer some 50 ms. Where blocks are nearly full, the cores that it takes cost more than that.
+    pub(super) fn note_crowding(&mut self, block: &Block, now: SystemTime) {
+        let is_large = self.limits.report_pause() > 2 * self.limits.tick();
+        let is_nearly_full =
+            block.weight() as f64 > CROWDED_PART * self.budget(now).executable as f64;
+        self.is_crowded = is_large && is_nearly_full;
     }
 
     /// What waits this long, and then as long again for a frame, is still sent before the frames' rush.

@@ -15,6 +15,9 @@ pub const TICK_MAX: Duration = Duration::from_millis(10);
 /// For this long before a block is due, frames go every tick.
 pub const FRAME_RUSH: Duration = Duration::from_millis(65);
 
+/// After a block of more than this part of the budget, a large committee's cores are worth more than that rush.
+pub const CROWDED_PART: f64 = 0.75;
+
 /// The longest that a validator of a small committee holds back news, and the longest that it is silent without any.
 pub const FRAME_PAUSE_MAX: Duration = Duration::from_millis(40);
 pub const HEARTBEAT: Duration = Duration::from_millis(250);

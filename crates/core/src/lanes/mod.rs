@@ -189,6 +189,8 @@ pub struct Lanes {
     own_budget: u32,
     is_budget_a_guess: bool,
     is_slow: bool,
+    /// Whether frames are kept few, to spare the cores.
+    is_crowded: bool,
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
@@ -317,6 +319,7 @@ impl Lanes {
             own_budget: 0,
             is_budget_a_guess: false,
             is_slow: false,
+            is_crowded: false,
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),
@@ -403,6 +406,7 @@ impl Lanes {
         if std::mem::replace(&mut self.time, time) != time {
             self.began_at = now.checked_sub(age).unwrap_or(now);
             self.settle(&block, now);
+            self.note_crowding(&block, now);
             self.review_duties(block.compact());
             self.ahead.note_commit(accounts, self.spec.k() as usize);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
@@ -481,6 +485,7 @@ impl Lanes {
             usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
             gathering: self.gathering(now),
+            is_crowded: self.is_crowded,
             is_wasteful: lane.is_some_and(|lane| lane.is_wasteful_at(self.time)),
             is_closed: lane.is_some_and(|lane| !is_open(&lane)),
         }

@@ -40,6 +40,8 @@ pub struct Load {
     pub next_frame_in: Duration,
     /// How long clients' signatures may wait for others to be checked with, and still reach the same block.
     pub gathering: Duration,
+    /// Whether frames are kept few, to spare the cores.
+    pub is_crowded: bool,
     /// Whether this node's lane has lately carried so much junk that others verify only its equal part.
     pub is_wasteful: bool,
     /// Whether this node's lane has been proved to fork.

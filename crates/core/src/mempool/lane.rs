@@ -19,7 +19,8 @@ use crate::{
 pub struct Batching {
     previous: LaneTip,
     birth: Timestamp,
-    batches: Vec<Vec<Outgoing>>,
+    outgoing: Vec<Outgoing>,
+    weight_max: u64,
 }
 
 pub struct OwnBatch {
@@ -66,12 +67,11 @@ pub(super) struct Lane {
 
 impl Batching {
     pub fn run(self, spec: &ChainSpec, key: &SecretKey) -> Vec<OwnBatch> {
-        let Self { mut previous, birth, batches } = self;
+        let Self { mut previous, birth, outgoing, weight_max } = self;
         let gateway = key.public();
-        let sign = |outgoing: Vec<Outgoing>| {
-            let (transfers, callers): (Vec<_>, _) =
-                outgoing.into_iter().map(|Outgoing { signed, caller }| (signed, caller)).unzip();
-            let batch = Batch::new(&transfers);
+        let sign = |outgoing: &[Outgoing]| {
+            let batch = Batch::of(outgoing.iter().map(|outgoing| &outgoing.signed));
+            let callers = outgoing.iter().map(|outgoing| outgoing.caller).collect();
             let length = batch.weight() as u16;
             let header = BatchHeader { gateway, previous, birth, length, root: batch.digest() };
             previous = header.tip();
@@ -81,7 +81,7 @@ impl Batching {
                 callers,
             }
         };
-        batches.into_iter().map(sign).collect()
+        in_even_batches(&outgoing, weight_max).into_iter().map(sign).collect()
     }
 }
 
@@ -106,7 +106,7 @@ impl Lane {
 
     /// How many transfers to write now, of so many `queued` of which so many `may_go`. Large batches are
     /// cheap and small ones are quick, so one that is half full goes at once and a shorter one with the
-    /// next frame.
+    /// next frame. While frames are kept few, it has to be three quarters full.
     pub fn due(&mut self, queued: u64, may_go: u64, load: &Load, now: Timestamp) -> u64 {
         let room = self.writer.room(load, now).filter(|_| queued > 0 && !self.is_batching);
         let Some(count) = room.map(|room| room.min(may_go)) else {
@@ -115,7 +115,8 @@ impl Lane {
         };
         let next_frame = now.plus(load.next_frame_in);
         let write_at = self.write_at.map_or(next_frame, |at| at.min(next_frame));
-        let is_due = now >= write_at || 2 * count >= load.batch_length_max();
+        let quarters = if load.is_crowded { 3 } else { 2 };
+        let is_due = now >= write_at || 4 * count >= quarters * load.batch_length_max();
         self.write_at = Some(if is_due { next_frame } else { write_at });
         if is_due { count } else { 0 }
     }
@@ -146,11 +147,10 @@ impl Lane {
     }
 
     /// Each of `outgoing` holds a place.
-    pub fn batch(&mut self, outgoing: &[Outgoing], load: &Load) -> Option<Batching> {
+    pub fn batch(&mut self, outgoing: Vec<Outgoing>, load: &Load) -> Option<Batching> {
         let (previous, birth) = self.writer.next_place().filter(|_| !outgoing.is_empty())?;
-        let batches = in_even_batches(outgoing, load.batch_length_max());
         self.is_batching = true;
-        Some(Batching { previous, birth, batches })
+        Some(Batching { previous, birth, outgoing, weight_max: load.batch_length_max() })
     }
 
     /// Leaves in `batches` those that may be sent, and returns the transfers of the others.
@@ -173,17 +173,20 @@ impl Lane {
         // The block keeps the lane's order, so what it lacks shows in one pass.
         let mut admitted = own.flat_map(|(_, batch)| batch.transfers()).peekable();
         let (mut returned, mut paid) = (Returned::default(), HashMap::default());
-        for outgoing in ended.cut.iter().flat_map(transfers_of) {
-            let found = admitted.next_if_eq(&&outgoing.signed);
-            if let Some(guest) = outgoing.caller.peer()
-                && outgoing.caller.source().is_guest()
+        for (signed, &caller) in
+            ended.cut.iter().flat_map(|(batch, callers)| batch.transfers().iter().zip(callers))
+        {
+            // A batch that is admitted whole is the block's own, and need not be read.
+            let found = admitted.next_if(|&next| std::ptr::eq(next, signed) || next == signed);
+            if let Some(guest) = caller.peer()
+                && caller.source().is_guest()
             {
                 let fates = returned.guests.entry(guest).or_default();
                 *found.map_or(&mut fates.refused, |_| &mut fates.ordered) += 1;
             }
             match found {
-                Some(_) => *paid.entry(outgoing.caller.source()).or_default() += 1,
-                None => returned.refused.push(outgoing),
+                Some(_) => *paid.entry(caller.source()).or_default() += 1,
+                None => returned.refused.push(Outgoing { signed: *signed, caller }),
             }
         }
         drop(admitted);
@@ -204,7 +207,7 @@ impl Lane {
 }
 
 /// Only a batch of one transfer can weigh more than `weight_max`.
-fn in_even_batches(mut outgoing: &[Outgoing], weight_max: u64) -> Vec<Vec<Outgoing>> {
+fn in_even_batches(mut outgoing: &[Outgoing], weight_max: u64) -> Vec<&[Outgoing]> {
     let weight = |outgoing: &Outgoing| u64::from(outgoing.signed.transfer.weight());
     let total: u64 = outgoing.iter().map(weight).sum();
     let even = total.div_ceil(total.div_ceil(weight_max));
@@ -217,7 +220,7 @@ fn in_even_batches(mut outgoing: &[Outgoing], weight_max: u64) -> Vec<Vec<Outgoi
             has_room && sum <= weight_max
         });
         let (batch, rest) = outgoing.split_at(fitting.count().max(1));
-        batches.push(batch.to_vec());
+        batches.push(batch);
         outgoing = rest;
     }
     batches

@@ -116,7 +116,7 @@ impl Outlet {
                 outgoing.push((serial, next));
             }
         }
-        lane.batch(&in_order_of_sending(outgoing), load)
+        lane.batch(in_order_of_sending(outgoing), load)
     }
 
     pub fn write<R>(&mut self, backlog: &mut Backlog<R>, batches: &mut Vec<OwnBatch>) {
@@ -266,18 +266,19 @@ fn set_light_apart<R>(backlog: &Backlog<R>, outgoing: &[Outgoing]) -> Forwarded 
 
 /// A request's rows stay together, so that one proof covers them. But each signer's transfers fill its
 /// places in order of expiry, since a block pays them in turn until the money runs out.
-fn in_order_of_sending(mut outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
-    outgoing.sort_by_cached_key(|&(serial, _)| serial);
-    let mut sent = Vec::from_iter(outgoing.iter().map(|&(_, outgoing)| outgoing));
-    let transfer = |place: usize| &outgoing[place].1.signed.transfer;
+fn in_order_of_sending(outgoing: Vec<(u64, Outgoing)>) -> Vec<Outgoing> {
+    let mut accepted = Vec::from_iter(&outgoing);
+    accepted.sort_by_cached_key(|(serial, _)| *serial);
+    let mut sent = accepted.clone();
+    let transfer = |place: usize| &accepted[place].1.signed.transfer;
     let mut places = Vec::from_iter((0..sent.len()).map(|place| (transfer(place).signer(), place)));
     places.sort_unstable();
     for own in places.chunk_by(|one, other| one.0 == other.0).filter(|own| own.len() > 1) {
         let mut by_expiry = own.to_vec();
         by_expiry.sort_by_key(|&(_, place)| transfer(place).expires_at);
-        for (&(_, place), (_, accepted)) in own.iter().zip(by_expiry) {
-            sent[place] = outgoing[accepted].1;
+        for (&(_, place), (_, earliest)) in own.iter().zip(by_expiry) {
+            sent[place] = accepted[earliest];
         }
     }
-    sent
+    sent.into_iter().map(|&(_, outgoing)| outgoing).collect()
 }

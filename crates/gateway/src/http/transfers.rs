@@ -15,7 +15,6 @@ use tollway_protocol::{
     Code, Question, SignedTransfer,
     access::Scope,
     api::{Answer, LookUpQuery, Submission, WAIT_DEFAULT_MS, WAIT_MAX_MS, Wait},
-    decode,
     limits::{SUBMISSION_TRANSFERS_MAX, TRANSFER_BYTES_MAX, TRANSFER_WEIGHT_MAX},
     stream,
 };
@@ -202,7 +201,7 @@ pub(super) async fn receive(
 
 fn parse(bytes: &[u8], is_binary: bool) -> Result<stream::Submission, Rejection> {
     if is_binary {
-        return decode(bytes).map_err(malformed);
+        return stream::Submission::decode(bytes).map_err(malformed);
     }
     check_strings(bytes)?;
     let Submission { network, transfers } = serde_json::from_slice(bytes).map_err(malformed)?;

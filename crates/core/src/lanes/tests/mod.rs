@@ -51,6 +51,29 @@ fn a_batch_is_soon_checked_and_ready_everywhere_and_is_forgotten_once_it_is_comm
 }
 
 #[test]
+fn after_a_nearly_full_block_a_large_committee_sends_few_frames_and_one_just_before_the_next() {
+    // The times before a block at which a validator that always has news sends a frame.
+    let frames = |validators, transfers| {
+        let mut network = Network::new(validators, 1);
+        let fares = network.fares(transfers);
+        network.finalize(network.node.child(network.node.top(), 100, &fares));
+        network.apply(0, Event::Budget(100));
+        let (block, age) = (network.top(), Duration::ZERO);
+        let tip = ChainTip { executed: block.height(), block, age, accounts: 3 };
+        network.apply(0, Event::Tip(Some(tip)));
+        network.apply(0, Event::BlockDue(Duration::from_millis(200)));
+        let (machine, due) =
+            (&network.peers[0].machine, network.now() + Duration::from_millis(200));
+        let next = |&at: &SystemTime| Some(at + machine.frame_pause(at)).filter(|&at| at < due);
+        let times = std::iter::successors(Some(network.now()), next);
+        Vec::from_iter(times.map(|at| due.duration_since(at).unwrap().as_millis()))
+    };
+    assert_eq!(frames(100, 76), [200, 128, 56, 12]);
+    assert!(frames(100, 75).len() > 10);
+    assert_eq!(frames(10, 76), frames(10, 75));
+}
+
+#[test]
 fn a_lane_is_kept_up_to_its_own_bounds_and_takes_nothing_from_another() {
     for (length, kept) in [(LONGEST, 2 * WINDOW / LONGEST as u64), (1, BATCHES_KEPT)] {
         let mut network = Network::new(4, 1);

@@ -78,6 +78,7 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
             usual_wait: Duration::ZERO,
             next_frame_in,
             gathering: Duration::ZERO,
+            is_crowded: false,
             is_wasteful: false,
             is_closed: false,
         };

@@ -170,6 +170,7 @@ impl Network {
             usual_wait: self.usual_wait(),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
             gathering: Duration::ZERO,
+            is_crowded: false,
             is_wasteful: false,
             is_closed: false,
         }
