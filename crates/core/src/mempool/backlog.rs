@@ -79,6 +79,14 @@ struct Outflow {
     ran_dry: bool,
 }
 
+impl Room {
+    /// For rows that found room before their signatures were checked. A share halves as soon as a flow beside it
+    /// has one transfer queued, and refusing them for that would have most signatures checked in vain.
+    pub fn after_checking(self) -> Self {
+        Self { depth: 2 * self.depth, ..self }
+    }
+}
+
 pub(super) struct Backlog<R> {
     pub pending: Pending<R>,
     pub waste: Waste,

@@ -164,23 +164,23 @@ impl<R: Clone> Mempool<R> {
         let (tip, room) = (self.tip.clone(), self.backlog.room(*caller, load, now));
         let tip_and_times = tip.as_deref().map(|tip| (tip, BlockTimes::at(tip, now)));
         let (unverified, mut ahead) = (self.checks.unverified(*caller), HashMap::default());
-        undecided.retain(|&Candidate { row, signed, .. }| {
-            if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
-                verdict.repeat(row, signed, outcome);
+        undecided.retain(|&Candidate { row, ref signed, .. }| {
+            if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, signed) {
+                verdict.repeat(row, *signed, outcome);
                 return false;
             }
             let expires_at = signed.transfer.expires_at;
             self.backlog.count_offer(signed.transfer.signer());
-            let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
+            let flow = self.backlog.flow_of_offer(&room, *caller, signed);
             let ahead = ahead.entry(flow).or_insert(unverified);
             let judged = match tip_and_times {
                 _ if !self.backlog.has_room(&room, flow, expires_at, *ahead) => {
-                    self.backlog.note_refusal(&room, *caller, &signed);
+                    self.backlog.note_refusal(&room, *caller, signed);
                     Err(Code::Overloaded)
                 }
                 // Even whether a row takes room among the checks must not depend on its sender.
                 Some(_) if *privacy == Privacy::Private => Ok(()),
-                Some((tip, times)) => self.screen(tip, &signed, &times),
+                Some((tip, times)) => self.screen(tip, signed, &times),
                 None => Err(Code::NotReady),
             };
             *ahead += u64::from(judged.is_ok());
@@ -229,20 +229,21 @@ impl<R: Clone> Mempool<R> {
                 undecided.drain(..).for_each(|it| verdict.refuse(it.row, Code::NotReady));
                 continue;
             };
-            let (times, room) = (BlockTimes::at(tip, now), self.backlog.room(*caller, load, now));
-            for Candidate { row, signed, debit, funds, .. } in undecided.drain(..) {
-                if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, &signed) {
-                    verdict.repeat(row, signed, outcome);
+            let times = BlockTimes::at(tip, now);
+            let room = self.backlog.room(*caller, load, now).after_checking();
+            for &Candidate { row, ref signed, debit, funds, .. } in &std::mem::take(undecided) {
+                if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, signed) {
+                    verdict.repeat(row, *signed, outcome);
                     continue;
                 }
                 if self.is_in_slice(&signed.transfer) {
-                    verdict.repeat(row, signed, Ok(()));
+                    verdict.repeat(row, *signed, Ok(()));
                     continue;
                 }
                 let expires_at = signed.transfer.expires_at;
-                let flow = self.backlog.flow_of_offer(&room, *caller, &signed);
+                let flow = self.backlog.flow_of_offer(&room, *caller, signed);
                 let judged =
-                    self.judge_new(tip, &signed, &times, funds.ok()).and_then(|available| {
+                    self.judge_new(tip, signed, &times, funds.ok()).and_then(|available| {
                         times.check_margin(expires_at)?;
                         let has_room = self.backlog.has_room(&room, flow, expires_at, 0);
                         if has_room { Ok(available) } else { Err(Code::Overloaded) }
@@ -258,7 +259,7 @@ impl<R: Clone> Mempool<R> {
                     }
                 };
                 let entry = Entry {
-                    signed,
+                    signed: *signed,
                     debit,
                     caller: *caller,
                     submitter: submitter.clone(),

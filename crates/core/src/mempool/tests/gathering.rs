@@ -60,6 +60,17 @@ fn gathered_signatures_go_together_when_the_first_has_waited_or_the_clock_is_set
 }
 
 #[test]
+fn riders_that_found_room_are_not_refused_after_their_check_for_a_hot_senders_sake() {
+    let mut network = Network::new(1);
+    network.budget = 500;
+    let hot = Vec::from_iter((0..HOT_TRANSFERS_MIN).map(|id| network.payment(BANK, id, 2)));
+    assert_eq!(network.offer(0, TILL, &network.fares(3..603)), []);
+    assert_eq!(network.offer(0, TILL, &[hot, network.fares(603..903)].concat()), []);
+    // What has yet to be checked gets only the riders' half.
+    assert_eq!(network.offer(0, TILL, &network.fares(903..904)), [(0, Code::Overloaded)]);
+}
+
+#[test]
 fn a_full_check_waits_no_longer() {
     let mut network = Network::after(CHECK_APART_TRANSFERS);
     for part in network.fares(3..3 + CHECK_TOGETHER_TRANSFERS as u32).chunks(512) {
