@@ -61,6 +61,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [time-to-commit.md](time-to-commit.md) | Syncs, writes and signatures between a block's time and its commit |
 | [following.md](following.md) | Voting on a majority's work, so that a commit waits only for the slowest machine's signatures |
 | [blaming-leaders.md](blaming-leaders.md) | Keeping a leader while commits wait for a slow voter, and passing over bad ones sooner |
+| [slowest-machine.md](slowest-machine.md) | What a payment still waits for the slowest machine to do, with a third down or lying |
+| [repair.md](repair.md) | Asking for missing batches without adding to an overload |
 | [sealed-votes.md](sealed-votes.md) | Taking the vote guard's delay off a commit |
 | [vote-guard.md](vote-guard.md) | Holding back *finalize* by one message delay, so that no old disk signs twice |
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
