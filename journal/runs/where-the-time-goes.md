@@ -65,3 +65,8 @@ A transfer adds 12 ms to reach the leader, 2 for its certificate, and its wait f
 | Calm | Waiting | Commit in slices. Whole blocks are within 1.2 times their limit, and 5.5 times that of slices |
 | A third down | Waiting for the tail | Fewer hops and syncs on the slowest machine |
 | Lies, and the highest rate | Busy, but with a core or more idle | Execution must use the idle cores, and slow machines must get the state sooner. The order of the backlog comes second: first in, first out would have given 13.6 s |
+
+## After the first changes
+
+**The question.** Do the new rules for leaders, sealed votes, resting and the burn's idle threads shorten a commit beside really slow machines, and what do slices with following give among 100, calm and with 33 killed?
+The simulation has no cost for CPU, and one machine has no such tail.
