@@ -14,9 +14,6 @@ use super::{
     rows::Rows,
 };
 
-/// A currency's code or sign has no more characters than this.
-const CURRENCY_CHARACTERS_MAX: usize = 3;
-
 pub struct Shifts<'a> {
     money: Place<'a>,
     after_money: Vec<Place<'a>>,
@@ -111,11 +108,7 @@ fn could_follow_comma(start: &[u8], end: &[u8]) -> bool {
     is_money && could_be_currency(unit.trim_ascii())
 }
 
-/// Nothing, a code such as EUR, or a sign such as $, € or zł.
+/// Nothing, or one word or sign, such as EUR, kr, pounds or €. The rest of a date or a time has digits.
 fn could_be_currency(unit: &[u8]) -> bool {
-    let text = String::from_utf8_lossy(unit);
-    let is_code = unit.len() == CURRENCY_CHARACTERS_MAX && unit.iter().all(u8::is_ascii_uppercase);
-    let is_sign = text.chars().count() <= CURRENCY_CHARACTERS_MAX
-        && (!unit.is_ascii() || unit.contains(&b'$') || unit == b"-");
-    unit.is_empty() || is_code || is_sign
+    !unit.iter().any(|it| it.is_ascii_digit() || it.is_ascii_whitespace())
 }
