@@ -11,6 +11,3 @@ Found by an independent test of the commands. It broke C16 and O12.
 **Cost.** A sound file with small numbers after its amounts, such as zones, needs quotes, another separator or another order of columns.
 
 **Tests.** `what_could_be_misread_is_refused_with_its_cause_and_line` and `test_the_rest_of_an_amount_is_not_taken_for_another_column`.
-
-**A unit after the decimals** was first recognised only as three capitals or a sign, so `12,50 kr` and `1,500 pounds` paid 12 and 1. Any one word now counts.
-Several words read as a note, as in `25,100 Main Street`, so `12,50 Swedish kronor` in a row that also leaves out its last cell shows only in `--total`.
