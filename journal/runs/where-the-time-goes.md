@@ -70,3 +70,27 @@ A transfer adds 12 ms to reach the leader, 2 for its certificate, and its wait f
 
 **The question.** Do the new rules for leaders, sealed votes, resting and the burn's idle threads shorten a commit beside really slow machines, and what do slices with following give among 100, calm and with 33 killed?
 The simulation has no cost for CPU, and one machine has no such tail.
+
+The code is 6bb48412, on other machines, with the same seeds and burn. One run each, with no control, so only large differences count. [The tables](where-the-time-goes-2.txt) are apart.
+
+| | Calm, with slices | 33 killed | 33 lying | 200,000/s offered |
+|---|---|---|---|---|
+| p99 of the whole run; before | **543**; 643 without slices | 1,214; 1,178 | 13,815; 16,223 | 11,575; 15,407 |
+| A transfer: typical; mean of the slowest 1% | 290; 587 | 607; 1,029 | 4,917; 12,134 | 7,652; 11,845 |
+| Honest transfers certified a second | 90,000 | 90,000 | 82,000 | **150,000** |
+| Longest gap | 576 | 1,351 | 2,375 | 753 |
+| Has the cut | 32; 52; 149 | 14; 20; 37 | 23; 37; 79 | 25; 39; 163 |
+| Has sent its first vote | 63; 105; 176 | 40; 67; 136 | 73; 106; 186 | 87; 119; 206 |
+| Has the notarization | 94; 114; 182 | 158; 164; 191 | 219; 228; 252 | 115; 130; 210 |
+| Has committed | **163**; 221; 509 | 264; 290; 366 | **332**; 360; 450 | 177; 220; 1,252 |
+| The median machine's cores: checking batches; messages; idle | 1.0; 1.0; 1.5 | 0.6; 0.5; 2.6 | 0.8; 0.6; 0.9 | 0.8; 0.7; 0.8 |
+
+- **Under lies a commit fell from 734 to 332 ms,** and the last voter waited for its base in 3 blocks of 48. The chain then ordered 150,000 a second, but only 82,000 were honest, where their lanes' parts come to 100,000. So the gateways and the client were now the limit.
+- **150,000/s is the floor exactly.** Validators reported budgets of 57,000 to 75,000 a block, so nothing larger was cut.
+- **With 33 killed the commit did not move.** It is still the slowest machine's hops.
+- **Slices did worse than their rough trial,** which had a p50 of 198 and a p99 of 396 on other machines. There were 3.8 views a block, not eight. A view committed 163 ms after it was due, which includes its wait for the view before.
+  Checking batches and messages each took twice the cores of whole blocks, and a transfer took 58 µs against 49.
+
+**What went wrong in these runs.** One machine, which had lost five or six cores, was not ready when some of them began. Under lies it was a liar, and joined at second 23.
+A fifth run, of slices with 33 killed, so had 34 out until second 17, and its gap of 9 s says nothing of slices. Two of the 25 audits, one in each run with slices, ended without a verdict when their node closed the connection.
+Our script could begin the next run, and so kill the nodes, before every audit had ended, which is the likely cause. The other audits were clean.
