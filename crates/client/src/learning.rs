@@ -84,14 +84,23 @@ impl Client {
         timeout: Duration,
     ) -> Result<Option<PublicKey>, Error> {
         let began_at = Instant::now();
-        let height = self.catch_up(timeout).await?.height;
-        let left = timeout.saturating_sub(began_at.elapsed());
-        Ok(self.key_to_name_at(height, account, key, left).await)
+        let left = || timeout.saturating_sub(began_at.elapsed());
+        let mut latest = self.catch_up_with(Latest::OrSlice, timeout).await?;
+        if latest.is_slice() {
+            if self.is_first_key(account, key, left()).await {
+                return Ok(None);
+            }
+            latest = self.catch_up(left()).await?;
+        }
+        Ok(self.key_to_name_at(latest.height, account, key, left()).await)
     }
 
     /// Spares these payers' orders a first try in the wrong form, as far as the time allows.
     pub async fn learn_keys(&self, payers: &[(AccountId, &SecretKey)], limit: Duration) {
         let learn = async {
+            if let [(account, key)] = *payers {
+                return drop(self.key_to_name(account, key, limit).await);
+            }
             let Ok(Header { height, .. }) = self.catch_up(limit).await else { return };
             let ask = |index: usize| async move {
                 let (account, key) = payers[index];
@@ -100,6 +109,16 @@ impl Client {
             stream::iter(0..payers.len()).for_each_concurrent(BULK_READS_MAX, ask).await;
         };
         _ = timeout(limit, learn).await;
+    }
+
+    /// It waits for no open block. Whatever that does to the account, a first key never has to be named.
+    async fn is_first_key(&self, account: AccountId, key: &SecretKey, timeout: Duration) -> bool {
+        let is_other = |node: Node| async move {
+            let node = node.with_signer(Signer::owner(key.clone()));
+            let found = node.account(account, Default::default()).await?;
+            Ok(found.key != key.public() || found.profile.is_some_and(|it| it.key_replaced))
+        };
+        self.do_all_deny(timeout.min(WITNESS_PATIENCE), is_other).await
     }
 
     async fn key_to_name_at(

@@ -40,6 +40,7 @@ mod moves;
 mod names;
 mod node;
 mod not_ready;
+mod open_block;
 mod orders;
 mod own_folders;
 mod owners;

@@ -236,7 +236,8 @@ impl<R: Clone> Mempool<R> {
                     verdict.repeat(row, *signed, outcome);
                     continue;
                 }
-                if self.is_in_slice(&signed.transfer) {
+                // Without the rule's own verdict, any key could learn whether a guessed id was paid.
+                if funds.is_ok() && self.is_in_slice(&signed.transfer) {
                     verdict.repeat(row, *signed, Ok(()));
                     continue;
                 }

@@ -84,6 +84,9 @@ impl OpenSlice {
     /// Its header, if the choice gives it up.
     pub async fn abandoned_by(&self, choice: Choice) -> Option<Header> {
         let own = self.get()?.finality.header;
+        if choice.trusts(own.view, own.hash()) {
+            return None;
+        }
         let chosen = OptionFuture::from(choice.slice.map(|hash| self.store.compact(hash))).await;
         choice.abandons_slice(&own, chosen.flatten().map(|it| it.header).as_ref()).then_some(own)
     }

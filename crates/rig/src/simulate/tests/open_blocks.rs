@@ -7,8 +7,8 @@ use std::{num::NonZeroU8, time::Duration};
 
 use tollway_node::Choice;
 use tollway_protocol::{
-    Certificate, Code, Header, Nonce, Position, ProofError, Rules, SignedTransfer,
-    api::FreshnessQuery, stream::Event,
+    Certificate, Code, Header, Nonce, Position, ProofError, Rules, SecretKey, SignedTransfer,
+    Transfer, api::FreshnessQuery, stream::Event,
 };
 
 use super::{
@@ -139,6 +139,10 @@ fn any_node_proves_a_transfer_of_an_open_block_to_a_look_up_or_a_second_submissi
         rival.amount.0 += 1;
         let said = scene.look_up(3, scene.0.sign(rival)).await;
         assert_eq!(said, Said::Refused(Code::Duplicate));
+        let stranger = SecretKey::from_seed([9; 32]);
+        let guess = Transfer { to: rival.to.with_key(Some(stranger.public())), ..rival };
+        let said = scene.submit(3, guess.sign(&scene.0.spec, &stranger)).await;
+        assert_eq!(said, Said::Refused(Code::WrongKey));
         assert!(scene.height(3) < paid.header.height.0, "the block was closed meanwhile");
     });
 }

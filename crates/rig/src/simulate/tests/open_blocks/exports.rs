@@ -142,3 +142,16 @@ fn an_export_has_the_slice_on_either_side_of_a_handover() {
         assert_eq!(last.block.unwrap().verify_prefix(&last.spec), Ok(slice));
     }
 }
+
+/// The journal syncs a finalization only with the next vote, so this is of the slice before the last.
+#[test]
+fn a_validators_journal_alone_proves_a_slice_that_its_log_has() {
+    let outage = Outage::at(0, sliced(0));
+    let earlier = outage.paid.iter().rev().skip(1).find(|paid| paid.header.is_slice());
+    let slice = &earlier.expect("most fares are in slices").header;
+    let start_of_proof = tollway_protocol::encode(&(slice, 0_u32));
+    let disk = outage.disks[0].clone().without("open").cut_before("blocks", &start_of_proof);
+    let open_in = |disk: &Image| outage.export(disk, None, None).unwrap().open_slice;
+    assert_eq!(open_in(&disk).as_ref(), Some(slice));
+    assert_ne!(open_in(&disk.without("votes")).as_ref(), Some(slice));
+}
