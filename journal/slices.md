@@ -79,7 +79,8 @@ An absence needs a whole block that is later than the expiry, and a transfer in 
 
 - A slice is cut only if it has work, so an idle chain has two views a second.
 - None follows a block of seven eighths of the budget, or a term that failed. A leader that takes over from one whose term ran out goes on with the next slice.
-- A slice takes no lane past its equal part, so a full block is as fair as before. An inherited block that is an interval late is closed with nothing added.
+- A slice takes no lane past its equal part, so a full block is as fair as before. An inherited block is closed with nothing added only if it is a batch's lifetime late.
+  Sooner, the new leader would need two views for the work that it owes, and has one bound.
 - A term of 1,000 views now lasts 62 s. So that a leader which cuts no slices cannot stay eight times as long, every term ends after 160 intervals, just after a commit and with no blame.
   We weighed complaining of a leader that could slice and does not. One token slice, or 60 ms of delay, would get a liar past any such test.
 
@@ -99,7 +100,7 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | A term runs out | No fare waits for a whole block | Done. *slices:* `no_fare_waits…`, `a_term_with_few_slices…` |
 | Repeats | No slice is repeated | Done. *rules:* `a_slice_is_never_repeated` |
 | Catching up | The top may be a slice, whose parent is committed by its own proof | Done. *slices:* `a_node_that_missed…`, and the drawn schedules |
-| Restart | The recovered height of votes covers slices | Done. *slices:* `a_restarted_validator…` |
+| Restart | The recovered height of votes covers slices | Done. *slices:* `a_restarted_validator…`, twice. The first passed with its planted bug, since an open vote nearly always shows the height |
 | Wipe, fence, guard, sealed votes | They count views, and are unchanged | The drawn schedules |
 | Block log | A slice shares its block's batches, and gets no fingerprints | Done. The store's `a_slice_is_kept_beside…`. Each repeats the outline so far, which was not measured |
 | Power loss | A final slice and its proof outlive it | Done. *slices:* `a_slice_outlives…`. *open:* `a_lone_node…`, `after_a_power_cut…` |
@@ -121,7 +122,7 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Clients | They leave a slow gateway after 1.25 s, which is too long for a gate | **Not begun** |
 | Checkers | None is relaxed | The checker of cuts follows each slice, by the parent views in honest votes. Runs end with a close |
 
-`tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, close early, and serve a slice as a block.
+`tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, date it far ahead, close early, and serve a slice as a block.
 
 ## Measured
 

@@ -10,9 +10,19 @@ fn read(path: std::path::PathBuf) -> Value {
 
 #[test]
 fn a_seed_of_faults_breaks_no_promise() {
+    break_no_promise(&[]);
+}
+
+#[test]
+fn a_seed_of_faults_breaks_no_promise_with_slices() {
+    break_no_promise(&["--slices"]);
+}
+
+fn break_no_promise(arguments: &[&str]) {
     let out = tempfile::tempdir().unwrap();
     let run = Command::new(env!("CARGO_BIN_EXE_tollway-rig"))
         .args("faults --seed 1 --seconds 25 --rate 100 --accounts 5000 --burn-us 0".split(' '))
+        .args(arguments)
         .arg("--out")
         .arg(out.path())
         .env("TOLLWAY_PROGRAM", tollway_rig::local::tollway().unwrap())

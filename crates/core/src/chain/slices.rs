@@ -133,6 +133,12 @@ impl Chain {
             || self.slices.notarized.iter().any(|valid| valid.slice.hash() == hash)
     }
 
+    /// Of every such block and slice.
+    pub fn notarized_headers(&self) -> impl Iterator<Item = &Header> {
+        let blocks = self.entries().filter(|entry| entry.is_notarized).map(|entry| entry.header());
+        blocks.chain(self.slices.notarized.iter().map(|valid| valid.slice.header()))
+    }
+
     /// For a cut whose view follows that of the block or slice `last`.
     pub fn stem(&self, last: Hash) -> Option<Stem> {
         let open = self.slice(last).cloned();

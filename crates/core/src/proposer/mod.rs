@@ -107,8 +107,16 @@ impl Turn {
         self.last().slice().unwrap_or(0)
     }
 
-    /// `None` if the leader is to close the block. After a term that failed, it has only one bound in which to
-    /// do that. After a full block the wait is in the queues, and the cores are needed for executing.
+    /// Whether the leader goes on with slices where the last view left off. A new one has only one bound in which
+    /// to close a block, if the last term failed or its leader dated its work ahead.
+    fn keeps_pace(&self, now: Timestamp) -> bool {
+        let last = self.last();
+        let is_in_step = Term::of(last.view) == Term::of(self.view)
+            || self.rules.slice_time(last.time, last.slice()) <= now;
+        self.rules.slices() > 1 && last.view + 1 == self.view && is_in_step
+    }
+
+    /// `None` if the leader is to close the block. After a full one the wait is in the queues, and the cores are needed for executing.
     pub fn schedule(
         &self,
         stem: &Stem,
@@ -117,21 +125,20 @@ impl Turn {
         now: Timestamp,
     ) -> Option<Schedule> {
         let is_full = stem.parent.weight() >= budget.executable - budget.executable / FULL_DIVISOR;
-        let may_slice = self.rules.slices() > 1 && self.last().view + 1 == self.view && !is_full;
+        let may_slice = self.keeps_pace(now) && !is_full;
         may_slice.then(|| Schedule { rules: self.rules, time: self.time(now), commit_time })
     }
 
-    /// Whether to close a block that has begun with nothing more. It is dated so long ago that newer transfers
-    /// may expire too late for it.
+    /// Whether to close a block that has begun with nothing more. After an outage its date would let in
+    /// transfers that have long expired, and keep out new ones. After a shorter gap the leader owes what waits.
     pub fn adds_nothing(&self, now: Timestamp) -> bool {
-        self.open.is_some() && now >= self.due().plus(self.rules.block_interval())
+        self.open.is_some() && now >= self.due().plus(self.rules.batch_lifetime())
     }
 
     /// How long to wait for the block's time. A slow clock here must not use up the view.
     pub fn delay(&self, now: Timestamp) -> Duration {
         // Slices of the next block could not begin before this one's time, so an early close would leave a gap.
-        let keeps_pace = self.rules.slices() > 1 && self.last().view + 1 == self.view;
-        if Term::of(self.view) > Term::of(self.last().view) && !keeps_pace {
+        if Term::of(self.view) > Term::of(self.last().view) && !self.keeps_pace(now) {
             return first_block_wait(&self.rules, self.last(), now);
         }
         self.due().since(now).min(self.rules.block_interval())

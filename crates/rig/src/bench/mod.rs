@@ -79,12 +79,6 @@ pub struct Bench {
     // study the lanes. Its gain was not measured. See `journal/forwarding.md`.
     #[arg(long)]
     honest_gateways: bool,
-    /// Commit blocks in slices.
-    //
-    // It takes the wait for the next block out of a payment's. It is off because no network runs that protocol
-    // version yet. Use it to measure slices. See `journal/slices.md`.
-    #[arg(long)]
-    slices: bool,
     /// Keep the report, the record and the nodes' logs in this folder.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -195,9 +189,6 @@ impl Bench {
         }
         let init = || LocalNetwork::init(scratch.path(), &setup, &traffic.funding());
         let mut network = cores::on(&cores.all, init)?;
-        if self.slices {
-            network.folder().begin_with_slices()?;
-        }
         cores.pin_nodes(&mut network);
         let run = scratch.path().join("run");
         let result = tokio::select! {
@@ -328,7 +319,7 @@ impl Bench {
     /// Returns how long it took. While the nodes start, a leader can lose its term through no fault of
     /// its own. If that was a liar's that is to lead, the network begins again from genesis.
     async fn launch(&self, network: &mut LocalNetwork, cast: &Cast) -> Result<Duration> {
-        if self.slices || self.machines.needs_tap() || self.schedule.needs_tap() {
+        if self.machines.needs_tap() || self.schedule.needs_tap() {
             self.machines.tap(network, cast)?;
         }
         self.liars.plant(network)?;

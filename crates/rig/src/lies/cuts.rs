@@ -177,6 +177,7 @@ impl Draft {
     /// Where the lie does not apply, the cut stays honest.
     fn falsify_slice(mut self, lie: Lie, mut audience: Vec<PeerId>) -> Showing {
         let (liar, last) = (self.liar.clone(), self.stem.last().header().slice());
+        let rules = *self.reserve.rules();
         match (lie, last, self.cut.slice()) {
             (Lie::RewriteSlice, Some(_), _) => {
                 (self.stem.open, self.cut.parent) = (None, self.parent.hash());
@@ -188,6 +189,12 @@ impl Draft {
                     liar.some_honest(liar.roll(liar.honest.len()), liar.honest_in_a_quorum());
             }
             (Lie::NeverClose, _, None) => self.cut.kind = CutKind::Slice(SLICES - 1),
+            (Lie::PostdateSlice, None, _) if rules.slices() > 1 => {
+                let ahead =
+                    rules.clock_tolerance() + rules.block_interval() - rules.slice_spacing();
+                self.empty(self.cut.time.max(liar.host.now().plus(ahead)));
+                self.cut.kind = CutKind::Slice(1);
+            }
             (Lie::CloseEarly, Some(_), _) => self.cut.kind = CutKind::Close,
             _ => return self.show(audience),
         }

@@ -144,6 +144,14 @@ impl Leader {
                     let left_out = liar.honest.iter().find(|it| !showings[0].audience.contains(it));
                     give_up(&liar, showings[0].cut.view, *left_out.unwrap_or(&liar.honest[0]));
                 }
+                Lie::PostdateSlice if showings[0].cut.slice() == Some(1) => {
+                    propose();
+                    send_cuts();
+                    let view = showings[0].cut.view;
+                    let is_final = self.finalized.until(|last| last.is_some_and(|it| it.0 >= view));
+                    liar.host.timeout(VIEW_GRACE, is_final).await;
+                    liar.honest.iter().for_each(|&hearer| give_up(&liar, view + 1, hearer));
+                }
                 Lie::JustInTime => {
                     liar.host.sleep(deadlines.time_until(moments.last_in_time)).await;
                     propose();

@@ -60,6 +60,12 @@ pub struct Setup {
     /// Threads for each node. The default is the node's own.
     #[arg(long)]
     pub threads: Option<usize>,
+    /// Commit blocks in slices.
+    //
+    // It takes the wait for the next block out of a payment's. It is off because no network runs that protocol
+    // version yet. Use it to measure or test slices. See `journal/slices.md`.
+    #[arg(long)]
+    pub slices: bool,
     /// A further argument for `tollway init`. May be repeated.
     #[arg(long = "init-arg", allow_hyphen_values = true)]
     pub init_arguments: Vec<String>,
@@ -74,6 +80,7 @@ impl Default for Setup {
             burn_us: 0,
             block_interval_ms: 500,
             threads: Some(2),
+            slices: false,
             init_arguments: Vec::new(),
         }
     }
@@ -118,9 +125,14 @@ impl LocalNetwork {
         program::run(init.args(&setup.init_arguments))?;
 
         let folder = Folder::open(root.join("network"))?;
+        let mut program = tollway.to_owned();
+        if setup.slices {
+            folder.begin_with_slices()?;
+            program.set_file_name("tollway-rig");
+        }
         let node = |api: &String| Node {
             probe: Probe::new(api),
-            command: (tollway.to_owned(), vec!["node".to_owned()]),
+            command: (program.clone(), vec!["node".to_owned()]),
             cores: None,
             process: None,
         };

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollway_core::term::Term;
+use tollway_node::limits::JOURNAL_SAVED_WITHIN;
 use tollway_p2p::Channel;
 use tollway_protocol::{Edit, Header, Rules, Version, limits::BATCH_TRANSFERS_MAX};
 
@@ -221,7 +222,7 @@ fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
     });
 }
 
-/// No block can be closed while the victim is down and after it is back, so its last votes are for slices.
+/// Blocks are long, so its last votes before each crash are for slices.
 #[test]
 fn a_restarted_validator_answers_for_the_height_of_a_slice_that_it_finalized() {
     for seed in 0..3 {
@@ -241,6 +242,24 @@ fn a_restarted_validator_answers_for_the_height_of_a_slice_that_it_finalized() {
         assert_eq!(outcome.failures, [""; 0], "seed {seed}");
         assert!(outcome.events["slice_finalized"] >= 10, "seed {seed}");
     }
+}
+
+/// The journal has the slice's finalization by the time of the restart, and so no open vote shows its height.
+#[test]
+fn a_restarted_validator_answers_for_a_slice_whose_finalization_it_had_saved() {
+    let rules = Rules { block_interval_ms: 16_000, ..Rules::default() };
+    Scene::play(calm_network(0, rules).with_slices(), async |scene @ Scene(world)| {
+        let [leader, _, victim, _] = scene.by_turn();
+        world.sleep(rules.batch_lifetime() + world.interval()).await;
+        let slice = scene.begin_block(leader).await;
+        world.sleep(JOURNAL_SAVED_WITHIN + ms(500)).await;
+        let machine = &world.machines[victim];
+        machine.start(world, machine.stop(world, true));
+        let voted = || machine.gateway()?.node.seat().freshness.voted.get().answer();
+        assert!(scene.within(ms(4000), || voted().is_some()).await);
+        assert_eq!(scene.last_final(victim), slice);
+        assert_eq!(voted(), Some(slice.height), "an answer covers every vote to finalize");
+    });
 }
 
 #[test]
@@ -276,6 +295,8 @@ fn with_liars(validators: usize, lie: Lie) -> Plan {
     let wipe = between(8000, 9000, Fault::Crash { victim, fuse: None, loses_power: true, disk });
     let episodes = match lie {
         SliceAsBlock => vec![wipe],
+        // With no fault, no honest leader may lose its term.
+        _ if slow.is_empty() => Vec::new(),
         _ => vec![between(0, 12_000, fault)],
     };
     Plan { liars: liars.iter().copied().collect(), lies_from: Some(ms(6000)), episodes, ..plan }
@@ -288,7 +309,7 @@ fn no_lie_about_slices_breaks_a_promise() {
         assert_eq!(outcome.failures, [""; 0], "{lie} among {validators}");
         let has = |event: &str| outcome.events.contains_key(event);
         assert!(has(&format!("lie: {lie}")) && has("slice_finalized"), "{lie} among {validators}");
-        if matches!(lie, RewriteSlice | RedateSlice | NeverClose) {
+        if matches!(lie, RewriteSlice | RedateSlice | NeverClose | PostdateSlice) {
             assert!(has("lying_leader_replaced"), "{lie} among {validators}");
         }
     }
