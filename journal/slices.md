@@ -37,7 +37,7 @@ The tree keeps slices beside its blocks (`core/chain/slices.rs`), so `Chain::get
 4. A voter waits for a slice's own time, less the clocks' tolerance.
 
 Rule 3 was not in the trial. Without it a slice's finalization can commit the block before, whose only proof is then a header that nothing else keeps. Snapshots, boundaries, handovers, shares and `Store::proved` would each have to allow for that.
-With it, no proof of a block has a slice in it, and no slice is ever repeated. **It has a price.** Among 100 the median commit takes 91 ms, so the first slice is about 30 ms late, and that lands in the p99.
+With it, no proof of a block has a slice in it, and no slice is ever repeated. **It has a price.** Among 100 the first slice [came 66 ms late](#among-100), and that lands in the p99.
 The leader could send its cut sooner and let voters wait. That would win back 10 to 20 ms, but a close that no quorum finalizes would then end the term. It was not tried.
 
 ### Invariants
@@ -126,11 +126,50 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 
 ## Measured
 
+### Among four
+
 Four validators and the load on four shared cores, with 20 ms round trips, the burn and 10,000 transfers a second, for 12 s. It is one run each, beside other work.
 Whole blocks had a p99 of 578 ms, at 53 µs of CPU a transfer. With slices the p50 was 121 ms, and each second's p99 from 161 to 174, at 65 µs.
 The first second's was 519, since the promise about freshness held up the first slice after an idle block. [It is shorter now](certificates-confirm.md).
 
+### Among 100
+
+**Slices as built miss the goal by far, and do worse than the rough trial.** This is one run at 90,000 a second with the burn, with every step logged. Other tenants took 0.6 cores of the median machine, and 3.2 of the slowest tenth.
+The trial's machines lost 0.1 to 0.3, so the two are not alike. The 643 ms of whole blocks are from a third set.
+
+| | Whole blocks | The trial | As built |
+|---|---|---|---|
+| p50 and p99, ms | p99 643 | 198, 396 | **295, 543** |
+| Views a block | 1 | | 3.8 |
+| CPU a transfer, µs | 49 | | 58 |
+
+The slowest 1% waited 68 ms for the next cut, 311 in cuts that they missed, and 208 for the certificate. By its place in the block, over 52 blocks and on the median machine:
+
+| View | Since the last cut, ms | Cut to notarization | Cut to finalization |
+|---|---|---|---|
+| First slice | 128 | 66 | 128 |
+| Second | 113 | 77 | 136 |
+| Third, in 29 blocks | 81 | 92 | 144 |
+| Close | **192**; 259 in the worst tenth, and at most 367 | 58 | 101 |
+
+1. **The policy has a cliff just where this network sat.** The slowest of the leader's last three commits was 145 ms at the median, and over the 125 that count as quick 85% of the time. So slices did not overlap, and the last had to be final before the close.
+   The longest gap is thus the leader's own doing. Our wrong guess was that a slice would commit in the 90 ms that a whole block does.
+2. **A slice commits 30 to 40 ms later than a close.** Slices are voted on while the block before is being executed, and the close mostly after that. Async threads ran for 1.0 cores, twice as much as with whole blocks, and waited 1.6 s a second for a core.
+3. **The first slice came 128 ms after the close,** and not 62. That is the price of rule 3.
+4. **Every validator verifies every signature,** which took 1.0 cores. The reported budget fell from about 90,000 a block to 58,000, so slices may cost far more than 5% of the highest rate until blocks are full.
+5. **The median machine has cast its first vote 31 ms after the cut reaches it.** The other 100 ms are three rounds of votes among busy machines, and the commit.
+
+**With 33 killed there is no figure.** One more machine had started late, so 34 were out for 9 s. Afterwards the leader cut no slice in 36 blocks, at 400 ms a commit, as it should.
+But nodes then asked for 4,000 repairs a second, where a run with whole blocks and no such backlog had 10 to 20. That was not traced.
+
 ## What is left
 
-- The rows in bold above.
-- The blackbox and the rig's fault runs have not been run against real processes that slice.
+No network may run version 6 until the first four are done.
+
+1. **Remove the cliff,** and run among 100 again. Let the last slice be only notarized by the close, at any speed (`Schedule::last_chance`), and count three spacings as quick. By the table that takes about 100 ms off the longest gap. It was not tried.
+2. Run with a third down and a third lying, and find the highest rate, each beside whole blocks on the same machines. Trace those repairs.
+3. Roll and raise a real network of 0.3.0 under load, run the blackbox against processes that slice, and give a private network a run. `tollway-rig slice` refuses one, since its credential has the network's id.
+4. The rows in bold above.
+5. Then the rest of the wait. Keep a core for votes while a block is executed. Let vouches keep up with slices. Send the first slice's cut before its parent is final.
+   Trace what the slowest 1% miss: a lane may be cut only 71 transfers ahead of readiness among 100, and no slice takes it past its equal part.
+6. Clients that leave a slow gateway within a slice or two, a gate's call with a deadline, an example of a gate, and slices on the dashboard. None is begun.
