@@ -80,6 +80,9 @@ impl Label {
 
 /// Refuses a log of another version or network. False if the label is missing or damaged.
 pub async fn check_label(disk: &dyn Disk, network: Hash) -> Result<bool, OpenError> {
+    if !disk.has(LABEL_NAME).await? {
+        return Ok(false);
+    }
     match read_label(disk).await? {
         Some(label) if !label.is_supported() => Err(OpenError::Version(label.version)),
         Some(label) if label.network != network => Err(OpenError::Network(label.network)),
@@ -87,10 +90,8 @@ pub async fn check_label(disk: &dyn Disk, network: Hash) -> Result<bool, OpenErr
     }
 }
 
+/// It makes an empty one if there is none.
 async fn read_label(disk: &dyn Disk) -> Result<Option<Label>, OpenError> {
-    if !disk.has(LABEL_NAME).await? {
-        return Ok(None);
-    }
     let wanted = Label { version: FORMAT_VERSION, network: Hash::ZERO }.to_bytes().len();
     let bytes = match disk.open(LABEL_NAME).await {
         Ok((file, length)) => file.read(0, wanted.min(length as usize), Cache::Keep).await,
