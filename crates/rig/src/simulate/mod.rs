@@ -50,7 +50,7 @@ use tollway_protocol::Version;
 use tracing_subscriber::EnvFilter;
 
 pub use self::{
-    overload::Service,
+    overload::{Backlog, Service},
     plan::Plan,
     run::Outcome,
     tally::{RARE_PATHS, Tally},

@@ -62,6 +62,17 @@ pub struct Service {
     /// The part of the blocks' room that was used while every bulk client had a backlog.
     fill: Option<f64>,
     bulk: Vec<BulkService>,
+    /// Of all bulk clients together, whatever the faults and lies. No verdict rests on it.
+    pub backlog: Option<Backlog>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Backlog {
+    pub mean_wait: Wait,
+    pub p99_wait: Wait,
+    pub worst_wait: Wait,
+    /// The worst wait if the same certificates had gone to the transfers oldest first.
+    pub fifo_wait: Wait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -104,6 +115,7 @@ impl Overload {
     pub fn service(&self, plan: &Plan, Record { history, timings, .. }: &Record) -> Service {
         let interval = plan.rules.block_interval();
         let (mut service, is_faultless) = (Service::default(), plan.episodes.is_empty());
+        service.backlog = Backlog::of(&timings.bulk.concat(), interval);
         if !history.liars.is_empty() {
             return service;
         }
@@ -151,6 +163,23 @@ impl Overload {
             fifo_wait: worst(&oldest_first(payments)),
         };
         self.clients.iter().zip(payments).map(service).collect()
+    }
+}
+
+impl Backlog {
+    fn of(payments: &[Payment], interval: Duration) -> Option<Self> {
+        let sorted = |payments: &[Payment]| {
+            let mut waits = Vec::from_iter(payments.iter().map(|payment| wait(payment, interval)));
+            waits.sort_by(f64::total_cmp);
+            waits
+        };
+        let waits = sorted(payments);
+        Some(Self {
+            worst_wait: *waits.last()?,
+            fifo_wait: *sorted(&oldest_first(payments)).last()?,
+            mean_wait: waits.iter().sum::<f64>() / waits.len() as f64,
+            p99_wait: waits[waits.len() * 99 / 100],
+        })
     }
 }
 
@@ -212,6 +241,10 @@ impl fmt::Display for Service {
         if let Some(fill) = self.fill {
             write!(formatter, ", blocks were {:.0}% full", 100.0 * fill)?;
         }
+        if let Some(Backlog { mean_wait, p99_wait, worst_wait, fifo_wait }) = self.backlog {
+            write!(formatter, "; bulk waits: mean {mean_wait:.1}, p99 {p99_wait:.1}, ")?;
+            write!(formatter, "worst {worst_wait:.1} (FIFO {fifo_wait:.1})")?;
+        }
         self.bulk.iter().try_for_each(|BulkService { share, worst_wait, fifo_wait }| {
             write!(formatter, "; share {share:.2}, wait {worst_wait:.1} (FIFO {fifo_wait:.1})")
         })
@@ -239,7 +272,8 @@ mod tests {
         let clients = addresses.iter().map(|&address| Bulk { address, senders: 1, rate: 2 });
         let overload = Overload { during: Duration::ZERO..BLOCK * 10, clients: clients.collect() };
         let bulk = overload.bulk_service(payments, 0..10, BLOCK);
-        Service { light_wait: Some(3.0), later_light_wait: Some(3.0), fill: Some(0.9), bulk }
+        let (light_wait, later_light_wait) = (Some(3.0), Some(3.0));
+        Service { light_wait, later_light_wait, fill: Some(0.9), bulk, backlog: None }
     }
 
     #[test]
