@@ -122,10 +122,13 @@ pub const QUEUE_FULL_INTERVALS: u32 = 2;
 /// How long a gateway's word about its queue counts.
 pub const QUEUE_MEMORY_INTERVALS: u32 = 8;
 
-/// In a full network honest gateways serve a client about alike. One is taken to be this many times
-/// slower than the median at most, over about so many intervals.
-pub const PACE_SPREAD_MAX: f32 = 10.0;
-pub const PACE_MEMORY_INTERVALS: u32 = 8;
+/// What a gateway has certified is remembered for about this many intervals. One block that leaves its
+/// lane out must not halve that.
+pub const PACE_MEMORY_INTERVALS: u32 = 2;
+
+/// In a full network, a gateway's share of the rows under way is at most so many times its share of the
+/// certificates.
+pub const HOLDING_OVER_SHARE_MAX: f32 = 1.5;
 
 /// The pause after a refusal, which doubles each time.
 pub const BACKOFF_INTERVALS: RangeInclusive<f32> = 0.25..=4.0;

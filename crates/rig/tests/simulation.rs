@@ -220,6 +220,19 @@ fn a_backlog_drains_oldest_first_with_four_followers() {
     run_known_bug("backlog-among-followers", 0..8);
 }
 
+/// The liars' gateways queue as if they had lanes, or accept everything: `journal/oldest-first.md`.
+#[test]
+fn a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares() {
+    let queuing = known_bug_plan("backlog-beside-liars");
+    let mut dropping = queuing.clone();
+    dropping.lies.push(Lie::DropAll);
+    simulate([queuing, dropping].into_iter(), None, |Outcome { service, failures, .. }| {
+        assert!(failures.is_empty(), "{failures:#?}");
+        let backlog = service.as_ref().and_then(|service| service.backlog).expect("the run ended");
+        assert!(backlog.worst_wait <= backlog.fifo_wait + 6.0, "{backlog:?}");
+    });
+}
+
 /// The same plan as in the next, but the riders send all of the load.
 #[test]
 fn no_fare_expires_in_an_outages_backlog_that_the_blocks_can_carry() {

@@ -5,6 +5,8 @@
 //! whatever a liar does, and however seldom, it can spoil only a small part of the requests. After
 //! that it gets one transfer as a trial, until it has certified one in time.
 //!
+//! A full network needs every lane, so there nobody sits out. Each gets as much as [`Paces`] allows.
+//!
 //! What is usual is always the median over the gateways, which a third of them cannot set.
 
 use std::time::Duration;
@@ -12,12 +14,12 @@ use std::time::Duration;
 use rand::{Rng, seq::SliceRandom};
 use tollway_protocol::Epoch;
 
-use super::{Kind, RequestId, crossing::Crossing, delays::Delays, window::Window};
+use super::{Kind, RequestId, crossing::Crossing, delays::Delays, pace::Paces, window::Window};
 use crate::{
     limits::{
-        BALANCERS_MAX, PACE_MEMORY_INTERVALS, PACE_SPREAD_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX,
-        PREFERRED_MIN, PREFERRED_ONE_IN, QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS,
-        QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK, WINDOW_MEMORY,
+        BALANCERS_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN, PREFERRED_ONE_IN,
+        QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
+        WINDOW_MEMORY,
     },
     timing::Timing,
 };
@@ -48,8 +50,6 @@ struct Gateway {
     /// How long it last said that a transfer waits in its queue, and when it said so.
     queue_wait: Duration,
     stated_at: Duration,
-    /// How many transfers it has lately certified. Older ones count less and less.
-    pace: f32,
     /// How long its last acknowledgement took, and when that came.
     round_trip: Duration,
     acknowledged_at: Duration,
@@ -62,6 +62,7 @@ pub(super) struct Gateways {
     timing: Timing,
     gateways: Vec<Gateway>,
     pub delays: Delays,
+    pub paces: Paces,
     /// The turns that one spoiled request costs.
     penalty: u32,
     /// The transfers that each lane is sure of in a block.
@@ -70,8 +71,6 @@ pub(super) struct Gateways {
     round: Vec<usize>,
     /// The median of the gateways' `queue_wait`, at the last tick.
     queue_wait: Duration,
-    /// The median of their `pace`, at the last tick.
-    pace: u32,
     /// What has been added to the least slack, and when it last grew.
     extra_slack: Duration,
     widened_at: Duration,
@@ -85,6 +84,8 @@ pub(super) struct Turn {
     pub trusted_first: Vec<usize>,
     /// Those that are worse than most, by number.
     pub avoided: Vec<usize>,
+    /// The first in `order` has a bad record and shows no pace, so it may well lose what it gets.
+    pub is_risky: bool,
     /// A gateway to try with one transfer.
     pub trial: Option<usize>,
     /// By number: the rows that each one's window has room for.
@@ -108,11 +109,11 @@ impl Gateways {
                 count
             ],
             delays: Delays::new(count, timing, penalty),
+            paces: Paces::new(count, timing.interval),
             penalty,
             lane_part,
             round,
             queue_wait: Duration::ZERO,
-            pace: 0,
             extra_slack: Duration::ZERO,
             widened_at: Duration::ZERO,
         }
@@ -129,9 +130,6 @@ impl Gateways {
             gateway.queue_wait = Duration::ZERO;
         }
         self.queue_wait = self.median(|gateway| gateway.queue_wait);
-        let kept = 1.0 - TICK.div_duration_f32(self.timing.interval * PACE_MEMORY_INTERVALS);
-        self.gateways.iter_mut().for_each(|gateway| gateway.pace *= kept);
-        self.pace = self.median(|gateway| gateway.pace as u32);
         self.extra_slack -= self.extra_slack.mul_f32(TICK.div_duration_f32(SLACK_MEMORY));
     }
 
@@ -146,8 +144,7 @@ impl Gateways {
     /// How many gateways should share new transfers, beside so many `under_way`: enough that none gets
     /// more than its lane is sure of. `None` if all should.
     pub fn wanted(&self, under_way: usize) -> Option<usize> {
-        let certified: f32 = self.gateways.iter().map(|gateway| gateway.pace).sum();
-        let in_a_block = under_way.max(certified as usize / PACE_MEMORY_INTERVALS as usize);
+        let in_a_block = under_way.max(self.paces.rows_in_a_block());
         let least = (self.count() / PREFERRED_ONE_IN).max(PREFERRED_MIN);
         let wanted = in_a_block.div_ceil(self.lane_part).max(least);
         (wanted < self.count() && !self.is_network_full()).then_some(wanted)
@@ -171,6 +168,9 @@ impl Gateways {
             let windows = self.gateways.iter().map(|gateway| gateway.windows[kind as usize]);
             rooms = windows.map(|window| window.probe_room(now)).collect();
         }
+        if kind == Kind::Submit && self.is_network_full() {
+            self.paces.limit(&mut rooms, self.doubts_when_full());
+        }
         self.turn(rooms, wanted, may_try, now)
     }
 
@@ -185,7 +185,6 @@ impl Gateways {
         may_try: bool,
         now: Duration,
     ) -> Option<Turn> {
-        // In a full network every transfer waits, so a gateway's room matters more than its record.
         let is_full = self.is_network_full();
         // Without a block nothing shows that a request is late, so silence must keep more from following it.
         let silence_max = self.timing.acknowledgement + self.link_patience(now);
@@ -193,9 +192,11 @@ impl Gateways {
         let rank = |gateway: &Gateway| {
             let is_silent = gateway.windows[Kind::Submit as usize].silence(now) > silence_max;
             let rests = is_silent || now < gateway.rests_until;
-            let record =
-                if is_full { (0, false) } else { (gateway.penalty.div_ceil(penalty), rests) };
-            (gateway.health.max(Health::Untried), record)
+            match gateway.health {
+                Health::Down if is_full => (Health::Down, (0, false)),
+                _ if is_full => (Health::Untried, (0, false)),
+                health => (health.max(Health::Untried), (gateway.penalty.div_ceil(penalty), rests)),
+            }
         };
         let usual = self.median(rank);
         let mut order = self.round.clone();
@@ -230,11 +231,26 @@ impl Gateways {
         }
         self.round.rotate_left(passed + 1);
         let mut trusted_first = order.clone();
-        trusted_first.sort_by_key(|&node| {
-            let gateway = &self.gateways[node];
-            room[node] == 0 || gateway.health != Health::Delivering || gateway.penalty > 0
-        });
-        Some(Turn { order, trusted_first, avoided, trial, room })
+        let mut is_risky = false;
+        if is_full {
+            let is_doubted = self.doubts_when_full();
+            trusted_first.sort_by_key(|&node| room[node] == 0 || is_doubted(node));
+            is_risky = is_doubted(order[0]) && !self.paces.keeps_pace(order[0]);
+        } else {
+            trusted_first.sort_by_key(|&node| {
+                let gateway = &self.gateways[node];
+                room[node] == 0 || gateway.health != Health::Delivering || gateway.penalty > 0
+            });
+        }
+        Some(Turn { order, trusted_first, avoided, is_risky, trial, room })
+    }
+
+    /// Whether a gateway has a worse record than most. Under lasting overload all spoil some requests.
+    fn doubts_when_full(&self) -> impl Fn(usize) -> bool + use<> {
+        let record = |it: &Gateway| (it.health == Health::Down, it.penalty.div_ceil(self.penalty));
+        let usual = self.median(record);
+        let is_doubted = Vec::from_iter(self.gateways.iter().map(|it| record(it) > usual));
+        move |node| is_doubted[node]
     }
 
     pub fn is_any_delivering_besides(&self, node: usize) -> bool {
@@ -251,12 +267,6 @@ impl Gateways {
         let is_full =
             |it: &&Gateway| it.health == Health::Down || it.queue_wait >= self.timing.interval;
         self.gateways.iter().filter(is_full).count() > self.gateways.len() / 2
-    }
-
-    /// Whether it certifies nearly as much as is usual. Without that, one certificate in each block would
-    /// pass for a queue that is draining, and let a liar keep all the rest.
-    pub fn keeps_pace(&self, node: usize) -> bool {
-        self.gateways[node].pace * PACE_SPREAD_MAX >= self.pace as f32
     }
 
     /// The longest that an honest gateway's queue is taken to hold a transfer. No single gateway's
@@ -321,10 +331,6 @@ impl Gateways {
         }
     }
 
-    pub fn on_certified(&mut self, node: usize, transfers: usize) {
-        self.gateways[node].pace += transfers as f32;
-    }
-
     pub fn on_certified_in_time(&mut self, node: usize) {
         self.gateways[node].health = Health::Delivering;
     }
@@ -354,11 +360,16 @@ impl Gateways {
         }
     }
 
-    /// Of two in the middle, the lower.
     fn median<T: Ord + Copy>(&self, value: impl Fn(&Gateway) -> T) -> T {
-        let mut values = Vec::from_iter(self.gateways.iter().map(value));
-        *values.select_nth_unstable((self.gateways.len() - 1) / 2).1
+        median(self.gateways.iter().map(value))
     }
+}
+
+/// Of two in the middle, the lower. There must be a value.
+pub(super) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    let middle = (values.len() - 1) / 2;
+    *values.select_nth_unstable(middle).1
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 //! A pending transfer is either in a **request** or in the **queue**. It leaves a request when its node
 //! refuses it, or is late. In that case it is *hedged*: sent to another node as well.
 //!
-//! `queue` and `taps` say which transfers go next, and `gateways` and `delays` where. Each gateway has a `window` for the link,
-//! and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
+//! `queue` and `taps` say which transfers go next, and `gateways`, `delays` and `pace` where. Each gateway has a `window` for the
+//! link, and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
 //! say when a node is late. `pending` holds the rules for when an outcome is certain.
 
 mod credit;
@@ -14,6 +14,7 @@ mod events;
 mod gateways;
 mod hot;
 mod overtaking;
+mod pace;
 mod pending;
 mod queue;
 mod request;
@@ -21,12 +22,7 @@ mod sending;
 mod taps;
 mod window;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::replace,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem::replace, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 use slotmap::SlotMap;
@@ -196,10 +192,8 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
-                self.gateways.on_certified(request.node, rows.len());
-                request.served_at = Some(now.elapsed);
-                // In a full network honest queues differ by seconds, and to avoid one loses a share.
-                if !request.is_late || self.gateways.is_network_full() {
+                if !request.is_late {
+                    self.gateways.paces.on_certified(request, rows.len());
                     self.gateways.on_certified_in_time(request.node);
                 }
                 let (mut own_height, mut held_back) = (None, Vec::new());
@@ -209,6 +203,9 @@ impl<T: Ticket> Submitter<T> {
                     self.queue.remove(key);
                     self.taps.remove(&transfer.signed.transfer, transfer.serial);
                     held_back.extend(transfer.sent_for);
+                    if request.is_late && transfer.copies == 1 {
+                        self.gateways.paces.on_certified(request, 1);
+                    }
                     if kind == Kind::Submit && transfer.submissions == 1 {
                         own_height = Some(position.height);
                     }
@@ -394,6 +391,9 @@ impl<T: Ticket> Submitter<T> {
     fn tick(&mut self, now: Now) {
         self.requests.values_mut().for_each(|it| it.trim(|key| self.pending.contains_key(key)));
         self.gateways.tick(now.elapsed);
+        let submissions =
+            self.requests.values().filter(|it| it.kind == Kind::Submit && !it.is_late);
+        self.gateways.paces.tick(submissions, self.overtaking.overtaken_before);
         self.link_time = self.gateways.link_patience(now.elapsed);
         self.hot.tick(now.elapsed, self.timing.interval);
         let evidence = Evidence {
@@ -402,28 +402,11 @@ impl<T: Ticket> Submitter<T> {
             slack: self.gateways.slack().max(self.link_time),
             queue_patience: self.gateways.queue_patience(),
             crossing_patience: self.gateways.crossing_patience(now.elapsed),
-            oldest_in_backlog: BACKLOG
-                .iter()
-                .filter_map(|&line| Some(self.queue.first(line)?.0))
-                .min(),
-            hedge_delay: self.timing.hedge_delay,
-            is_draining: false,
+            usual_rank: self.gateways.is_network_full().then(|| self.gateways.paces.usual_rank()),
+            timing: self.timing,
         };
-        let (is_network_full, mut draining) = (self.gateways.is_network_full(), BTreeSet::new());
         for id in Vec::from_iter(self.requests.keys().copied()) {
-            // They come oldest first.
-            let request = &self.requests[&id];
-            if is_network_full
-                && request.is_being_served(now.elapsed, self.timing)
-                && self.gateways.keeps_pace(request.node)
-            {
-                draining.insert(request.node);
-            }
-            self.check(
-                now,
-                id,
-                Evidence { is_draining: draining.contains(&request.node), ..evidence },
-            );
+            self.check(now, id, evidence);
         }
 
         self.advance_queue(now);
@@ -492,7 +475,9 @@ impl<T: Ticket> Submitter<T> {
                 request.keys().filter(is_own).partition(|&key| deadline(key) <= now.elapsed);
             request.deadline = rest.into_iter().map(deadline).min().unwrap_or(Duration::MAX);
             late.into_iter().for_each(|key| self.give_up(key));
-        } else if !request.is_late && request.is_overdue(evidence, now.elapsed) {
+        } else if !request.is_late
+            && request.is_overdue(evidence, &self.gateways.paces, now.elapsed)
+        {
             request.is_late = true;
             self.gateways.on_late(request.node, id, now.elapsed);
             let leaves = |&key: &Key| self.pending.get_mut(key).is_some_and(|it| it.leave(id));
@@ -502,7 +487,7 @@ impl<T: Ticket> Submitter<T> {
             for key in hedged {
                 match kind {
                     Kind::Submit if is_network_full => {
-                        // Its earlier refusals must not keep it from the gateways that are trusted.
+                        // Its earlier refusals must not make it wait longer for room.
                         self.pending[key].failures = 0;
                         self.retry_later(now, key, Duration::ZERO, true);
                     }

@@ -161,6 +161,10 @@ impl Queue {
         Some((expiry, key))
     }
 
+    pub fn last(&self, line: Line) -> Option<Key> {
+        self.lines.get(&line)?.last_key_value().map(|(_, &key)| key)
+    }
+
     pub fn first_unpaused(&self, now: Duration) -> Option<Key> {
         self.pauses.first().filter(|&&(until, _)| until <= now).map(|&(_, key)| key)
     }

@@ -6,6 +6,7 @@ use tollway_protocol::{Question, Timestamp, stream::Row};
 
 use super::{
     Kind, Now,
+    pace::{Paces, Rank},
     pending::{Key, Pending},
 };
 use crate::{
@@ -21,6 +22,8 @@ pub(super) struct Request {
     pub size: usize,
     /// By row. A row is emptied when it is answered.
     keys: Vec<Option<Key>>,
+    /// How many of `keys` are not empty.
+    unanswered: usize,
     /// Whether it looks up an answer that its node claimed to have.
     pub is_referred: bool,
     pub is_heard: bool,
@@ -29,20 +32,20 @@ pub(super) struct Request {
     pub sent_at: Duration,
     /// When its first answer came, if it `is_heard`.
     pub heard_at: Duration,
-    /// When it last brought a certificate.
-    pub served_at: Option<Duration>,
     /// The earliest of its transfers' deadlines.
     pub deadline: Duration,
-    /// The latest of its transfers' expiries.
+    /// The earliest of its transfers' expiries.
     expires_at: Timestamp,
     /// When its shortest-lived transfer has used half of the life that it had left, or has little more
     /// than a gateway demands. It is then late whatever the evidence, while there is time to try elsewhere.
     patient_until: Duration,
     /// It is not late before this, whatever the evidence.
     excused_until: Duration,
-    /// For how long it has been overtaken, with no older transfer in the backlog. It is counted in
+    /// For how long it has been overtaken, with its turn past at most gateways. It is counted in
     /// ticks, so a client that is itself held up does not blame the gateways.
     overtaken_for: Duration,
+    /// For how long it has been overtaken while its gateway was slow, whether or not its turn has come.
+    stalled_for: Duration,
     /// The most that queues have been allowed since it was sent.
     pub queue_patience: Duration,
 }
@@ -64,13 +67,12 @@ pub(super) struct Evidence {
     /// As in [`super::overtaking::Overtaking`].
     pub overtaken_before: Duration,
     pub scouted_before: Duration,
-    pub hedge_delay: Duration,
+    pub timing: Timing,
     pub slack: Duration,
     pub queue_patience: Duration,
     pub crossing_patience: Duration,
-    pub oldest_in_backlog: Option<Timestamp>,
-    /// The network is full, and the request's node is serving it or an older one, at about the usual pace.
-    pub is_draining: bool,
+    /// In a full network, how far most gateways have come.
+    pub usual_rank: Option<Rank>,
 }
 
 impl Request {
@@ -84,7 +86,8 @@ impl Request {
     ) -> Self {
         let expiries = transfers.clone().map(|pending| pending.signed.transfer.expires_at);
         let deadlines = transfers.clone().map(|pending| pending.order.deadline);
-        let life = expiries.clone().min().expect("it has a transfer").since(now.clock);
+        let expires_at = expiries.min().expect("it has a transfer");
+        let life = expires_at.since(now.clock);
         let spare_life = life.saturating_sub(timing.interval * BACKLOG_LIFE_MIN_INTERVALS);
         let question = match transfers.clone().next() {
             Some(first) if purpose != Purpose::Extra => first.question,
@@ -96,25 +99,26 @@ impl Request {
             question,
             purpose,
             size: keys.len(),
+            unanswered: keys.len(),
             keys: keys.iter().copied().map(Some).collect(),
             is_referred: transfers.clone().any(|pending| pending.is_referred),
             is_heard: false,
             is_late: false,
             sent_at: now.elapsed,
             heard_at: now.elapsed,
-            served_at: None,
             deadline: deadlines.min().expect("it has a transfer"),
-            expires_at: expiries.max().expect("it has a transfer"),
+            expires_at,
             patient_until: now.elapsed + (life / 2).min(spare_life),
             excused_until: Duration::ZERO,
             overtaken_for: Duration::ZERO,
+            stalled_for: Duration::ZERO,
             queue_patience: Duration::ZERO,
         }
     }
 
     /// For one that takes over from `earlier` at the same node, which gains no time by that.
     pub fn follow(&mut self, earlier: &Self) {
-        (self.patient_until, self.served_at) = (earlier.patient_until, earlier.served_at);
+        self.patient_until = earlier.patient_until;
     }
 
     /// It has only now arrived, so its node has yet to have time for it.
@@ -122,13 +126,19 @@ impl Request {
         self.excused_until = now + timing.hedge_delay;
     }
 
-    pub fn is_being_served(&self, now: Duration, timing: Timing) -> bool {
-        self.served_at.is_some_and(|at| now < at + timing.hedge_delay)
+    pub fn rank(&self) -> Rank {
+        (self.expires_at, self.sent_at)
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.unanswered
     }
 
     /// Marks a row answered.
     pub fn take(&mut self, row: Row) -> Option<Key> {
-        self.keys.get_mut(row as usize)?.take()
+        let key = self.keys.get_mut(row as usize)?.take()?;
+        self.unanswered -= 1;
+        Some(key)
     }
 
     pub fn keys(&self) -> impl DoubleEndedIterator<Item = Key> {
@@ -141,7 +151,11 @@ impl Request {
 
     /// Drops the last rows while they need no answer, so that no row is looked at twice.
     pub fn trim(&mut self, is_pending: impl Fn(Key) -> bool) {
-        while self.keys.pop_if(|key| !key.is_some_and(&is_pending)).is_some() {}
+        while let Some(key) = self.keys.pop_if(|key| !key.is_some_and(&is_pending)) {
+            if key.is_some() {
+                self.unanswered -= 1;
+            }
+        }
     }
 
     /// After [`Self::trim`], whether no row needs an answer.
@@ -150,27 +164,34 @@ impl Request {
     }
 
     /// Whether it is late by now. Call it at every tick.
-    pub fn is_overdue(&mut self, evidence: Evidence, now: Duration) -> bool {
+    pub fn is_overdue(&mut self, evidence: Evidence, paces: &Paces, now: Duration) -> bool {
         if self.kind == Kind::LookUp {
             // A node is asked to hold a look-up for one hedge delay, unless it has the answer.
             let delays = if self.is_heard && !self.is_referred { 2 } else { 1 };
-            return now >= self.sent_at + evidence.hedge_delay * delays;
+            return now >= self.sent_at + evidence.timing.hedge_delay * delays;
         }
         let may_be_crossing = !self.is_heard && now < self.sent_at + evidence.crossing_patience;
         if may_be_crossing || now < self.excused_until {
             return false;
         }
-        if now >= self.patient_until.max(self.sent_at + evidence.hedge_delay) {
+        if now >= self.patient_until.max(self.sent_at + evidence.timing.hedge_delay) {
             return true;
         }
         self.queue_patience = self.queue_patience.max(evidence.queue_patience);
+        if self.sent_at >= evidence.overtaken_before {
+            return false;
+        }
+        // No queue explains a gateway that delivers far less than the others for a whole block.
+        if paces.is_slow(self.node) {
+            self.stalled_for += TICK;
+        }
+        if self.stalled_for > evidence.slack + evidence.timing.interval {
+            return true;
+        }
         let may_be_queued = now < self.patient_until;
-        // A gateway serves the earliest expiry first, so it rightly lets the backlog go ahead.
-        let waits_its_turn = evidence.is_draining
-            || evidence.oldest_in_backlog.is_some_and(|it| it < self.expires_at);
-        if self.sent_at >= evidence.overtaken_before
-            || (may_be_queued && self.is_heard && waits_its_turn)
-        {
+        // A gateway serves the earliest expiry first, so it rightly lets older transfers go ahead.
+        let waits_its_turn = evidence.usual_rank.is_some_and(|usual| usual <= self.rank());
+        if may_be_queued && self.is_heard && waits_its_turn {
             return false;
         }
         self.overtaken_for += TICK;

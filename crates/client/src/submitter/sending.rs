@@ -62,7 +62,7 @@ impl<T: Ticket> Submitter<T> {
                 break;
             };
             let rows = turn.room[turn.order[0]].min(REQUEST_ROWS_MAX).min(rows_max - sent);
-            let rows = self.take(now, kind, lines, rows);
+            let rows = self.take(now, (kind, &turn), lines, rows);
             match self.dispatch(now, kind, turn, &rows) {
                 0 if !rows.is_empty() => break,
                 count => sent += count,
@@ -90,14 +90,24 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// Each line may have an equal part of `rows`. The shortest goes first, as a full node refuses the last.
-    fn take(&mut self, now: Now, kind: Kind, lines: &[Line], rows: usize) -> Vec<(Key, Place)> {
+    fn take(
+        &mut self,
+        now: Now,
+        (kind, turn): (Kind, &Turn),
+        lines: &[Line],
+        rows: usize,
+    ) -> Vec<(Key, Place)> {
         let (mut lines, mut taken) = (lines.to_vec(), Vec::new());
         lines.sort_by_key(|&line| self.queue.len(line));
         for (number, &line) in (1..).zip(&lines) {
             while taken.len() < (rows * number).div_ceil(lines.len())
-                && let Some((_, key)) = self.queue.first(line)
+                && let Some((_, oldest)) = self.queue.first(line)
             {
-                let key = self.give_place_to_backlog(now, line, key);
+                // The newest can lose some time and still be paid in its turn.
+                let key = match self.queue.last(line) {
+                    Some(newest) if turn.is_risky => newest,
+                    _ => self.give_place_to_backlog(now, line, oldest),
+                };
                 taken.extend(self.take_turn(now, kind, key));
             }
         }
@@ -195,10 +205,15 @@ impl<T: Ticket> Submitter<T> {
         let (mut requests, mut unsent) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for &(key, place @ Place { purpose, .. }) in rows {
             let transfer = &mut self.pending[key];
-            // Those that it trusts may all be liars, so it does not keep to them for long.
+            // Those that it trusts may all be liars, so it does not keep to them for long. In a full network
+            // it trusts at least half.
             let is_urgent = purpose == Purpose::Retry || transfer.copies > 0;
-            let is_trusting = is_urgent && transfer.failures <= 1;
+            let is_trusting = is_urgent && (transfer.failures <= 1 || purpose == Purpose::Backlog);
             let order = if is_trusting { &turn.trusted_first } else { &turn.order };
+            // The newest are the same few each time, and would pass it over after one refusal.
+            if turn.is_risky && !is_urgent {
+                transfer.accept_last_node();
+            }
             let node = match turn.trial.take_if(|_| !is_urgent) {
                 Some(node) => transfer.next_node(&[node]),
                 None => (transfer.revisit(order, &mut self.rng))
@@ -248,6 +263,7 @@ impl<T: Ticket> Submitter<T> {
         }
         if kind == Kind::Submit {
             self.overtaking.on_submitted(keys[0], now.elapsed);
+            self.gateways.paces.on_submitted(node, keys.len());
         }
         self.gateways.window(node, kind).on_sent(keys.len(), now.elapsed);
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };

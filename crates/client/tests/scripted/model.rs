@@ -24,6 +24,10 @@ pub enum Gateway {
     Fifo,
     /// A queue by expiry for each client's service and riders, served in turn.
     Fair,
+    /// Refuses nothing, and serves the oldest at so many tenths of the others' pace.
+    Hoard(usize),
+    /// Refuses nothing, and serves the newest at so many tenths of the others' pace.
+    NewestFirst(usize),
     Dead,
     Paused,
     /// Accepts and drops the transfers whose numbers are multiples of this.
@@ -160,6 +164,18 @@ impl Model {
         self.times.iter().map(|&(offered, certified)| certified.unwrap() - offered).collect()
     }
 
+    /// The worst wait if the same certificates had gone to the transfers oldest first.
+    pub fn fifo_wait(&self) -> usize {
+        let mut certified = Vec::from_iter(self.times.iter().map(|times| times.1.unwrap()));
+        certified.sort_unstable();
+        self.times
+            .iter()
+            .zip(certified)
+            .map(|(times, at)| at.saturating_sub(times.0))
+            .max()
+            .unwrap()
+    }
+
     fn order(&mut self, now: Now) {
         if self.is_halted {
             return;
@@ -185,6 +201,11 @@ impl Model {
         }
         let share = self.capacity * STEP_MS / 1000 / self.queues.len();
         for (node, flows) in self.queues.iter_mut().enumerate() {
+            if let Gateway::Hoard(tenths) | Gateway::NewestFirst(tenths) = self.gateways[node]
+                && self.now_ms / STEP_MS % 10 >= tenths
+            {
+                continue;
+            }
             let (count, first) = (flows.len(), self.now_ms / STEP_MS);
             let turns =
                 (first..first + share * count).filter_map(|turn| flows[turn % count].pop_front());
@@ -245,6 +266,8 @@ impl Model {
                 Gateway::Fair => {
                     (2 * client + usize::from(transfer.from == AccountId(1)), transfer.expires_at)
                 }
+                Gateway::Hoard(_) => (0, transfer.expires_at),
+                Gateway::NewestFirst(_) => (0, Timestamp(u64::MAX - transfer.expires_at.0)),
                 _ => (0, now.clock),
             };
             let queue = &mut self.queues[node][flow];
@@ -264,6 +287,9 @@ impl Model {
                 Gateway::Refuse(code, hint) => refuse(code, hint),
                 Gateway::TakeOne(code, hint) if row > 0 => refuse(code, hint),
                 Gateway::Refer(_) if row > 0 => refuse(Code::Duplicate, 0),
+                Gateway::Hoard(_) | Gateway::NewestFirst(_) => {
+                    queue.insert(ahead, (rank, (client, id, row)));
+                }
                 _ if ahead >= self.capacity / self.gateways.len() => refuse(Code::Overloaded, 500),
                 _ => queue.insert(ahead, (rank, (client, id, row))),
             }

@@ -1,0 +1,118 @@
+//! What each gateway is measured to deliver, beside what it holds.
+//!
+//! In a full network honest gateways have equal parts of each block, and serve the earliest expiry first.
+//! A liar may accept anything and claim any queue, but cannot feign certificates. So these decide how
+//! much a gateway is given, and for how long it may keep a transfer.
+
+use std::time::Duration;
+
+use tollway_protocol::Timestamp;
+
+use super::{gateways::median, request::Request};
+use crate::limits::{HOLDING_OVER_SHARE_MAX, PACE_MEMORY_INTERVALS, QUEUE_FULL_INTERVALS, TICK};
+
+/// A request's place in an honest gateway's queue: its earliest expiry, and then when it was sent.
+pub(super) type Rank = (Timestamp, Duration);
+
+pub(super) struct Paces {
+    /// The part of a pace that is left after a tick.
+    kept: f32,
+    gateways: Vec<Gateway>,
+    /// The median pace, at the last tick.
+    usual: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Gateway {
+    /// The rows that it has lately certified. Older ones count less and less.
+    pace: f32,
+    /// The last request of which it certified some.
+    reached: Rank,
+    /// The rows that it has yet to answer.
+    held: usize,
+    /// Whether a later request has overtaken any of those. Until then, a low pace may only mean that it
+    /// has had little to do.
+    is_overtaken: bool,
+}
+
+impl Paces {
+    pub fn new(gateways: usize, interval: Duration) -> Self {
+        let kept = 1.0 - TICK.div_duration_f32(interval * PACE_MEMORY_INTERVALS);
+        Self { kept, gateways: vec![Gateway::default(); gateways], usual: 0 }
+    }
+
+    /// Once a tick, with every submission that is not late.
+    pub fn tick<'a>(
+        &mut self,
+        submissions: impl Iterator<Item = &'a Request>,
+        overtaken_before: Duration,
+    ) {
+        for gateway in &mut self.gateways {
+            *gateway = Gateway {
+                pace: gateway.pace * self.kept,
+                held: 0,
+                is_overtaken: false,
+                ..*gateway
+            };
+        }
+        for request in submissions.filter(|request| request.unanswered() > 0) {
+            let gateway = &mut self.gateways[request.node];
+            gateway.held += request.unanswered();
+            gateway.is_overtaken |= request.sent_at < overtaken_before;
+        }
+        self.usual = median(self.gateways.iter().map(|gateway| gateway.pace as u32));
+    }
+
+    pub fn on_submitted(&mut self, node: usize, rows: usize) {
+        self.gateways[node].held += rows;
+    }
+
+    /// Only for rows that no other gateway has been sent since. A liar can pass on the others' certificates.
+    pub fn on_certified(&mut self, request: &Request, rows: usize) {
+        let gateway = &mut self.gateways[request.node];
+        (gateway.pace, gateway.reached) = (gateway.pace + rows as f32, request.rank());
+    }
+
+    /// About how many rows a block certifies.
+    pub fn rows_in_a_block(&self) -> usize {
+        self.total() / PACE_MEMORY_INTERVALS as usize
+    }
+
+    /// Whether it delivers under half of what is usual.
+    pub fn is_slow(&self, node: usize) -> bool {
+        2.0 * self.gateways[node].pace < self.usual as f32
+    }
+
+    /// Whether it is known to deliver at least that half.
+    pub fn keeps_pace(&self, node: usize) -> bool {
+        self.usual > 0 && !self.is_slow(node)
+    }
+
+    /// How far most gateways have come through a backlog.
+    pub fn usual_rank(&self) -> Rank {
+        median(self.gateways.iter().map(|gateway| gateway.reached))
+    }
+
+    /// Lowers `rooms`, so that no gateway's share of the rows that are held far exceeds its share of the
+    /// certificates. Rows then wait about as long at each. One that neither is overtaken nor `is_doubted`
+    /// is spared, and any may hold one row, or it could never show a pace.
+    pub fn limit(&self, rooms: &mut [usize], is_doubted: impl Fn(usize) -> bool) {
+        let (held, pace) = (self.gateways.iter().map(|it| it.held).sum::<usize>(), self.total());
+        if pace == 0 {
+            return;
+        }
+        // However little the others hold, an honest gateway needs a full queue and a block in its lane.
+        let held_min = pace * (QUEUE_FULL_INTERVALS + 1) as usize / PACE_MEMORY_INTERVALS as usize;
+        let held_for_a_row = HOLDING_OVER_SHARE_MAX * held.max(held_min) as f32 / pace as f32;
+        for (node, (gateway, room)) in self.gateways.iter().zip(rooms).enumerate() {
+            if gateway.is_overtaken || is_doubted(node) {
+                let held_max = 1 + (gateway.pace * held_for_a_row) as usize;
+                *room = held_max.saturating_sub(gateway.held).min(*room);
+            }
+        }
+    }
+
+    fn total(&self) -> usize {
+        self.gateways.iter().map(|gateway| gateway.pace as usize).sum()
+    }
+}
