@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
-use tollway_protocol::Rules;
+use tollway_protocol::{Rules, limits::SLICES};
 
 use crate::limits;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     pub interval: Duration,
+    /// The time between two slices, where blocks have them.
+    pub slice: Duration,
     pub hedge_delay: Duration,
     pub slack: Duration,
     /// The longest that a sound gateway takes over its first answer. It asks a quorum twice an interval.
@@ -21,6 +23,7 @@ impl Timing {
         let interval = rules.block_interval().max(limits::INTERVAL_MIN);
         Self {
             interval,
+            slice: interval / SLICES.into(),
             hedge_delay: interval.mul_f32(limits::HEDGE_DELAY_INTERVALS),
             slack: interval.mul_f32(limits::SLACK_INTERVALS),
             acknowledgement: interval.mul_f32(0.5 + limits::SLACK_INTERVALS),

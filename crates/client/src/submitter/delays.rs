@@ -6,12 +6,14 @@
 //! - On the way in, it has *held* a request that missed a block which a later request caught.
 //! - On the way back, its *lag* is how long after a block's first certificate its own come.
 //!
+//! Where blocks have slices, each slice counts as a block here.
+//!
 //! A slower gateway waits between its turns in proportion to its delay. So there is no limit for a liar
 //! to stay just inside, and a far gateway gets enough requests to show when it has become the better one.
 
 use std::{collections::VecDeque, time::Duration};
 
-use tollway_protocol::Height;
+use tollway_protocol::{Height, limits::SLICES};
 
 use super::request::Request;
 use crate::{limits::DELAY_MEMORY_BLOCKS, timing::Timing};
@@ -26,8 +28,11 @@ pub(super) struct Delays {
     turn: u64,
 }
 
+/// A height and a slice's number. The whole block comes after its slices.
+type Commit = (Height, u8);
+
 struct Block {
-    height: Height,
+    commit: Commit,
     first_certified_at: Duration,
     /// When the last request that caught it was sent.
     last_sent_at: Duration,
@@ -40,7 +45,7 @@ struct Gateway {
     /// It is no average, since only the requests that leave just before a block can show it.
     held: Duration,
     /// Its lag in the last block that it served, and a moving average of those before.
-    last_lag: Option<(Height, Duration)>,
+    last_lag: Option<(Commit, Duration)>,
     earlier_lag: Duration,
 }
 
@@ -51,25 +56,36 @@ impl Delays {
     }
 
     /// Only for transfers that were submitted once. Others may have been ordered through another gateway.
-    pub fn on_certified(&mut self, request: &Request, height: Height, now: Duration) {
+    pub fn on_certified(
+        &mut self,
+        request: &Request,
+        (height, slice): (Height, Option<u8>),
+        now: Duration,
+    ) {
         let Request { node, sent_at, heard_at, .. } = *request;
-        if self.blocks.back().is_none_or(|last| last.height < height) {
-            if self.blocks.len() == DELAY_MEMORY_BLOCKS as usize {
+        let commit = (height, slice.unwrap_or(SLICES));
+        if self.blocks.back().is_none_or(|last| last.commit < commit) {
+            let commits_a_block = if slice.is_some() { SLICES } else { 1 };
+            if self.blocks.len() >= DELAY_MEMORY_BLOCKS as usize * usize::from(commits_a_block) {
                 self.blocks.pop_front();
             }
-            self.blocks.push_back(Block { height, first_certified_at: now, last_sent_at: sent_at });
+            self.blocks.push_back(Block { commit, first_certified_at: now, last_sent_at: sent_at });
         }
         // A request that was sent after its block had come only repeated an earlier payment.
-        let is_own = |block: &Block| block.height == height && sent_at <= block.first_certified_at;
+        let is_own = |block: &Block| block.commit == commit && sent_at <= block.first_certified_at;
         let Some(index) = self.blocks.iter().position(is_own) else { return };
         let (block, gateway) = (&mut self.blocks[index], &mut self.gateways[node]);
         block.last_sent_at = block.last_sent_at.max(sent_at);
 
         // A certificate waits for the acknowledgement. If that came after the block, it shows only a least lag.
-        let acknowledged_at = heard_at.min(sent_at + self.timing.acknowledgement);
+        // That of a slice stands in for the acknowledgement.
+        let acknowledged_at = match slice {
+            Some(_) => sent_at,
+            None => heard_at.min(sent_at + self.timing.acknowledgement),
+        };
         let lag = now - acknowledged_at.max(block.first_certified_at);
         if acknowledged_at <= block.first_certified_at || lag > gateway.lag() {
-            gateway.note_lag(height, lag.min(self.timing.slack));
+            gateway.note_lag(commit, lag.min(self.timing.slack));
         }
         if let Some(missed) = index.checked_sub(1) {
             let held = self.blocks[missed].last_sent_at.saturating_sub(sent_at);
@@ -95,13 +111,13 @@ impl Delays {
 
 impl Gateway {
     /// The slowest certificate of a block counts, so a liar cannot hide it among quick ones.
-    fn note_lag(&mut self, height: Height, lag: Duration) {
+    fn note_lag(&mut self, commit: Commit, lag: Duration) {
         match &mut self.last_lag {
-            Some((last, slowest)) if *last >= height => return *slowest = lag.max(*slowest),
+            Some((last, slowest)) if *last >= commit => return *slowest = lag.max(*slowest),
             Some(_) => self.earlier_lag = self.lag(),
             None => self.earlier_lag = lag,
         }
-        self.last_lag = Some((height, lag));
+        self.last_lag = Some((commit, lag));
         self.held -= self.held / DELAY_MEMORY_BLOCKS;
     }
 

@@ -14,7 +14,9 @@ use std::time::Duration;
 use rand::{Rng, seq::SliceRandom};
 use tollway_protocol::Epoch;
 
-use super::{Kind, RequestId, crossing::Crossing, delays::Delays, pace::Paces, window::Window};
+use super::{
+    Kind, RequestId, crossing::Crossing, delays::Delays, pace::Paces, waits::Waits, window::Window,
+};
 use crate::{
     limits::{
         BALANCERS_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN, PREFERRED_ONE_IN,
@@ -63,6 +65,7 @@ pub(super) struct Gateways {
     gateways: Vec<Gateway>,
     pub delays: Delays,
     pub paces: Paces,
+    pub waits: Waits,
     /// The turns that one spoiled request costs.
     penalty: u32,
     /// The transfers that each lane is sure of in a block.
@@ -110,6 +113,7 @@ impl Gateways {
             ],
             delays: Delays::new(count, timing, penalty),
             paces: Paces::new(count, timing.interval),
+            waits: Waits::default(),
             penalty,
             lane_part,
             round,
@@ -301,7 +305,15 @@ impl Gateways {
     /// How far honest gateways' times may differ. It grows while most are late, so that a noisy
     /// network is not hedged much more than a quiet one.
     pub fn slack(&self) -> Duration {
-        (self.timing.slack + self.extra_slack).min(self.timing.hedge_delay)
+        let Timing { slice, slack, hedge_delay, .. } = self.timing;
+        let least = if self.waits.longest_usual().is_some() { slice } else { slack };
+        (least + self.extra_slack).min(hedge_delay)
+    }
+
+    /// How long a submission that nothing has overtaken waits for its first copy, apart from any queue.
+    pub fn scout_delay(&self) -> Duration {
+        let Timing { slice, hedge_delay, .. } = self.timing;
+        self.waits.longest_usual().map_or(hedge_delay, |wait| hedge_delay.min(wait + slice))
     }
 
     /// The gateway says that what it accepts now waits so long in its queue.

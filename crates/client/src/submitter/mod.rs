@@ -4,8 +4,8 @@
 //! refuses it, or is late. In that case it is *hedged*: sent to another node as well.
 //!
 //! `queue` and `taps` say which transfers go next, and `gateways`, `delays` and `pace` where. Each gateway has a `window` for the
-//! link, and resends to a full network need `credit`. `sending` puts these together. `overtaking` and `request`
-//! say when a node is late. `pending` holds the rules for when an outcome is certain.
+//! link, and resends to a full network need `credit`. `sending` puts these together. `overtaking`, `waits` and
+//! `request` say when a node is late. `pending` holds the rules for when an outcome is certain.
 
 mod credit;
 mod crossing;
@@ -20,6 +20,7 @@ mod queue;
 mod request;
 mod sending;
 mod taps;
+mod waits;
 mod window;
 
 use std::{collections::BTreeMap, mem::replace, sync::Arc, time::Duration};
@@ -192,6 +193,11 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
+                let header = &certificate.inclusion.finality.header;
+                if (kind, request.purpose, request.is_late) == (Kind::Submit, Purpose::First, false)
+                {
+                    self.gateways.waits.on_certified(header, now.elapsed - request.sent_at);
+                }
                 if !request.is_late {
                     self.gateways.paces.on_certified(request, rows.len());
                     self.gateways.on_certified_in_time(request.node);
@@ -222,7 +228,11 @@ impl<T: Ticket> Submitter<T> {
                     self.actions.push(transfer.done(Outcome::Certified { position, certificate }));
                 }
                 if let Some(height) = own_height {
-                    self.gateways.delays.on_certified(request, height, now.elapsed);
+                    self.gateways.delays.on_certified(
+                        request,
+                        (height, header.slice()),
+                        now.elapsed,
+                    );
                 }
                 held_back.into_iter().for_each(|key| self.follow_certified(now, key));
             }

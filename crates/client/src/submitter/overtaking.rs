@@ -82,7 +82,7 @@ impl Overtaking {
         &mut self,
         requests: impl Iterator<Item = &'a Request> + Clone,
         pending: &SlotMap<Key, Pending<T>>,
-        queue_patience: Duration,
+        (first_delay, queue_patience): (Duration, Duration),
         now: Now,
     ) -> Option<Key> {
         let submissions =
@@ -109,8 +109,9 @@ impl Overtaking {
         scout.queue_patience = scout.queue_patience.max(queue_patience);
 
         let has_met_honest_node = pending[scout.key].submissions as usize > self.faults;
+        // Only the first copy goes sooner with slices. In a stall, more would multiply the load of lone payers.
         let due_at = match scout.copied_at {
-            None => scout.waiting_since + self.timing.hedge_delay + scout.queue_patience,
+            None => scout.waiting_since + first_delay + scout.queue_patience,
             Some(at) if has_met_honest_node => at + self.timing.hedge_delay,
             Some(at) => at + self.timing.hedge_delay / 2,
         };

@@ -276,7 +276,8 @@ impl<T: Ticket> Submitter<T> {
 
     /// A scout is one row, and waits for no window.
     pub(super) fn send_scout(&mut self, now: Now) {
-        let (requests, patience) = (self.requests.values(), self.gateways.queue_patience());
+        let patience = (self.gateways.scout_delay(), self.gateways.queue_patience());
+        let requests = self.requests.values();
         let Some(key) = self.overtaking.scout_due(requests, &self.pending, patience, now) else {
             return;
         };

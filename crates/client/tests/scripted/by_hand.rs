@@ -133,12 +133,16 @@ impl ByHand {
     }
 
     pub fn certify(&mut self, id: RequestId, row: Row) {
-        self.certify_in(self.proof.0.height, id, row..row + 1);
+        self.certify_in((self.proof.0.height, 0), id, row..row + 1);
     }
 
-    pub fn certify_in(&mut self, height: Height, id: RequestId, rows: Range<Row>) {
+    /// Slice 0 is the whole block.
+    pub fn certify_in(&mut self, (height, slice): (Height, u32), id: RequestId, rows: Range<Row>) {
         let positions = vec![Position { height, ..self.proof.0 }; rows.len()];
-        let certificate = self.proof.1.clone();
+        let mut certificate = self.proof.1.clone();
+        if slice > 0 {
+            Arc::make_mut(&mut certificate).inclusion.finality.header.transfers |= slice << 24;
+        }
         let answer = Answer::Certified { rows: rows.collect(), positions, certificate };
         self.submitter.on_answer(self.now(), id, answer);
     }

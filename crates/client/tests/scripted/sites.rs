@@ -38,7 +38,8 @@ enum Conduct {
 enum Reply {
     Unreachable,
     Accepted,
-    Certified(Height, Vec<u32>),
+    /// With the slice, as [`ByHand::certify_in`] takes it.
+    Certified((Height, u32), Vec<u32>),
 }
 
 struct Sites {
@@ -46,6 +47,8 @@ struct Sites {
     site: usize,
     /// Gateways are dealt over the sites in turn.
     conduct: [Conduct; GATEWAYS],
+    /// How often each block is cut.
+    slices: u64,
     /// No block is cut in this time.
     gap_ms: Range<u64>,
     /// By fare: when it was offered, and certified.
@@ -62,6 +65,7 @@ impl Sites {
             client: ByHand::knowing(GATEWAYS, GATEWAYS as u16, site as u64),
             site,
             conduct: [Honest; GATEWAYS],
+            slices: 1,
             gap_ms: 0..0,
             fares: Vec::new(),
             rows: [0; GATEWAYS],
@@ -111,13 +115,17 @@ impl Sites {
         let leaders_site = (now_ms / 8000 % 5) as usize;
         let to_leader_ms =
             self.rng.random_range(2..10) + ROUND_TRIPS_MS[node % 5][leaders_site] / 2;
-        let mut cut_ms = (now_ms + hop_ms + in_ms + to_leader_ms).next_multiple_of(BLOCK_MS);
+        let cut = ((now_ms + hop_ms + in_ms + to_leader_ms) * self.slices).div_ceil(BLOCK_MS);
+        let mut cut_ms = cut * BLOCK_MS / self.slices;
         if self.gap_ms.contains(&cut_ms) {
             cut_ms = self.gap_ms.end;
         }
-        let certified_ms = accepted_ms.max(cut_ms + commit_ms(node, cut_ms) + back_ms + hop_ms);
+        let committed_ms = cut_ms + commit_ms(node, cut_ms) + back_ms + hop_ms;
+        // With slices, a certificate stands in for the quorum's answer.
+        let accepted_ms = if self.slices > 1 { accepted_ms.min(committed_ms) } else { accepted_ms };
+        let commit = (Height(cut_ms.div_ceil(BLOCK_MS)), (cut % self.slices) as u32);
         reply(accepted_ms, Reply::Accepted);
-        reply(certified_ms, Reply::Certified(Height(cut_ms / BLOCK_MS), fares));
+        reply(accepted_ms.max(committed_ms), Reply::Certified(commit, fares));
     }
 
     /// The waits of the fares that were offered from `from_ms` on, in order.
@@ -192,4 +200,60 @@ fn gateways_that_pause_with_the_leader_are_left_before_the_next_block() {
         println!("{conduct:?}: {slow_ms} ms of traffic waited over 1 s");
         assert!(slow_ms <= 600, "{conduct:?}");
     }
+}
+
+fn with_slices() -> Sites {
+    Sites { slices: 8, ..Sites::new(0) }
+}
+
+#[test]
+fn with_slices_a_busy_client_soon_leaves_gateways_that_delay_or_drop() {
+    let holds = [[40, 40], [40, 0], [0, 40]].map(|ms| Hold { one_in: 1, ms });
+    let measured = [Honest, Paused, Drop].into_iter().chain(holds).map(|conduct| {
+        let mut sites = with_slices();
+        sites.run(3000, FARES_A_TICK);
+        third(true).into_iter().for_each(|node| sites.conduct[node] = conduct);
+        sites.run(15_000, FARES_A_TICK);
+        let (all, p99) = (sites.waits(0), p99(&sites.waits(6000)));
+        let slow = all.iter().filter(|&&wait| wait > 500).count();
+        let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
+        println!("{conduct:?}: p99 {p99} ms, {slow} over 500 ms, {copies} copies");
+        (conduct, p99, slow)
+    });
+    assert_eq!(Vec::from_iter(measured.filter(|&(_, p99, _)| p99 > 200)), []);
+}
+
+/// A gate pays about every two seconds, so nothing overtakes a payment.
+fn pay_singly(sites: &mut Sites, payments: usize) {
+    for _ in 0..payments {
+        sites.run(2, 1);
+        let pause_ms = sites.rng.random_range(1500..2500);
+        sites.run(pause_ms, 0);
+    }
+}
+
+#[test]
+fn with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices() {
+    let mut sites = with_slices();
+    pay_singly(&mut sites, 200);
+    let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
+    assert!(copies <= 4, "{copies} of 200 were copied in calm");
+
+    let from_ms = sites.client.ms;
+    third(true).into_iter().for_each(|node| sites.conduct[node] = Drop);
+    pay_singly(&mut sites, 200);
+    let waits = sites.waits(from_ms);
+    let rescued = Vec::from_iter(waits.into_iter().filter(|&wait| wait > 250));
+    println!("{copies} copies in calm, and then {rescued:?}");
+    assert!(rescued.len() >= 10 && rescued[rescued.len() / 2] <= 500, "{rescued:?}");
+}
+
+#[test]
+fn a_lone_payer_grows_patient_again_when_the_slices_stop() {
+    let mut sites = with_slices();
+    pay_singly(&mut sites, 50);
+    sites.slices = 1;
+    pay_singly(&mut sites, 200);
+    let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
+    assert!(copies <= 10, "{copies} of 250 were copied");
 }
