@@ -99,6 +99,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [client-windows.md](client-windows.md) | The Rust client's one queue, a window for each gateway, and why requests and not a socket carry them |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
 | [oldest-first.md](oldest-first.md) | Where the oldest fares of a backlog wait under lies, and a trial that moves them sooner |
+| [measured-gateways.md](measured-gateways.md) | Giving a gateway what it is measured to deliver, and leaving one within a few slices |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |

@@ -3,7 +3,7 @@
 **Problem.** Among 100 validators, of which 33 told `paid-flood,no-capacity,deny-holdings,no-votes`, the worst wait was 21.6 s with following. First in, first out would have given 3.4 s.
 We supposed that honest gateways drained unevenly, and that the rules for queueing, lending and recalling had to be replaced. **That was wrong.** The oldest fares wait at the liars' gateways, and the client leaves them there.
 
-**State.** The cause is traced, and a change to the client is measured and kept as [a trial](trials/oldest-first-trial.patch). In simulation it takes a quarter to three fifths off the worst wait, with fewer rules. It does not meet T4 or T6, and the product does not have it.
+**State.** The cause is traced here, with a first [trial](trials/oldest-first-trial.patch) of a cure. [measured-gateways.md](measured-gateways.md) has what the client does now.
 
 ## Method
 

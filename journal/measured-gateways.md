@@ -1,0 +1,78 @@
+# Giving a gateway what it is measured to deliver
+
+**Problem.** With a third lying, [the slowest fares wait in the liars' gateways](oldest-first.md). In a full network the client ignored every gateway's record, sent to all in turn, and excused any that certified a tenth as much as usual.
+A liar that never refuses then collects an ever longer queue. And a gate that pays alone waited 1.25 s for a gateway that had dropped its fare, which is too long once blocks have slices.
+
+## In a full network
+
+The client keeps one measure for each gateway, in `submitter/pace.rs`: the rows that it has certified in about the last two blocks, beside the rows that it holds.
+
+1. **How much it gets.** Its share of the rows under way is at most 1.5 times its share of the certificates. One that has never been behind is spared, or an unused gateway could never start.
+   One with a worse record than most, and no pace, gets the newest rows, which can afford to lose time. A late fare goes only to the better half.
+2. **How long it may keep them.** A gateway that delivers under half of the median for a block loses every request that has been overtaken. Any other keeps a request until most gateways have passed its place, and then for the usual patience.
+
+So a liar must carry half a lane of honest fares to be excused at all, and that shortens the backlog.
+Four rules went: the excuse of draining, the excuse of an older backlog, the tenth of a pace, and that any certificate brings a gateway back. The aim was one rule, and there are two. The client grew by about 130 lines.
+
+**In the simulation,** with [the earlier plans](oldest-first.md#method), over all of the bulk client's fares. Each cell has a run for each seed, in seconds.
+
+| | 10: p99 | 10: worst | 31: p99 | 31: worst | 31: mean |
+|---|---|---|---|---|---|
+| First in, first out | | 2.7; 2.9 | | 3.2; 2.7 | |
+| Before | 5.6; 7.7 | 7.3; 10.4 | 11.2 | 14.6 | 2.0 |
+| The earlier trial, by a sample | 5.3; 5.4 | 6.2; 5.8 | 5.9; 5.5 | 6.8; 7.8 | 2.0; 1.7 |
+| Now | 3.6; 3.5 | 4.4; 4.0 | **4.2; 4.2** | **6.0; 5.7** | 2.0; 1.8 |
+
+The row for 10 is of the code just before two small corrections, listed under the wrong guesses. Liars that also accept everything and drop it gave a worst wait of 4.5 s among 10, against 6.3 before.
+
+**Liars adapted to it,** in `tests/scripted/backlog.rs`. Five of 16 lie, and the chain stops for 2 s. In order, the worst wait would be 2.7 to 3 s. The model's gateways serve a fare even if another has ordered it, so it overstates the copies.
+
+| The liars | Before: p99; worst | Now | Ordered twice, in 1,000: before; now |
+|---|---|---|---|
+| Accept all, serve nothing | 4.6; 6.2 | 3.6; 4.4 | 0; 0 |
+| Accept all, serve a tenth | 11.9; 15.9 | 3.2; 4.4 | 30; 40 |
+| Accept all, serve four tenths | 15.8; 17.5 | 3.6; 4.3 | 98; 90 |
+| Accept all, serve six tenths, just inside the rule | 14.8; 16.8 | 4.8; 5.7 | 119; 28 |
+| Keep the pace with the newest, and leave the oldest | 8.2; 14.4 | 6.9; 7.2 | 32; 12 |
+| Serve and drop by turns of 3 s | 5.9; 8.0 | 3.8; 4.5 | 7; 0 |
+| Keep the pace, and drop one fare in seven | 6.6; 7.3 | 5.7; **9.4** | 4; 4 |
+
+The last row's worst wait is worse. That was not traced.
+
+### Each part, and what else was tried
+
+| Change | Result |
+|---|---|
+| Without the rule for slow gateways | Among 10: p99 5.1; 5.2 and worst 6.1; 6.0, against 3.4; 3.5 and 4.4; 4.2 in that build. It is most of the gain there |
+| Limit only gateways that have been late | Liars at six tenths: worst 8.1 s and 128 in 1,000 twice, against 5.7 and 20. The queue builds before anything is late |
+| Keep the penalties in a full network, with no limit by pace | As good among 10, and simpler. Not chosen: one stumble would cost an honest lane for minutes, and under lies the honest lanes have no room to spare |
+| Give the oldest rows to a doubted gateway | Liars that serve and drop by turns: worst 6.1 s against 4.6. Otherwise alike |
+| Set a late gateway's pace to zero | Two to four times the copies beside most liars that keep the pace. Left out |
+| Half the patience | 0.7 s less beside liars at six tenths, but with no liar 5 in 1,000 were copied and the worst wait grew by 0.8 s |
+| A memory of one block; a limit of 1.2 or 2 times the share | Within a few tenths, but that 2 triples the copies beside slow liars. With one block, a gateway whose certificates come a little late looks slow after every block |
+
+**Wrong guesses.** A late request's certificates first counted for nothing, and any penalty put a gateway under the limit. Under lasting overload every honest gateway is late now and then, as fares near their expiry, and the client got 78% of its share.
+Now a row counts if nobody else was sent it, and only a record worse than the median's is held against a gateway. The limit's floor was first two blocks, which is less than an honest queue and lane hold.
+
+## With slices
+
+A client that has seen a slice's certificate keeps the mean and deviation of its waits, as TCP does of round trips. The first copy of a lone payment leaves after the mean, four deviations and one slice.
+Later copies keep their old spacing. If they were quick too, a stall of a second would multiply the load of lone payers many times. Even so, such a stall now about doubles it.
+
+Gateways were compared by the height of their certificates, so with slices every later slice of a block looked like a delay. They are now compared slice by slice, and the slack is one slice in place of 100 ms.
+
+In the model of 100 gateways in five sites, `tests/scripted/sites.rs`, in ms. The three changes were not measured apart, and no real network that slices has run with them.
+
+| | Before | Now |
+|---|---|---|
+| A busy client's p99, in calm | 184 | 165 |
+| The same, where the nearest third hold requests and certificates for 40 ms each | 229 | 185 |
+| Its fares over 500 ms as that third begin to drop | 398 | 52 |
+| A lone payment that one gateway drops | 1,375 to 1,444 | 385 to 503 |
+| One that two drop | About 2,000 | About 1,100 |
+
+## What stands in the way
+
+- **The backlog itself.** Among 100 under lies, first in, first out would have given 9 to 14 s. No choice of gateway adds capacity.
+- **A liar can take a fare once,** which costs two blocks and a second pass through a lane. So the worst wait is that of first in, first out and 1.5 to 3 s more.
+- A liar that carries a real share can hold chosen fares for the whole patience, which is twice the median queue.
