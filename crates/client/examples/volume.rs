@@ -33,7 +33,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let keys = Vec::from_iter(RIDERS.map(AccountId).map(|rider| (rider, seed.account_key(rider))));
     let sign = |(rider, key): &(AccountId, _)| {
-        client.new_transfer(*rider, Payee::Account(AccountId(2)), Amount(1)).sign(client.spec(), key)
+        client
+            .new_transfer(*rider, Payee::Account(AccountId(2)), Amount(1))
+            .sign(client.spec(), key)
     };
     let fares = Vec::from_iter(keys.iter().cycle().take(rate * seconds).map(sign));
 

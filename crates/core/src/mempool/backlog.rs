@@ -9,6 +9,7 @@ use tollway_protocol::{AccountId, Amount, Code, Header, SignedTransfer, Timestam
 
 use super::{
     BlockTimes,
+    drain::Drain,
     lane::Outgoing,
     limits::{
         CARRIED_BLOCKS, CARRIED_GROWTH, FOLLOWER_PART_DIVISOR_MAX, GUESSED_PART_DIVISOR,
@@ -70,15 +71,6 @@ pub(super) struct Room {
     late: Timestamp,
 }
 
-/// What left the queues between two blocks. A follower has only the clients' queue.
-#[derive(Clone, Copy, Default)]
-struct Outflow {
-    transfers: u64,
-    /// With both of these, more would have left if the queue had been deeper.
-    has_refused: bool,
-    ran_dry: bool,
-}
-
 impl Room {
     /// For rows that found room before their signatures were checked. A share halves as soon as a flow beside it
     /// has one transfer queued, and refusing them for that would have most signatures checked in vain.
@@ -108,9 +100,7 @@ pub(super) struct Backlog<R> {
     ordered_elsewhere: u64,
     /// The time of each of the last blocks, and how many transfers it ordered for this gateway.
     ordered_here: VecDeque<(Timestamp, u64)>,
-    /// Since the last block, and between the last two.
-    outflow: Outflow,
-    last_outflow: Outflow,
+    pub drain: Drain,
     pub accepted: u64,
     pub resubmitted: u64,
 }
@@ -130,8 +120,7 @@ impl<R> Backlog<R> {
             overtaken: Overtaken::default(),
             ordered_elsewhere: 0,
             ordered_here: VecDeque::new(),
-            outflow: Outflow::default(),
-            last_outflow: Outflow::default(),
+            drain: Drain::default(),
             accepted: 0,
             resubmitted: 0,
         }
@@ -160,25 +149,17 @@ impl<R> Backlog<R> {
             Class::Client => spare,
             Class::Guest => 0,
         };
-        QUEUE_BLOCKS * left.max(self.sure_part(load.budget.saturating_sub(others as u64), load))
-    }
-
-    /// A lane is sure of an equal part of a block. Followers share one address's turns in full lanes, which can
-    /// be far less, so one goes by what the last blocks ordered for it. Liars can fill lanes for nothing, so
-    /// it does that only if other gateways' paid transfers left little of the last block `unused`.
-    fn sure_part(&self, unused: u64, load: &Load) -> u64 {
         let equal_part = load.equal_part();
         if self.has_lane {
-            return equal_part;
+            return QUEUE_BLOCKS * left.max(equal_part);
         }
-        // Its queue is to be one block deep, since what leaves it waits again in a validator's.
-        let blocks = self.ordered_here.iter().take(QUEUE_BLOCKS as usize);
-        let ordered = blocks.map(|&(_, count)| count / QUEUE_BLOCKS);
-        // A client that refills it once a block is served no more than its depth, so then that doubles.
-        let Outflow { transfers, has_refused, ran_dry } = self.last_outflow;
-        let drained = (has_refused && ran_dry).then_some(transfers);
-        let least = equal_part.div_ceil(FOLLOWER_PART_DIVISOR_MAX);
-        ordered.chain(drained).fold(unused, u64::max).clamp(least, equal_part)
+        // Followers share one address's turns in full lanes, which can be far less than an equal part. Liars can
+        // fill lanes for nothing, so only what other gateways' paid transfers took makes a block count as full.
+        let unused = load.budget.saturating_sub(others as u64);
+        let part = unused.max(self.carried(load)).min(equal_part);
+        // A queue that stands is one block deep, since what leaves it waits again in a validator's.
+        let depth = (QUEUE_BLOCKS * left.max(part)).min(self.drain.transfers_a_block());
+        depth.max(QUEUE_BLOCKS * equal_part.div_ceil(FOLLOWER_PART_DIVISOR_MAX))
     }
 
     /// The most that one block has lately ordered for this gateway. An outage leaves nothing of it.
@@ -248,7 +229,6 @@ impl<R> Backlog<R> {
 
     /// Call it for each transfer that is refused for want of room.
     pub fn note_refusal(&mut self, room: &Room, caller: Caller, signed: &SignedTransfer) {
-        self.outflow.has_refused = true;
         if self.is_overtaken(room, caller, signed) {
             self.overtaken.insert(key_of(signed));
         }
@@ -338,7 +318,6 @@ impl<R> Backlog<R> {
         self.ordered_elsewhere = u64::from(block.transfers) - here;
         self.ordered_here.push_front((block.time, here));
         self.ordered_here.truncate(CARRIED_BLOCKS as usize);
-        self.last_outflow = std::mem::take(&mut self.outflow);
     }
 
     /// Call it once for each committed block that is followed.
@@ -383,8 +362,6 @@ impl<R> Backlog<R> {
             {
                 self.park(key_of(&signed), stage);
             } else {
-                self.outflow.transfers += 1;
-                self.outflow.ran_dry |= self.queue(class).size() == 0;
                 return Some((serial, Outgoing { signed, caller }));
             }
         }

@@ -20,6 +20,7 @@
 
 mod backlog;
 mod checks;
+mod drain;
 mod forward;
 mod gathering;
 mod lag;

@@ -142,6 +142,9 @@ impl Outlet {
         let is_waiting = self.forward_at.take().filter(|&at| now < at && at <= next_tick);
         if excess == 0 || is_waiting.is_some() {
             self.forward_at = is_waiting;
+            if excess == 0 {
+                backlog.drain.note(0, false, load.limits.interval, now);
+            }
             return Vec::new();
         }
         self.forward_at = Some(next_tick);
@@ -152,6 +155,7 @@ impl Outlet {
             (None, _) => (Role::Follower, Flows::All),
         };
         let (mut handed, times) = (Vec::new(), BlockTimes::at(tip, now));
+        let forwarded_before = self.forwarded;
         for (offer, room) in self.forwarder.rank(offers(), role, load, now) {
             let count = excess.min(room);
             excess -= count;
@@ -180,6 +184,9 @@ impl Outlet {
             self.forwarder.hand(offer, &forwarded, now);
             handed.push((offer.lane, forwarded));
         }
+        let forwarded = self.forwarded - forwarded_before;
+        let is_blocked = excess > 0 && backlog.queue(Class::Client).size() > 0;
+        backlog.drain.note(forwarded, is_blocked, load.limits.interval, now);
         handed
     }
 

@@ -498,22 +498,44 @@ fn what_a_gateway_carried_before_an_outage_earns_it_no_deep_queue_afterwards() {
     }
 }
 
-/// An equal part is 80. In the last two cases the others leave 70 and 80, of which it queues two blocks.
+/// An equal part is 80, which is the most that it counts on. In the last case the others leave that much.
 #[test]
-fn after_a_full_block_a_follower_queues_one_block_of_what_it_is_served() {
-    for (own, others, taken) in [(30, 290, 30), (0, 320, 20), (120, 200, 140), (30, 192, 160)] {
+fn after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served() {
+    for (own, others, taken) in [(30, 290, 60), (0, 320, 20), (120, 200, 160), (30, 192, 160)] {
         let mut network = Network::new(4);
         network.budget = 320;
         let (follower, block) = (network.follower(), network.fares(10..10 + own + others));
+        network.wait_for_block();
         assert_eq!(network.offer(follower, TILL, &block[..own as usize]), []);
-        network.silent = vec![0, 1, 2, 3];
-        network.run_elsewhere(&block);
+        network.commit_elsewhere(&block);
         // The places of what was ordered stay taken until their turns come.
-        network.silent.clear();
         network.step();
         let burst = network.fares(1000..1500);
         assert_eq!(burst.len() - network.offer(follower, TILL, &burst).len(), taken, "{own}");
     }
+}
+
+/// Seven clients flood every validator, so the follower is served 125 in a block. It is offered 400.
+#[test]
+fn a_follower_stops_taking_fares_as_an_overload_begins_and_not_two_blocks_later() {
+    let mut network = Network::new(4);
+    network.budget = 1000;
+    network.run();
+    let (follower, mut riders, mut deepest) = (network.follower(), 1000.., 0);
+    for block in 0..4 {
+        for (gateway, address) in (0..4).flat_map(|it| (0..7).map(move |address| (it, address))) {
+            let caller = Caller::new(Source::from_key(10 + address), TILL.connection());
+            network.flood(gateway, caller, 100 * block + 10 * gateway as u32 + address as u32);
+        }
+        for _ in 0..STEPS_A_BLOCK {
+            let fares = riders.by_ref().take(40).map(|rider| network.payment(rider, 0, 2));
+            network.offer(follower, TILL, &Vec::from_iter(fares));
+            network.step();
+            deepest = deepest.max(network.gateways[follower].counts().queued);
+        }
+        network.lead();
+    }
+    assert!(deepest <= 250, "it queued {deepest}");
 }
 
 /// What each block of 400 orders for a client that refills a follower's queue once a block. Another client floods
