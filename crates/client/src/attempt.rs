@@ -176,14 +176,27 @@ impl AnswerChecker {
     }
 
     /// Every event must use up a row, which bounds what a node can make the client check.
-    fn take(&mut self, rows: impl Iterator<Item = Row>) -> Result<Vec<SignedTransfer>, Error> {
-        let take = |row: Row| {
-            let was_answered = std::mem::replace(self.answered.get_mut(row as usize)?, true);
-            (!was_answered).then(|| self.transfers[row as usize])
-        };
-        let transfers: Option<Vec<_>> = rows.map(take).collect();
-        let transfers = transfers.filter(|transfers| !transfers.is_empty());
-        transfers.ok_or(Error::Contradiction("it names rows that are not waiting"))
+    fn take(
+        &mut self,
+        rows: impl Iterator<Item = Row> + Clone,
+    ) -> Result<Vec<SignedTransfer>, Error> {
+        let not_waiting = || Error::Contradiction("it names rows that are not waiting");
+        let mut count = 0;
+        for row in rows.clone() {
+            let is_answered = self.answered.get_mut(row as usize).ok_or_else(not_waiting)?;
+            if std::mem::replace(is_answered, true) {
+                return Err(not_waiting());
+            }
+            count += 1;
+        }
+        if count == 0 {
+            return Err(not_waiting());
+        }
+        // Most answers are of the whole request, and no row is read once it is answered.
+        if count == self.answered.len() && rows.clone().is_sorted() {
+            return Ok(std::mem::take(&mut self.transfers));
+        }
+        Ok(rows.map(|row| self.transfers[row as usize]).collect())
     }
 }
 

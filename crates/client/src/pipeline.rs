@@ -101,9 +101,14 @@ impl Intake {
         avoided: Option<usize>,
         transfers: impl IntoIterator<Item = (Tag, SignedTransfer)>,
     ) {
-        let mut transfers = transfers.into_iter().peekable();
-        while transfers.peek().is_some() {
-            let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX));
+        let mut transfers = transfers.into_iter().fuse();
+        loop {
+            let with_caller =
+                |(tag, signed): (Tag, SignedTransfer)| (self.caller(tag, &signed.transfer), signed);
+            let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX).map(with_caller));
+            if rows.is_empty() {
+                return;
+            }
             let permits = self.driver.capacity.clone().acquire_many_owned(rows.len() as u32).await;
             let permits = permits.expect("the semaphore is never closed");
             let deadline = match self.timeout {
@@ -113,21 +118,15 @@ impl Intake {
                 }
             };
             let order = Order { kind: self.kind, question: self.question, deadline, avoided };
-            let ticket = |tag, transfer: &Transfer| Caller {
-                tag,
-                reports: self.reports.clone(),
-                declines: self
-                    .declines
-                    .as_ref()
-                    .map(|(client, signed_by)| DeclineWatch::new(client, transfer, *signed_by)),
-            };
-            let rows = rows
-                .into_iter()
-                .map(|(tag, signed)| (ticket(tag, &signed.transfer), signed))
-                .collect();
             let command = Command::Submit(order, rows, permits);
             _ = self.driver.commands.send(command).await;
         }
+    }
+
+    fn caller(&self, tag: Tag, transfer: &Transfer) -> Caller {
+        let watch =
+            |(client, signed_by): &(Client, _)| DeclineWatch::new(client, transfer, *signed_by);
+        Caller { tag, reports: self.reports.clone(), declines: self.declines.as_ref().map(watch) }
     }
 
     /// Gives up on every transfer handed over so far that has no outcome yet.
@@ -293,7 +292,8 @@ impl Driver {
     /// `at` is when the outcomes among the actions became known.
     fn act(&mut self, at: Instant) {
         let mut runs: Vec<(Reports, Vec<Delivered>)> = Vec::new();
-        for action in self.submitter.actions() {
+        let mut actions = self.submitter.actions();
+        while let Some(action) = actions.next() {
             match action {
                 Action::Send { id, node, kind, question, transfers, wait, connection } => {
                     let node = match connection {
@@ -310,11 +310,18 @@ impl Driver {
                     let delivered = Delivered { tag, transfer, outcome, at };
                     match runs.last_mut() {
                         Some((last, run)) if Arc::ptr_eq(last, &to) => run.push(delivered),
-                        _ => runs.push((to, vec![delivered])),
+                        Some(_) => runs.push((to, vec![delivered])),
+                        // Mostly all are one caller's, and growing would copy them again and again.
+                        None => {
+                            let mut run = Vec::with_capacity(1 + actions.len());
+                            run.push(delivered);
+                            runs.push((to, run));
+                        }
                     }
                 }
             }
         }
+        drop(actions);
         for (to, run) in runs {
             let permits = self.permits.as_mut().and_then(|permits| permits.split(run.len()));
             _ = to.send(Report::Delivered(run, permits));

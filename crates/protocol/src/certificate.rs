@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     ChainSpec, Entry, Epoch, Hash, Header, Position, SignedTransfer, encode,
+    limits::TRANSFER_BYTES_MIN,
     merkle::{Paths, root_from},
 };
 
@@ -136,7 +137,13 @@ impl Inclusion {
     }
 
     fn leaves(&self, transfers: &[SignedTransfer]) -> Vec<(usize, Hash)> {
-        let hashes = Hash::of_each(&transfers.iter().map(encode).collect::<Vec<_>>());
+        let mut bytes = Vec::with_capacity(transfers.len() * TRANSFER_BYTES_MIN);
+        let spans = Vec::from_iter(transfers.iter().map(|signed| {
+            let start = bytes.len();
+            signed.serialize(&mut bytes).expect("writing to memory cannot fail");
+            start..bytes.len()
+        }));
+        let hashes = Hash::of_each(&Vec::from_iter(spans.into_iter().map(|span| &bytes[span])));
         self.slots.iter().map(|&slot| slot.into()).zip(hashes).collect()
     }
 }

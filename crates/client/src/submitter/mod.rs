@@ -19,6 +19,7 @@ mod pending;
 mod queue;
 mod request;
 mod sending;
+mod sorted;
 mod taps;
 mod waits;
 mod window;

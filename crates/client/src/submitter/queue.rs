@@ -3,15 +3,12 @@
 //!
 //! A turn belongs to the signer, and not to the transfer that got it: see [`Queue::older_than`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use slotmap::SecondaryMap;
 use tollway_protocol::{AccountId, Needs, Timestamp, Transfer};
 
-use super::{pending::Key, request::Purpose};
+use super::{pending::Key, request::Purpose, sorted::Sorted};
 use crate::limits::{OLDER_TRANSFERS_SEARCHED, STEADY_ROWS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,9 +52,9 @@ type Age = (Timestamp, u64);
 struct Waiting {
     place: Place,
     age: Age,
-    needs: Needs,
-    cosigner: Option<AccountId>,
     deadline: Duration,
+    /// If its place has a [`Lack`], whose newer transfers give it their turns.
+    accounts: Option<Accounts>,
 }
 
 /// A signer, and the payer of a tap or a draw or the rider of a decline. A refusal may be about those two alone.
@@ -66,28 +63,33 @@ type Accounts = (AccountId, Option<AccountId>);
 #[derive(Default)]
 pub(super) struct Queue {
     waiting: SecondaryMap<Key, Waiting>,
-    lines: BTreeMap<Line, BTreeMap<Age, Key>>,
-    /// The lines that have been long since they were last empty.
-    flooded: BTreeSet<Line>,
-    pauses: BTreeSet<(Duration, Key)>,
-    deadlines: BTreeSet<(Duration, Key)>,
+    /// By [`Line::index`].
+    lines: [Sorted<Age, Key>; 7],
+    /// Whether each line has been long since it was last empty.
+    is_flooded: [bool; 7],
+    pauses: Sorted<(Duration, Key), ()>,
+    deadlines: Sorted<(Duration, Age), Key>,
     /// Those whose place has a [`Lack`].
-    lacking: BTreeMap<(Accounts, Age), Key>,
+    lacking: BTreeMap<(Accounts, Age), (Key, Needs)>,
+}
+
+impl Line {
+    fn index(self) -> usize {
+        match self {
+            Self::Urgent => 0,
+            Self::New(Senders::Riders) => 1,
+            Self::New(Senders::Hot) => 2,
+            Self::Backlog(Senders::Riders) => 3,
+            Self::Backlog(Senders::Hot) => 4,
+            Self::Doubtful => 5,
+            Self::LookUps => 6,
+        }
+    }
 }
 
 impl Place {
     pub fn new(line: Line, purpose: Purpose) -> Self {
         Self { line, purpose, paused_until: None, lacks: None }
-    }
-}
-
-impl Waiting {
-    fn lacking_key(&self) -> Option<(Accounts, Age)> {
-        let cosigner = match self.place.lacks? {
-            Lack::Room => None,
-            Lack::Funds => self.cosigner,
-        };
-        Some(((self.needs.signer.account, cosigner), self.age))
     }
 }
 
@@ -100,45 +102,49 @@ impl Queue {
         place: Place,
     ) {
         let age = (transfer.expires_at, serial);
-        let cosigner = transfer.consenter();
-        let waiting = Waiting { place, age, needs: transfer.needs(), cosigner, deadline };
-        if let Some(lacking) = waiting.lacking_key() {
-            self.lacking.insert(lacking, key);
+        let accounts = place.lacks.map(|lack| match lack {
+            Lack::Room => (transfer.signer(), None),
+            Lack::Funds => (transfer.signer(), transfer.consenter()),
+        });
+        if let Some(accounts) = accounts {
+            self.lacking.insert((accounts, age), (key, transfer.needs()));
         }
+        let waiting = Waiting { place, age, deadline, accounts };
         assert!(self.waiting.insert(key, waiting).is_none(), "a transfer has two places");
         match place.paused_until {
-            Some(until) => _ = self.pauses.insert((until, key)),
+            Some(until) => self.pauses.insert((until, key), ()),
             None => {
-                let line = self.lines.entry(place.line).or_default();
-                line.insert(age, key);
-                match line.len() {
-                    1 => _ = self.flooded.remove(&place.line),
-                    STEADY_ROWS_MAX => _ = self.flooded.insert(place.line),
+                let index = place.line.index();
+                self.lines[index].insert(age, key);
+                match self.lines[index].len() {
+                    1 => self.is_flooded[index] = false,
+                    STEADY_ROWS_MAX => self.is_flooded[index] = true,
                     _ => {}
                 }
             }
         }
         if deadline < Duration::MAX {
-            self.deadlines.insert((deadline, key));
+            self.deadlines.insert((deadline, age), key);
         }
     }
 
     pub fn remove(&mut self, key: Key) -> Option<Place> {
-        let waiting = self.waiting.remove(key)?;
-        let Waiting { place, age, deadline, .. } = waiting;
+        let Waiting { place, age, deadline, accounts } = self.waiting.remove(key)?;
         match place.paused_until {
-            Some(until) => _ = self.pauses.remove(&(until, key)),
-            None => _ = self.lines.entry(place.line).or_default().remove(&age),
+            Some(until) => self.pauses.remove((until, key)),
+            None => self.lines[place.line.index()].remove(age),
         }
-        if let Some(lacking) = waiting.lacking_key() {
-            self.lacking.remove(&lacking);
+        if let Some(accounts) = accounts {
+            self.lacking.remove(&(accounts, age));
         }
-        self.deadlines.remove(&(deadline, key));
+        if deadline < Duration::MAX {
+            self.deadlines.remove((deadline, age));
+        }
         Some(place)
     }
 
     pub fn len(&self, line: Line) -> usize {
-        self.lines.get(&line).map_or(0, BTreeMap::len)
+        self.lines[line.index()].len()
     }
 
     pub fn len_of(&self, lines: &[Line]) -> usize {
@@ -147,7 +153,7 @@ impl Queue {
 
     /// Whether the line is short, and not just the end of a backlog.
     pub fn is_steady(&self, line: Line) -> bool {
-        self.len(line) == 0 || !self.flooded.contains(&line)
+        self.len(line) == 0 || !self.is_flooded[line.index()]
     }
 
     /// How many are in any line.
@@ -157,20 +163,22 @@ impl Queue {
 
     /// With its expiry.
     pub fn first(&self, line: Line) -> Option<(Timestamp, Key)> {
-        let (&(expiry, _), &key) = self.lines.get(&line)?.first_key_value()?;
+        let ((expiry, _), key) = self.lines[line.index()].first()?;
         Some((expiry, key))
     }
 
     pub fn last(&self, line: Line) -> Option<Key> {
-        self.lines.get(&line)?.last_key_value().map(|(_, &key)| key)
+        self.lines[line.index()].last().map(|(_, key)| key)
     }
 
     pub fn first_unpaused(&self, now: Duration) -> Option<Key> {
-        self.pauses.first().filter(|&&(until, _)| until <= now).map(|&(_, key)| key)
+        let ((until, key), ()) = self.pauses.first()?;
+        (until <= now).then_some(key)
     }
 
     pub fn first_overdue(&self, now: Duration) -> Option<Key> {
-        self.deadlines.first().filter(|&&(deadline, _)| deadline <= now).map(|&(_, key)| key)
+        let ((deadline, _), key) = self.deadlines.first()?;
+        (deadline <= now).then_some(key)
     }
 
     /// The transfer that should have this one's turn: the oldest of the same signer that lacks room
@@ -178,20 +186,22 @@ impl Queue {
     ///
     /// One that lacks funds takes no turn from one that may be paid without them: a smaller debit, a
     /// capture, or another card's tap.
-    pub fn older_than(&self, key: Key, expiry_min: Timestamp) -> Option<Key> {
-        let Waiting { needs, cosigner, age, .. } = self.waiting[key];
+    pub fn older_than(&self, key: Key, transfer: &Transfer, expiry_min: Timestamp) -> Option<Key> {
+        if self.lacking.is_empty() {
+            return None;
+        }
+        let (age, needs) = (self.waiting[key].age, transfer.needs());
         let oldest = |accounts: Accounts| {
             let older = self.lacking.range((accounts, age.min((expiry_min, 0)))..(accounts, age));
-            older.take(OLDER_TRANSFERS_SEARCHED).map(|(_, &older)| older).find(|&older| {
-                let older = &self.waiting[older];
-                older.place.lacks == Some(Lack::Room) || older.needs.costs_no_more_than(&needs)
-            })
+            let goes_first = |&(_, &(key, older)): &(_, &(Key, Needs))| {
+                self.waiting[key].place.lacks == Some(Lack::Room)
+                    || older.costs_no_more_than(&needs)
+            };
+            let (&(_, age), &(key, _)) = older.take(OLDER_TRANSFERS_SEARCHED).find(goes_first)?;
+            Some((age, key))
         };
-        let signer = needs.signer.account;
-        let of_both = cosigner.and_then(|cosigner| oldest((signer, Some(cosigner))));
-        oldest((signer, None))
-            .into_iter()
-            .chain(of_both)
-            .min_by_key(|&older| self.waiting[older].age)
+        let signer = transfer.signer();
+        let of_both = transfer.consenter().and_then(|cosigner| oldest((signer, Some(cosigner))));
+        oldest((signer, None)).into_iter().chain(of_both).min().map(|(_, key)| key)
     }
 }

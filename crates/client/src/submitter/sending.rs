@@ -97,16 +97,18 @@ impl<T: Ticket> Submitter<T> {
         lines: &[Line],
         rows: usize,
     ) -> Vec<(Key, Place)> {
-        let (mut lines, mut taken) = (lines.to_vec(), Vec::new());
+        let (mut lines, mut taken) =
+            (lines.to_vec(), Vec::with_capacity(rows.min(self.queue.len_of(lines))));
         lines.sort_by_key(|&line| self.queue.len(line));
         for (number, &line) in (1..).zip(&lines) {
             while taken.len() < (rows * number).div_ceil(lines.len())
                 && let Some((_, oldest)) = self.queue.first(line)
             {
                 // The newest can lose some time and still be paid in its turn.
-                let key = match self.queue.last(line) {
-                    Some(newest) if turn.is_risky => newest,
-                    _ => self.give_place_to_backlog(now, line, oldest),
+                let key = if turn.is_risky {
+                    self.queue.last(line).expect("it has a first")
+                } else {
+                    self.give_place_to_backlog(now, line, oldest)
                 };
                 taken.extend(self.take_turn(now, kind, key));
             }
@@ -134,9 +136,9 @@ impl<T: Ticket> Submitter<T> {
 
     /// Takes `key` from its line, and returns the transfer that has its turn.
     fn take_turn(&mut self, now: Now, kind: Kind, key: Key) -> Option<(Key, Place)> {
-        let older = self.queue.older_than(key, self.expiry_min(now));
-        let place = self.queue.remove(key).expect("it is in a line");
         let transfer = &self.pending[key];
+        let older = self.queue.older_than(key, &transfer.signed.transfer, self.expiry_min(now));
+        let place = self.queue.remove(key).expect("it is in a line");
         if transfer.is_given_up(now) {
             self.give_up(key);
             return None;

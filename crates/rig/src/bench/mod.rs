@@ -91,6 +91,9 @@ pub struct Bench {
     /// Rows to keep signed ahead of their time, so that signing takes no cores from the nodes.
     #[arg(long, value_name = "ROWS", default_value_t = 30_000_000)]
     pub sign_ahead: usize,
+    /// Keep at most so many funded payments under way, as `load --under-way` does.
+    #[arg(long, value_name = "ROWS", conflicts_with = "search")]
+    pub under_way: Option<usize>,
     /// Let `expiring` junk live long enough for so many blocks, to aim past a gateway's margin.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
@@ -281,6 +284,7 @@ impl Bench {
             nodes: (0..folder.nodes()).filter(is_gateway).collect(),
             other_senders: lies::accounts(&folder.opening_balances()?, cast.liars.len()),
             sign_ahead: self.sign_ahead,
+            under_way: self.under_way,
             expiring_blocks: self.expiring_blocks,
             process_ids: process_ids.collect::<Result<_>>()?,
             ..Options::new(out)

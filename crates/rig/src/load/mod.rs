@@ -75,6 +75,12 @@ pub struct Options {
     /// Rows to keep signed ahead of their time, at 340 bytes each.
     #[arg(long, value_name = "ROWS", default_value_t = SIGN_AHEAD_ROWS)]
     pub sign_ahead: usize,
+    /// Keep at most so many funded payments under way, and send the rest late. The load is then a closed loop.
+    //
+    // It measures the highest rate without the cost of refusals. It is off because waits then mean nothing.
+    // Use it to compare with a system whose load is bounded. See `journal/quick-client.md`.
+    #[arg(long, value_name = "ROWS")]
+    pub under_way: Option<usize>,
     /// Let `expiring` rows live long enough for so many blocks, to aim past a gateway's margin.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
@@ -114,6 +120,7 @@ impl Options {
             nodes: Vec::new(),
             start_at: None,
             sign_ahead: SIGN_AHEAD_ROWS,
+            under_way: None,
             expiring_blocks: 0,
             scrape_seconds: SCRAPE_SECONDS,
             zero: watch::Sender::default(),
@@ -169,7 +176,7 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
 
     let tally = Arc::new(Mutex::new(Tally::new(zero, fates)));
     let payments = [Prospect::Funded, Prospect::Hopeful, Prospect::Hopeless]
-        .map(|prospect| Payments::open(&client, prospect, &signer, &tally));
+        .map(|prospect| Payments::open(&client, (prospect, options.under_way), &signer, &tally));
     let expiring = Expiring {
         client: client.clone(),
         signer: signer.clone(),

@@ -27,7 +27,7 @@ pub struct Payments {
 impl Payments {
     pub fn open(
         client: &Client,
-        prospect: Prospect,
+        (prospect, funded_max): (Prospect, Option<usize>),
         signer: &Signer,
         tally: &Arc<Mutex<Tally>>,
     ) -> Self {
@@ -38,7 +38,9 @@ impl Payments {
             ..Policy::default()
         };
         let policy = match prospect {
-            Prospect::Funded => policy,
+            Prospect::Funded => {
+                Policy { capacity: funded_max.unwrap_or(policy.capacity), ..policy }
+            }
             Prospect::Hopeful => {
                 Policy { retries_per_second: limits::HOPEFUL_RETRIES_PER_SECOND, ..policy }
             }
