@@ -238,7 +238,11 @@ impl Gateways {
         let mut is_risky = false;
         if is_full {
             let is_doubted = self.doubts_when_full();
-            trusted_first.sort_by_key(|&node| room[node] == 0 || is_doubted(node));
+            // A liar that is keeping old transfers is behind the others well before it is late.
+            let usual_rank = self.paces.usual_rank();
+            trusted_first.sort_by_key(|&node| {
+                (room[node] == 0 || is_doubted(node), self.paces.front(node) < usual_rank)
+            });
             is_risky = is_doubted(order[0]) && !self.paces.keeps_pace(order[0]);
         } else {
             trusted_first.sort_by_key(|&node| {

@@ -200,7 +200,7 @@ impl<T: Ticket> Submitter<T> {
                     self.gateways.waits.on_certified(header, now.elapsed - request.sent_at);
                 }
                 if !request.is_late {
-                    self.gateways.paces.on_certified(request, rows.len());
+                    self.gateways.paces.on_certified(request.node, rows.len());
                     self.gateways.on_certified_in_time(request.node);
                 }
                 let (mut own_height, mut held_back) = (None, Vec::new());
@@ -211,7 +211,7 @@ impl<T: Ticket> Submitter<T> {
                     self.taps.remove(&transfer.signed.transfer, transfer.serial);
                     held_back.extend(transfer.sent_for);
                     if request.is_late && transfer.copies == 1 {
-                        self.gateways.paces.on_certified(request, 1);
+                        self.gateways.paces.on_certified(request.node, 1);
                     }
                     if kind == Kind::Submit && transfer.submissions == 1 {
                         own_height = Some(position.height);

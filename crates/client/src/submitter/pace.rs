@@ -18,16 +18,18 @@ pub(super) struct Paces {
     /// The part of a pace that is left after a tick.
     kept: f32,
     gateways: Vec<Gateway>,
-    /// The median pace, at the last tick.
-    usual: u32,
+    /// The medians of the gateways' `pace` and `held`, at the last tick.
+    usual_pace: u32,
+    usual_held: usize,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Gateway {
     /// The rows that it has lately certified. Older ones count less and less.
     pace: f32,
-    /// The last request of which it certified some.
-    reached: Rank,
+    /// The oldest request that it holds, or else the last that it held. What it last certified would often be
+    /// a new fare that had found room.
+    front: Rank,
     /// The rows that it has yet to answer.
     held: usize,
     /// Whether a later request has overtaken any of those. Until then, a low pace may only mean that it
@@ -38,13 +40,13 @@ struct Gateway {
 impl Paces {
     pub fn new(gateways: usize, interval: Duration) -> Self {
         let kept = 1.0 - TICK.div_duration_f32(interval * PACE_MEMORY_INTERVALS);
-        Self { kept, gateways: vec![Gateway::default(); gateways], usual: 0 }
+        Self { kept, gateways: vec![Gateway::default(); gateways], usual_pace: 0, usual_held: 0 }
     }
 
     /// Once a tick, with every submission that is not late.
     pub fn tick<'a>(
         &mut self,
-        submissions: impl Iterator<Item = &'a Request>,
+        submissions: impl Iterator<Item = &'a Request> + Clone,
         overtaken_before: Duration,
     ) {
         for gateway in &mut self.gateways {
@@ -55,12 +57,23 @@ impl Paces {
                 ..*gateway
             };
         }
-        for request in submissions.filter(|request| request.unanswered() > 0) {
+        let submissions = submissions.filter(|request| request.unanswered() > 0);
+        for request in submissions.clone() {
             let gateway = &mut self.gateways[request.node];
             gateway.held += request.unanswered();
             gateway.is_overtaken |= request.sent_at < overtaken_before;
         }
-        self.usual = median(self.gateways.iter().map(|gateway| gateway.pace as u32));
+        // Copies of late transfers are out of turn. Each wave of them would hold up the next.
+        let mut fronts = vec![None; self.gateways.len()];
+        for request in submissions.filter(|request| !request.has_copies) {
+            let front = fronts[request.node].get_or_insert(request.rank());
+            *front = request.rank().min(*front);
+        }
+        for (gateway, front) in self.gateways.iter_mut().zip(fronts) {
+            gateway.front = front.unwrap_or(gateway.front);
+        }
+        self.usual_pace = median(self.gateways.iter().map(|gateway| gateway.pace as u32));
+        self.usual_held = median(self.gateways.iter().map(|gateway| gateway.held));
     }
 
     pub fn on_submitted(&mut self, node: usize, rows: usize) {
@@ -68,9 +81,8 @@ impl Paces {
     }
 
     /// Only for rows that no other gateway has been sent since. A liar can pass on the others' certificates.
-    pub fn on_certified(&mut self, request: &Request, rows: usize) {
-        let gateway = &mut self.gateways[request.node];
-        (gateway.pace, gateway.reached) = (gateway.pace + rows as f32, request.rank());
+    pub fn on_certified(&mut self, node: usize, rows: usize) {
+        self.gateways[node].pace += rows as f32;
     }
 
     /// About how many rows a block certifies.
@@ -78,19 +90,26 @@ impl Paces {
         self.total() / PACE_MEMORY_INTERVALS as usize
     }
 
-    /// Whether it delivers under half of what is usual.
-    pub fn is_slow(&self, node: usize) -> bool {
-        2.0 * self.gateways[node].pace < self.usual as f32
+    /// Whether it is known to deliver at least half of what is usual.
+    pub fn keeps_pace(&self, node: usize) -> bool {
+        self.usual_pace > 0 && 2.0 * self.gateways[node].pace >= self.usual_pace as f32
     }
 
-    /// Whether it is known to deliver at least that half.
-    pub fn keeps_pace(&self, node: usize) -> bool {
-        self.usual > 0 && !self.is_slow(node)
+    /// Whether it delivers less than that, and would take over twice as long as usual over what it holds.
+    /// An honest follower delivers little, but it also holds little.
+    pub fn is_slow(&self, node: usize) -> bool {
+        let Gateway { pace, held, .. } = self.gateways[node];
+        let usual_wait = self.usual_held as f32 / self.usual_pace as f32;
+        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= 2.0 * usual_wait * pace
     }
 
     /// How far most gateways have come through a backlog.
     pub fn usual_rank(&self) -> Rank {
-        median(self.gateways.iter().map(|gateway| gateway.reached))
+        median(self.gateways.iter().map(|gateway| gateway.front))
+    }
+
+    pub fn front(&self, node: usize) -> Rank {
+        self.gateways[node].front
     }
 
     /// Lowers `rooms`, so that no gateway's share of the rows that are held far exceeds its share of the

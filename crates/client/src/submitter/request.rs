@@ -26,6 +26,8 @@ pub(super) struct Request {
     unanswered: usize,
     /// Whether it looks up an answer that its node claimed to have.
     pub is_referred: bool,
+    /// Whether another gateway may still have some of its transfers.
+    pub has_copies: bool,
     pub is_heard: bool,
     /// Once it is late, it is kept only for any proof that it may yet bring.
     pub is_late: bool,
@@ -102,6 +104,7 @@ impl Request {
             unanswered: keys.len(),
             keys: keys.iter().copied().map(Some).collect(),
             is_referred: transfers.clone().any(|pending| pending.is_referred),
+            has_copies: transfers.clone().any(|pending| pending.copies > 0),
             is_heard: false,
             is_late: false,
             sent_at: now.elapsed,
