@@ -124,6 +124,9 @@ impl<T: Ticket> Submitter<T> {
         order: Order,
         transfers: impl IntoIterator<Item = (T, SignedTransfer)>,
     ) {
+        if self.is_idle() {
+            self.overtaking.forget_scout();
+        }
         self.is_gathering = true;
         for (ticket, signed) in transfers {
             let mut order = order;

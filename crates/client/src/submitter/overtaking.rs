@@ -56,6 +56,11 @@ impl Overtaking {
         (2 * asked).saturating_sub(1).min(enough.saturating_sub(asked)).max(1)
     }
 
+    /// An idle client has no ticks, which would have ended the last scout. The next transfer must not inherit its wait.
+    pub fn forget_scout(&mut self) {
+        self.scout = None;
+    }
+
     /// A scout is noted as it leaves, since a refusal would leave no request to choose it from.
     pub fn on_submitted(&mut self, key: Key, now: Duration) {
         let scout = self.scout.get_or_insert(Scout::new(key, now, now, Duration::ZERO));

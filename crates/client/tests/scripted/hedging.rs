@@ -235,6 +235,20 @@ fn a_batch_that_lives_three_seconds_reaches_a_second_node_while_that_will_take_i
     assert!(ms <= 1400, "after {ms} ms");
 }
 
+/// Nothing polls an idle client, so the pause is one step.
+#[test]
+fn a_payment_after_a_pause_goes_to_one_node() {
+    let mut client = ByHand::new(0);
+    for fare in 0..3 {
+        client.ms += 5000;
+        client.hand_over(Kind::Submit, [fare], MINUTE_MS);
+        let sent = Vec::from_iter((0..10).flat_map(|_| client.step()));
+        assert_eq!(sent.len(), 1, "fare {fare}");
+        client.certify(sent[0].id, 0);
+        client.end(sent[0].id, End::Finished);
+    }
+}
+
 /// After an outage every transfer is on a retry. Without this rule only a scout would rescue them, 1.25 s later.
 #[test]
 fn a_retry_that_a_liar_drops_is_overtaken_by_a_later_retry() {
