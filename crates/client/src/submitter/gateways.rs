@@ -112,7 +112,7 @@ impl Gateways {
                 count
             ],
             delays: Delays::new(count, timing, penalty),
-            paces: Paces::new(count, timing.interval),
+            paces: Paces::new(count, timing),
             waits: Waits::default(),
             penalty,
             lane_part,

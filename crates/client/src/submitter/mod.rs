@@ -197,6 +197,7 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
+                request.served_at = Some(now.elapsed);
                 let header = &certificate.inclusion.finality.header;
                 if (kind, request.purpose, request.is_late) == (Kind::Submit, Purpose::First, false)
                 {
@@ -407,7 +408,7 @@ impl<T: Ticket> Submitter<T> {
         self.gateways.tick(now.elapsed);
         let submissions =
             self.requests.values().filter(|it| it.kind == Kind::Submit && !it.is_late);
-        self.gateways.paces.tick(submissions, self.overtaking.overtaken_before);
+        self.gateways.paces.tick(submissions, self.overtaking.overtaken_before, now.elapsed);
         self.link_time = self.gateways.link_patience(now.elapsed);
         self.hot.tick(now.elapsed, self.timing.interval);
         let evidence = Evidence {

@@ -9,14 +9,16 @@ use std::time::Duration;
 use tollway_protocol::Timestamp;
 
 use super::{gateways::median, request::Request};
-use crate::limits::{HOLDING_OVER_SHARE_MAX, PACE_MEMORY_INTERVALS, QUEUE_FULL_INTERVALS, TICK};
+use crate::{
+    limits::{HOLDING_OVER_SHARE_MAX, PACE_MEMORY_INTERVALS, QUEUE_FULL_INTERVALS, TICK},
+    timing::Timing,
+};
 
 /// A request's place in an honest gateway's queue: its earliest expiry, and then when it was sent.
 pub(super) type Rank = (Timestamp, Duration);
 
 pub(super) struct Paces {
-    /// The part of a pace that is left after a tick.
-    kept: f32,
+    timing: Timing,
     gateways: Vec<Gateway>,
     /// The medians of the gateways' `pace` and `held`, at the last tick.
     usual_pace: u32,
@@ -30,6 +32,8 @@ struct Gateway {
     /// The oldest request that it holds, or else the last that it held. What it last certified would often be
     /// a new fare that had found room.
     front: Rank,
+    /// The oldest request of which it has lately certified some, and still holds some.
+    serving: Option<Rank>,
     /// The rows that it has yet to answer.
     held: usize,
     /// Whether a later request has overtaken any of those. Until then, a low pace may only mean that it
@@ -38,9 +42,8 @@ struct Gateway {
 }
 
 impl Paces {
-    pub fn new(gateways: usize, interval: Duration) -> Self {
-        let kept = 1.0 - TICK.div_duration_f32(interval * PACE_MEMORY_INTERVALS);
-        Self { kept, gateways: vec![Gateway::default(); gateways], usual_pace: 0, usual_held: 0 }
+    pub fn new(gateways: usize, timing: Timing) -> Self {
+        Self { timing, gateways: vec![Gateway::default(); gateways], usual_pace: 0, usual_held: 0 }
     }
 
     /// Once a tick, with every submission that is not late.
@@ -48,12 +51,15 @@ impl Paces {
         &mut self,
         submissions: impl Iterator<Item = &'a Request> + Clone,
         overtaken_before: Duration,
+        now: Duration,
     ) {
+        let kept = 1.0 - TICK.div_duration_f32(self.timing.interval * PACE_MEMORY_INTERVALS);
         for gateway in &mut self.gateways {
             *gateway = Gateway {
-                pace: gateway.pace * self.kept,
+                pace: gateway.pace * kept,
                 held: 0,
                 is_overtaken: false,
+                serving: None,
                 ..*gateway
             };
         }
@@ -61,6 +67,9 @@ impl Paces {
         for request in submissions.clone() {
             let gateway = &mut self.gateways[request.node];
             gateway.held += request.unanswered();
+            if request.served_at.is_some_and(|at| now < at + self.timing.hedge_delay) {
+                gateway.serving = gateway.serving.into_iter().chain([request.rank()]).min();
+            }
             gateway.is_overtaken |= request.sent_at < overtaken_before;
         }
         // Copies of late transfers are out of turn. Each wave of them would hold up the next.
@@ -95,17 +104,22 @@ impl Paces {
         self.usual_pace > 0 && 2.0 * self.gateways[node].pace >= self.usual_pace as f32
     }
 
-    /// Whether it delivers less than that, and would take over twice as long as usual over what it holds.
+    /// Whether it delivers less than that, and would take over three times as long as usual over what it holds.
     /// An honest follower delivers little, but it also holds little.
     pub fn is_slow(&self, node: usize) -> bool {
         let Gateway { pace, held, .. } = self.gateways[node];
         let usual_wait = self.usual_held as f32 / self.usual_pace as f32;
-        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= 2.0 * usual_wait * pace
+        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= 3.0 * usual_wait * pace
     }
 
     /// How far most gateways have come through a backlog.
     pub fn usual_rank(&self) -> Rank {
         median(self.gateways.iter().map(|gateway| gateway.front))
+    }
+
+    /// Whether the request's gateway is certifying it, or an older one.
+    pub fn is_serving(&self, request: &Request) -> bool {
+        self.gateways[request.node].serving.is_some_and(|serving| serving <= request.rank())
     }
 
     pub fn front(&self, node: usize) -> Rank {

@@ -34,6 +34,8 @@ pub(super) struct Request {
     pub sent_at: Duration,
     /// When its first answer came, if it `is_heard`.
     pub heard_at: Duration,
+    /// When it last brought a certificate.
+    pub served_at: Option<Duration>,
     /// The earliest of its transfers' deadlines.
     pub deadline: Duration,
     /// The earliest of its transfers' expiries.
@@ -109,6 +111,7 @@ impl Request {
             is_late: false,
             sent_at: now.elapsed,
             heard_at: now.elapsed,
+            served_at: None,
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at,
             patient_until: now.elapsed + (life / 2).min(spare_life),
@@ -121,7 +124,7 @@ impl Request {
 
     /// For one that takes over from `earlier` at the same node, which gains no time by that.
     pub fn follow(&mut self, earlier: &Self) {
-        self.patient_until = earlier.patient_until;
+        (self.patient_until, self.served_at) = (earlier.patient_until, earlier.served_at);
     }
 
     /// It has only now arrived, so its node has yet to have time for it.
@@ -197,7 +200,9 @@ impl Request {
         if may_be_queued && self.is_heard && waits_its_turn {
             return false;
         }
-        self.overtaken_for += TICK;
+        // Copies of a queue that is moving race with it, and both take places in blocks. So it gets twice the time.
+        let is_moving = evidence.usual_rank.is_some() && paces.is_serving(self);
+        self.overtaken_for += if is_moving { TICK / 2 } else { TICK };
         let is_excused = may_be_queued && self.sent_at >= evidence.scouted_before;
         self.overtaken_for
             > evidence.slack + if is_excused { self.queue_patience } else { Duration::ZERO }
