@@ -99,6 +99,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [client-windows.md](client-windows.md) | The Rust client's one queue, a window for each gateway, and why requests and not a socket carry them |
 | [client-retries.md](client-retries.md) | When to try another node, how a backlog drains, and what counts as a no |
 | [oldest-first.md](oldest-first.md) | Where the oldest fares of a backlog wait under lies, and a trial that moves them sooner |
+| [quick-client.md](quick-client.md) | What a transfer costs the client, and a bounded load for the highest rate |
+| [follower-queue.md](follower-queue.md) | A follower queues what the validators are taking now, and what is left of the node's rules for a backlog |
 | [measured-gateways.md](measured-gateways.md) | Giving a gateway what it is measured to deliver, and leaving one within a few slices |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |

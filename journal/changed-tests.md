@@ -605,3 +605,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, now `an_id_stays_taken_though_a_bit_of_its_print_flips` | Flipped each of the 160 bits of a sender and id | Flips each of the 64 bits of their secret hash, and demands that another hash is not taken for it | An entry keeps only that hash | Accepted. Every stored bit is still flipped. The old entry also survived several flips in one field, which no test or promise asked for |
 | `a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come`, and the model of the vote guard | The grafted proposal had another parent's hash | It has another parent's view too | [No header names the slice that it goes on from](slices.md), so a follower counts votes by the parent's view | Accepted. The engine takes the hash from the view, and a view has one notarized block, so a graft cannot differ in the hash alone. An honest one of the majority has still compared the hashes |
 | The end of a simulated run with slices | Read the last sliced height before the last writes | Reads it after them, and demands that its block is closed | Seed 379 with `--slices --fares 3` failed P1: a liar gave a certificate in the last moment, and the ledger was cut off before that block's close | Accepted. The test was wrong, no verdict changed, and runs without slices are the same. A block that is never closed still fails |
+| `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | |

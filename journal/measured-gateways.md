@@ -8,11 +8,12 @@ A liar that never refuses then collects an ever longer queue. And a gate that pa
 The client keeps one measure for each gateway, in `submitter/pace.rs`: the rows that it has certified in about the last two blocks, beside the rows that it holds.
 
 1. **How much it gets.** Its share of the rows under way is at most 1.5 times its share of the certificates. One that has never been behind is spared, or an unused gateway could never start.
-   One with a worse record than most, and no pace, gets the newest rows, which can afford to lose time. A late fare goes only to the better half.
-2. **How long it may keep them.** A gateway that delivers under half of the median for a block loses every request that has been overtaken. Any other keeps a request until most gateways have passed its place, and then for the usual patience.
+   One with a worse record than most, and no pace, gets the newest rows, which can afford to lose time. A late fare goes to a gateway that has a usual record and is not behind.
+2. **How long it may keep them.** A gateway is *slow* if it delivers under half of the median, and would take three times as long as usual over what it holds. After a block of that it loses every request that has been overtaken.
+   Any other keeps a request until most gateways hold nothing as old, and then for the usual patience, or for twice that while it is certifying that request or an older one.
 
-So a liar must carry half a lane of honest fares to be excused at all, and that shortens the backlog.
-Four rules went: the excuse of draining, the excuse of an older backlog, the tenth of a pace, and that any certificate brings a gateway back. The aim was one rule, and there are two. The client grew by about 130 lines.
+So a liar must either carry half a lane of honest fares, which shortens the backlog, or hold little.
+The unbounded excuses of draining and of an older backlog are gone, and so are the tenth of a pace and the rule that any certificate brings a gateway back. **The aim was one rule and less code, and that was missed:** the submitter grew by about 200 lines.
 
 **In the simulation,** with [the earlier plans](oldest-first.md#method), over all of the bulk client's fares. Each cell has a run for each seed, in seconds.
 
@@ -51,7 +52,22 @@ The last row's worst wait is worse. That was not traced.
 | Half the patience | 0.7 s less beside liars at six tenths, but with no liar 5 in 1,000 were copied and the worst wait grew by 0.8 s |
 | A memory of one block; a limit of 1.2 or 2 times the share | Within a few tenths, but that 2 triples the copies beside slow liars. With one block, a gateway whose certificates come a little late looks slow after every block |
 
-**Wrong guesses.** A late request's certificates first counted for nothing, and any penalty put a gateway under the limit. Under lasting overload every honest gateway is late now and then, as fares near their expiry, and the client got 78% of its share.
+**Honest gateways that are slow.** A first version judged by pace alone. In `overload-among-changes` with three joiners, validators with deep queues become followers every few blocks, and their queues were copied.
+A copy of a queue that is moving races with it, so both take places. Blocks were 95 to 97% full, against 98 to 99 before, in 12 seeds each.
+
+| With that plan, 4 seeds each | Blocks full, % | Least share | 10 with liars: worst, s |
+|---|---|---|---|
+| Slow at twice the usual wait, and no more time for a moving queue | 96 to 98 | 0.93 | 4.4 |
+| **Slow at three times, and twice the time** | 97 to 99 | 0.97 | 4.9 |
+| Slow at five times, and no limit for a moving queue | 96 to 99 | 0.90 | 7.5 |
+
+The last row, and the last column, are from before the next fix.
+
+**An old bug,** found by tracing a client whose share had fallen to 0.79. An idle client has no ticks, so its last scout stayed, with its old time. After a pause of 1.25 s the next payment was copied at once, and its gateway was blamed.
+If that copy began a burst, its certificate made the whole burst late, which the excuse of an older backlog had probably hidden. `a_payment_after_a_pause_goes_to_one_node` is the test.
+
+**Wrong guesses.** That share was first put down to the limit, then to the rule for slow gateways, and then to where late fares go. Switching each off changed nothing, and the trace showed the cause at once.
+A gateway's place was first the last request that it had certified, which is often a new fare's. Then it was the oldest that it held, copies included, and each wave of copies held up the next. A late request's certificates first counted for nothing, and any penalty put a gateway under the limit. Under lasting overload every honest gateway is late now and then, as fares near their expiry, and the client got 78% of its share.
 Now a row counts if nobody else was sent it, and only a record worse than the median's is held against a gateway. The limit's floor was first two blocks, which is less than an honest queue and lane hold.
 
 ## With slices

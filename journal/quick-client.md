@@ -1,0 +1,31 @@
+# What a transfer costs the client
+
+**Problem.** The load tool took 4.9 µs a transfer, and about 9 in overload, on the cores that it shares with the validators. A loop with large requests and no retries takes 1.2.
+
+## Where it went
+
+`perf` on the example `volume`, which hands 200 signed transfers to a pipeline every 2 ms, on one core, against a lone validator. It uses the C library's allocator. In µs a transfer, from one profile each on a crowded machine.
+
+| | Before | Now | What changed |
+|---|---|---|---|
+| Copying | 0.68 | 0.51 | A certificate of a whole request takes over that request's transfers. Vectors are made at their final size, and once |
+| The allocator | 0.79 | 0.37 | A certificate's transfers are encoded into one buffer, where each had a kilobyte of its own |
+| The queue and its trees | About 0.55 | About 0.15 | Transfers that come in order go in a ring, and only the others in a tree. What only refused transfers need is kept only for those |
+| Hashing | 0.24 | 0.20 | Nothing |
+| The rest: HTTP, the kernel, and moving a transfer's state about | About 2.1 | About 2.1 | Nothing |
+
+RESULTS
+
+There is still one path: every transfer goes through the same queue.
+
+## What stands in the way
+
+The aim of 1.2 µs was missed. No function but copying takes over 0.12 µs, and about a third of the time is in a long tail that is probably paid for each request.
+A transfer is 320 bytes, and is kept twice while it is under way, by the submitter and by the request that verifies its certificate. Sharing those, and keeping one record for a request's rows until one of them fails, is the next step. It is a rewrite of the submitter.
+
+Paying by order is bound by signing, and in Python and TypeScript also by deriving each payer's public key from its seed, which costs as much again. Neither was changed or timed, nor was their memory.
+
+## A bounded load
+
+`tollway-rig load --under-way ROWS`, and `bench` likewise, keep at most so many funded payments under way. Offered far more than the network carries, the load is then a closed loop, as other systems' benchmarks are, and nobody pays for refusals.
+Waits are still counted from when a row was due, so they mean nothing in such a run. Choose a little over two blocks' worth.
