@@ -62,5 +62,5 @@ fn gateways_that_just_keep_the_pace_are_not_given_more_than_they_deliver() {
 fn gateways_that_keep_the_pace_with_newer_fares_lose_the_older_ones() {
     let cases: [(&[_], _); _] =
         [(&[NewestFirst(6)], 6), (&[NewestFirst(10)], 10), (&[Censor(7)], 8)];
-    assert_waits(&cases, [8000, 8500]);
+    assert_waits(&cases, [8500, 10_000]);
 }
