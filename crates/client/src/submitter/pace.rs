@@ -104,12 +104,12 @@ impl Paces {
         self.usual_pace > 0 && 2.0 * self.gateways[node].pace >= self.usual_pace as f32
     }
 
-    /// Whether it delivers less than that, and would take over twice as long as usual over what it holds.
-    /// An honest follower delivers little, but it also holds little.
-    pub fn is_slow(&self, node: usize) -> bool {
+    /// Whether it delivers less than that, and would take so many `times` as long as usual over what it holds.
+    /// An honest follower delivers little, but it mostly holds little too.
+    pub fn is_slow(&self, node: usize, times: f32) -> bool {
         let Gateway { pace, held, .. } = self.gateways[node];
         let usual_wait = self.usual_held as f32 / self.usual_pace as f32;
-        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= 2.0 * usual_wait * pace
+        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= times * usual_wait * pace
     }
 
     /// How far most gateways have come through a backlog.

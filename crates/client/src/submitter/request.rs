@@ -187,9 +187,12 @@ impl Request {
         if self.sent_at >= evidence.overtaken_before {
             return false;
         }
-        // No queue explains a gateway that delivers far less than the others for a whole block.
-        if paces.is_slow(self.node) {
+        // No queue explains a gateway that delivers next to nothing for a whole block. One that delivers a
+        // little gets three, since copies would waste that.
+        if paces.is_slow(self.node, 10.0) {
             self.stalled_for += TICK;
+        } else if paces.is_slow(self.node, 2.0) {
+            self.stalled_for += TICK / 3;
         }
         if self.stalled_for > evidence.slack + evidence.timing.interval {
             return true;
