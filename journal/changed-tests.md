@@ -606,3 +606,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come`, and the model of the vote guard | The grafted proposal had another parent's hash | It has another parent's view too | [No header names the slice that it goes on from](slices.md), so a follower counts votes by the parent's view | Accepted. The engine takes the hash from the view, and a view has one notarized block, so a graft cannot differ in the hash alone. An honest one of the majority has still compared the hashes |
 | The end of a simulated run with slices | Read the last sliced height before the last writes | Reads it after them, and demands that its block is closed | Seed 379 with `--slices --fares 3` failed P1: a liar gave a certificate in the last moment, and the ledger was cut off before that block's close | Accepted. The test was wrong, no verdict changed, and runs without slices are the same. A block that is never closed still fails |
 | `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | |
+| `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | |

@@ -39,7 +39,6 @@ fn gateways_that_accept_all_and_deliver_little_lose_it_within_a_few_blocks() {
     let cases: [(&[_], _); _] = [
         (&[Hoard(0)], 0),
         (&[Hoard(1)], 1),
-        (&[Hoard(4)], 4),
         (&[NewestFirst(1)], 1),
         (&[Plead(4000)], 0),
         (&[Paused], 0),
@@ -53,8 +52,8 @@ fn gateways_that_deliver_until_they_are_trusted_again_gain_little() {
 }
 
 #[test]
-fn gateways_that_just_keep_the_pace_are_not_given_more_than_they_deliver() {
-    assert_waits(&[(&[Hoard(6)], 6), (&[Hoard(8)], 8)], [6000, 7000]);
+fn gateways_that_deliver_a_good_part_are_not_given_more_than_they_deliver() {
+    assert_waits(&[(&[Hoard(4)], 4), (&[Hoard(6)], 6), (&[Hoard(8)], 8)], [6000, 7000]);
 }
 
 /// They have to carry a real share for this, and so shorten the backlog.
