@@ -134,6 +134,9 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 |---|---|
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
 | [cost-of-a-transfer.md](cost-of-a-transfer.md) | Tiles in the state tree, pausing execution for a vote, and what did not make the runtime cheaper |
+| [signature-rounds.md](signature-rounds.md) | Larger checks of signatures, why everyone verified too many, and rows that were verified only to be refused |
+| [idle-cores.md](idle-cores.md) | Burning in the kernel's idle class, and fewer frames when blocks are nearly full |
+| [smaller-transfers.md](smaller-transfers.md) | Why a transfer stays `Copy`, fewer copies of it, smaller live ids, and huge pages |
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
