@@ -103,13 +103,13 @@ impl Lanes {
     }
 
     /// Whether the next cut may name a batch that arrives at this time, before its vouches can come. Voters would
-    /// then verify it while the commit waits, so they do that at once.
+    /// then verify it while the commit waits, so they do that at once. Not so if blocks are nearly full: a cut then
+    /// seldom reaches the newest batches.
     pub(super) fn is_too_late_for_vouches(&self, arrived_at: SystemTime) -> bool {
         let (tick, due) = (self.limits.tick(), self.notarized.began_at + self.limits.interval);
         // Vouches take longer than a slice.
-        let is_late =
-            self.slice_spacing().is_some() || (due - 4 * tick..due + tick).contains(&arrived_at);
-        self.is_validator() && is_late
+        let is_newest = !self.is_crowded && (due - 4 * tick..due + tick).contains(&arrived_at);
+        self.is_validator() && (is_newest || self.slice_spacing().is_some())
     }
 
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins
