@@ -29,13 +29,18 @@ Helpers exist only on Linux, and only if `threads` covers every core that the pr
 
 That machine had little idle time to begin with, and the second build also gathered signatures for longer, which saved about 0.9 µs.
 
+In the [second run among 100](runs/where-the-time-goes.md) the helpers ran for 0.8 cores, and the chain ordered 150,000/s, which is the floor's size. **The median machine still had 0.84 cores idle,** and took about 520 ms a block.
+Its helpers were awake four fifths of the time, so what is idle now is mostly the time in which it executes nothing. It completed only a quarter of the blocks, and adopted the rest, after burning nearly as much as if it had executed them all.
+Beside execution, 3.1 of its cores went to checking, messages, the kernel and other tenants. The 4.9 that are left allow about 170,000/s. For 200,000/s, that 3.1 has to fall to 2.3.
+
 ## Fewer frames when blocks are nearly full
 
 Messages were the largest cost after the burn: 0.66 cores in the sockets' threads, 0.18 in soft interrupts, and about 0.25 in interrupting other threads. A validator got 4,000 frames a second. Half were the rush before a block,
 which lets a transfer reach it some 50 ms later. Where blocks are nearly full, a transfer waits far longer than that for want of those cores.
 
 After a block of over three quarters of the budget, a committee of 12 or more skips the rush. One frame goes 1.5 ticks before the block, with the last vouches. A batch then goes early only if it is three quarters full, and not half.
-The leader keeps its rush. Every validator sees the same block, so they change together.
+The leader keeps its rush. Every validator sees the same block, so they change together. Nor does everyone then verify the newest batches early, since the cut seldom reaches them.
+**Neither change has run among 100.**
 
 | The lanes' test network, 100 machines in five sites, each always with a batch to send | Frames a block, from each | The newest batch cut, ms old: mean; worst lane |
 |---|---|---|

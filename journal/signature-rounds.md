@@ -45,6 +45,12 @@ A validator that is too slow to execute is off duty. But it still vouched for wh
 So too few vouched in time, everyone ran out of patience and verified, everyone vouched, and the next block was the same. Now a slow validator sends no vouch.
 With 5 slow of 25 in the lanes' test network, 9 verify each transfer from the third block on.
 
+The [second run among 100](runs/where-the-time-goes.md), on other machines, had this and the rounds. Nine in ten validators verified at most about 63% in overload and 70% under lies, and the slowest 13 to 30%.
+Most machines adopted most blocks there, so the rest had their duty. Checking took 0.85 cores for 150,000/s, where it had taken 1.1 for 138,000.
+
+**Open.** With 33 killed that run ranged smoothly round the ring from 44% to 94%, where the first had 59 to 69%. And a voter's wait for a cut's batches rose from 6 to 13 ms. The leader then cut newer batches too,
+so it is not known whether rounds delay the last vouches. If they do, aim them at four ticks before the cut, and not at the cut. Calm was not run among 100.
+
 **Not built.** Counting only vouches that came in time would also pass over liars that vouch late on purpose. It costs a block of verifying everything after each passing fault. Nor does the duty spread by steps: when patience ends, everyone takes it over at once.
 
 ## Verified, and then refused
@@ -61,3 +67,14 @@ judgement. They were present at the second, since they came in the same requests
 | With it | 7.4 | 103,000 |
 
 **A wrong guess** was that gathering had caused it. It was there before, and gathering made it a little worse.
+
+## All together
+
+This page, [the idle core](idle-cores.md) and [fewer copies](smaller-transfers.md), with whatever else had been merged by then. 4 validators of two threads, 12 million accounts, 90,000/s and no burn, in turn. Every audit was clean.
+
+| | A validator's µs a transfer | Of that, checking | p99, ms |
+|---|---|---|---|
+| Before | 11.7, 11.3, 10.7 | 6.2, 5.8, 5.6 | 568, 566, 562 |
+| After | 10.2, 9.6, 8.5 | 4.8, 4.7, 4.0 | 562, 557, 553 |
+
+That is 0.79 to 0.87 of the cost, where the target is 0.7 and the floor about half. Signatures are still nearly half of it, and among 4 each must be verified twice.

@@ -23,4 +23,6 @@ when it is made and one division by a constant when it is committed. The same co
 
 **What remains.** Nothing checks the index that points at the entries, or the summaries of the last k blocks. A node with such damage counts among the f.
 
-**Tests.** `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, `an_id_stays_taken_though_a_bit_of_its_expiry_flips` and `one_flipped_bit_is_corrected_and_two_are_noticed`.
+The entry has since become [a print of the id](../smaller-transfers.md#live-ids), which tolerates one flipped bit.
+
+**Tests.** `an_id_stays_taken_though_a_bit_of_its_print_flips`, `an_id_stays_taken_though_a_bit_of_its_expiry_flips` and `one_flipped_bit_is_corrected_and_two_are_noticed`.
