@@ -20,6 +20,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [fares.md](fares.md) | Splits, holds, lost cards, cancels and offline taps: their encoding, their state, and what they cost |
 | [mandates.md](mandates.md) | Charging a rider within a cap: all that a mandate meets, draws judged by payer, and what they cost |
 | [state-tree.md](state-tree.md) | A copy-on-write tree, and what having no rollback code costs |
+| [real-accounts.md](real-accounts.md) | What accounts cost that were opened and have tapped, and why snapshots are still whole |
 | [adoption.md](adoption.md) | Taking a slow validator's execution off its vote: write sets, whom to trust, and when to rest |
 | [throttle.md](throttle.md) | Five laws for shrinking blocks when execution lags |
 | [calibrating-the-burn.md](calibrating-the-burn.md) | Turning microseconds into a fixed computation |
@@ -68,6 +69,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
 | [validators-keep-history.md](validators-keep-history.md) | Why history rests on no follower |
 | [coded-history.md](coded-history.md) | Keeping old blocks as shares, and voting before they are back |
+| [years.md](years.md) | Starts and memory that do not grow with history, and a quick return after a long absence |
 | [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
 | [deleting.md](deleting.md) | What lets a node or a backup delete a block or a share |
 | [backups.md](backups.md) | What a backup holds, and how a running node is restored |
