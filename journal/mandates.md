@@ -15,6 +15,7 @@ is about admission, on seeded transfers that are made to collide.
 | The fee | The payee signs and pays it | `a_rider_with_250_can_pay_250_…` |
 | The base | A grant and a higher cap count k blocks later. A draw counts once as it passes into the base | `a_grant_and_a_higher_cap_…`, `draws_count_against_the_cap_once_…` |
 | A revocation, a lower cap, a freeze | They count from the next block | `what_takes_away_counts_from_the_next_block` |
+| A payee who would take a revocation's fee | The payer's own revocation is judged before the draws | `no_draw_takes_the_fee_…` |
 | A new grant | It keeps what was used, after a revocation or a new key too | `no_grant_resets_what_was_used` |
 | A period's end | It counts by the base's time. Draws count in their own block's period | `a_new_period_counts_from_the_base_…`, `periods_begin_with_the_first_grant_…` |
 | Payments, holds and taps | One reserve: the payer's own transfers, then draws, then taps | `payments_and_holds_then_draws_then_taps_…` |
@@ -25,7 +26,7 @@ is about admission, on seeded transfers that are made to collide.
 | A controller | It prevails within a block. A pending mandate does not delay a freeze | `only_the_account_or_its_controller_…` |
 | A former controller | It gives none after the block in which it hands on | `a_controller_that_has_handed_on_…` |
 | A thief who fills the list | Ended mandates give way | `a_full_list_of_mandates_…` |
-| An opening | The mandate counts with the account | `a_mandate_that_is_given_at_an_opening_…` |
+| An opening | The mandate counts with the account. The payee's statement does not show it | `a_mandate_that_is_given_at_an_opening_…` |
 | Privacy | A stranger always hears `no_mandate`. A payee reads its mandate and no more. The root is salted | `a_stranger_learns_nothing_…`, `a_root_confirms_no_guess_…`, the gateway's `an_owner_and_each_scope_…`, the program's `a_private_network_that_is_raised_…` |
 | Hot payers, hot or poor payees | The verdicts are those of the block's order | `draws_that_are_judged_by_payer_…` |
 | A gateway's pending draws | They count against the cap and the payer's money, and never against what the payer signs | `core/mempool/tests/fares.rs`: `a_gateway_carries_no_more_draws_…`, `a_pending_draw_of_all_…` |
@@ -93,6 +94,9 @@ balances, and might save 1 µs. It needs a fifth tree in snapshots and write set
 
 - **A controller that had handed on could still give itself a mandate for k − 1 blocks.** Its other changes are barred by its own claim, and a mandate has a claim of
   its own. The models had the same gap, since they were written from the same rule. A second reader found it.
+- **A payee could take each top-up before it paid for a revocation,** since draws were judged before all changes. With a high cap and no controller the account was lost.
+  The payer's own revocation is now judged with its payments. It must not stop the same block's draws, or a later slice's revocation would make the whole block invalid.
+- **An opening was in its mandate's payee's statement,** and the proof of that line showed the rider's first balance. The same reader found both by using the commands.
 - **`pay --cap` without `--batch` was accepted and ignored.** The parser waives a required option that conflicts with a given one.
 
 ## Left to do

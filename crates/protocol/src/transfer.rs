@@ -187,9 +187,8 @@ impl Transfer {
     pub fn concerned(&self) -> impl Iterator<Item = AccountId> {
         let future_payee = match self.action() {
             Some(Action::Hold { to, .. }) => Some(*to),
-            Some(Action::Mandate { mandate, .. } | Action::OpenWithMandate { mandate, .. }) => {
-                Some(mandate.to)
-            }
+            // Not in an opening, whose proof would show the payee the new account's balance.
+            Some(Action::Mandate { mandate, .. }) => Some(mandate.to),
             _ => None,
         };
         let payees = self.payments().filter_map(|posting| posting.to);

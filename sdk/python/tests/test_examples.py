@@ -1,6 +1,8 @@
 """The examples, run as their readers would run them."""
 
 import asyncio
+import os
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -12,6 +14,7 @@ from typing import Any
 
 import pytest
 from conftest import BALANCE, PAUPER
+from program import running_nodes
 from test_vectors import SPEC as OTHER_NETWORK
 
 from tollway import Certificate, Certified, Folder, Order, SignedTransfer, Transfer
@@ -41,6 +44,15 @@ async def final_balance(folder: Folder, account: int) -> int:
 
 def test_the_first_payment_arrives(folder: Folder) -> None:
     assert f"account 2 holds {BALANCE + 100}" in run("first_payment.py", folder.path)
+
+
+def test_a_day_of_keyless_riders_balances_though_a_validator_is_killed(tmp_path: Path) -> None:
+    with running_nodes(tmp_path / "network", "--accounts", "10", "--burn-us", "0") as nodes:
+        words = command("keyless_day.py", tmp_path / "network")
+        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as day:
+            assert day.stdout and day.stdout.readline() == "issued 200000 to 200 cards\n"
+            os.kill(nodes[0]["pid"], signal.SIGKILL)
+            assert day.stdout.read() == "fares 97500, capped 100, left on cards 102500\n"
 
 
 async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:

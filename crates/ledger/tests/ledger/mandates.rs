@@ -147,6 +147,15 @@ fn what_takes_away_counts_from_the_next_block() {
 }
 
 #[test]
+fn no_draw_takes_the_fee_of_the_payers_own_revocation() {
+    let mut chain = settled(&[grant(u64::MAX)]);
+    let all = chain.available(1).unwrap();
+    let refused = chain.propose(&[draw(all), draw(all - 1), grant(0), grant(5)]);
+    assert_eq!(refused, [(0, Code::InsufficientReserve), (3, Code::ControlPending)]);
+    assert_eq!(left(&chain), None);
+}
+
+#[test]
 fn no_grant_resets_what_was_used() {
     let mut chain = settled(&[grant(100)]);
     settle(&mut chain, &[draw(70)]);
@@ -353,6 +362,8 @@ fn a_mandate_that_is_given_at_an_opening_counts_with_the_account_and_outlasts_it
     let (mut chain, card) = (settled(&[]), AccountId(40));
     let opening = Action::open(key(1), Some(ISSUER), Some(mandate(OPERATOR, 100)));
     chain.push(&[Transfer { fee_limit: chain.rules.opening_fee, ..by(ISSUER, opening, 250) }]);
+    let is_shown = by(ISSUER, opening, 250).concerned().any(|account| account == OPERATOR);
+    assert!(!is_shown, "the payee's statement would prove the card's balance");
     let fare = || by(OPERATOR, Action::draw(card), 50);
     for _ in 0..2 {
         assert_eq!(chain.propose(&[fare()]), [(0, Code::UnknownAccount)]);

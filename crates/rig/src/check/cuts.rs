@@ -69,6 +69,7 @@ pub fn check_cuts(
             }
             let transfers = Vec::from_iter(offered.iter().map(|(_, signed)| &signed.transfer));
             let rulings = rulings_after(&mut model, &mut spent, &transfers, time);
+            model.deeds.end_slice();
             over_reserve += rulings.iter().filter(|it| **it == Ruling::OverReserve).count() as u64;
             let admitted =
                 offered.into_iter().zip(rulings).filter(|(_, it)| *it == Ruling::Admitted);

@@ -32,6 +32,8 @@ pub(super) struct Deed {
     pub signer: AccountId,
     pub amount: Amount,
     pub action: Action,
+    /// Whether the slice that has it is over, though its block may not be.
+    is_in_earlier_slice: bool,
 }
 
 /// Who may sign for an account after some block.
@@ -55,7 +57,7 @@ impl Deeds {
         let reading @ Reading { signer, action, subject, amount, .. } = Reading::of(transfer);
         let account = if reading.opened_key().is_some() { opened } else { subject };
         let deeds = self.0.entry(account).or_default();
-        deeds.push(Deed { position, time, signer, amount, action });
+        deeds.push(Deed { position, time, signer, amount, action, is_in_earlier_slice: false });
         // Within a block the draws come first, a new key after what the old one gave, and the controller last.
         deeds.sort_by_key(|deed| {
             let (is_draw, is_mandate) =
@@ -67,6 +69,10 @@ impl Deeds {
     /// Takes back what was added for this block.
     pub fn forget(&mut self, height: Height) {
         self.0.values_mut().for_each(|deeds| deeds.retain(|deed| deed.position.height != height));
+    }
+
+    pub fn end_slice(&mut self) {
+        self.0.values_mut().flatten().for_each(|deed| deed.is_in_earlier_slice = true);
     }
 
     /// Whether there is any up to this block.
@@ -126,7 +132,7 @@ impl Deeds {
                 let drawn = holds.filter(|deed| deed.signer == signer && deed.hold().is_some());
                 first([
                     (
-                        self.left_to_draw(subject, signer, base) < amount.0.into(),
+                        self.left_to_draw(subject, signer, base, time) < amount.0.into(),
                         "draws what no mandate allows",
                     ),
                     (is_frozen(subject), "draws from a frozen account"),
@@ -211,8 +217,14 @@ impl Deeds {
         })
     }
 
-    /// What `payee` may draw after all that has been added. It is negative if a cap has been lowered.
-    fn left_to_draw(&self, payer: AccountId, payee: AccountId, base: Base) -> i128 {
+    /// What `payee` may draw in a block of this `time`, after all that has been added. It is negative if a cap has been lowered.
+    fn left_to_draw(
+        &self,
+        payer: AccountId,
+        payee: AccountId,
+        base: Base,
+        time: Timestamp,
+    ) -> i128 {
         let (settled, recent) = self.around(payer, base.height);
         let mandates = mandates::after(payer, settled, base.time);
         let Some(given) = mandates.get(&payee) else { return 0 };
@@ -220,6 +232,8 @@ impl Deeds {
         for deed in recent {
             match deed.action {
                 Action::Draw { .. } if deed.signer == payee => used += u128::from(deed.amount.0),
+                // A revocation may be judged before a draw that it does not stop.
+                Action::Mandate { .. } if deed.time == time && !deed.is_in_earlier_slice => {}
                 Action::Mandate { mandate, .. } if mandate.to == payee => {
                     cap = cap.min(mandate.cap)
                 }

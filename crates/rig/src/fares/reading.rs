@@ -73,6 +73,11 @@ impl Reading {
     /// A block judges the lower turns first.
     pub fn turn(&self) -> u8 {
         match self.action {
+            Action::Mandate { account, mandate }
+                if account == self.signer && mandate.cap.0 == 0 =>
+            {
+                0
+            }
             Action::Draw { .. } => 1,
             Action::Tap { .. } | Action::Decline { .. } | Action::Mandate { .. } => 2,
             ref action if controlled(action).is_some() => 2,
