@@ -1,8 +1,9 @@
 //! The README, and the pages for those who make payments.
 
-use std::fs;
+use std::{fs, time::SystemTime};
 
 use tempfile::tempdir;
+use tollway_protocol::Timestamp;
 use tollway_rig::local::{Ports, Process};
 
 use super::{
@@ -50,6 +51,15 @@ fn follow_fares(shell: &mut Shell, network: Network) {
     let printed = page.run(shell, "tollway hold");
     shell.fill_in("HOLD", word_after(&printed, "  hold "));
     shell.run(&network.with_key(2, page.take(shell, "tollway capture")));
+
+    shell.run(&network.with_key(2, page.take(shell, "tollway draw")));
+    let owner = new_key(shell, "cards.key");
+    let now = Timestamp::from(SystemTime::now());
+    let cards = format!("order,placed_at,from,to,amount\ncard-1,[{now}],1,{owner},500\n");
+    fs::write(shell.path("cards.csv"), cards).unwrap();
+    shell.fill_in("PUBLIC_KEY", owner);
+    shell.run(&network.with_key(2, page.take(shell, "tollway draw")));
+    shell.run(&network.with_key(1, page.take(shell, "tollway outstanding")));
 
     shell.fill_in("PUBLIC_KEY", new_key(shell, "lost.key"));
     shell.fill_in("NEW_KEY", new_key(shell, "new.key"));
