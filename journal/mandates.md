@@ -90,6 +90,19 @@ With no profiles at all, payments took 15 to 22 ms to admit. The four changes fo
 but only 4 cells, so 45,000 cold riders share 12,000 tiles of balances, and touch about 29,000 tiles of cells. An array of `used` alone would be as dense as the
 balances, and might save 1 µs. It needs a fifth tree in snapshots and write sets, and a second place for a period's end, so it was not tried.
 
+**A whole network,** from `tollway-rig journeys --accounts 50000 --rate 6000 --seconds 12 --burn-us 0`, with `--plain` and `--draws` in turn. Four validators and the load
+shared three cores of a busy machine, and every audit was clean.
+
+| | `--plain` | `--draws` |
+|---|---|---|
+| p99, ms | 556, 531, 526 | 544, 539, 527 |
+| A validator's CPU for a transfer, µs | 40.0, 42.2, 37.6 | 43.2, 40.4, 35.7 |
+| Its memory, MB | 184, 178, 178 | 243, 254, 237 |
+
+The difference in CPU is within the spread. The memory is far more than 50,000 mandates take, and was not traced: the grants before the run came as an overload.
+**This is a fifteenth of the peak, with accounts that fit a cache. The aim of a p99 within 20 ms of a payment's at the peak has not been measured.** At the peak the
+ledger's figures above would add about 20 ms to admission on three threads, and less on eight.
+
 ## What went wrong
 
 - **A controller that had handed on could still give itself a mandate for k − 1 blocks.** Its other changes are barred by its own claim, and a mandate has a claim of
