@@ -47,7 +47,7 @@ The leader could send its cut sooner and let voters wait. That would win back 10
 | 1 | A final slice begins every later final header of its height | `slice-redated`, `slice-rewritten`, `close-followed-on-any-parent`, `slice-debits-forgotten` |
 | 2 | Any notarized slice can be closed by an empty cut | `slice-cannot-be-closed` |
 | 3 | Only whole blocks are executed, enter the live ids or the headers, move the tip, or support an absence | `slice-taken-for-block` |
-| 4 | Before a validator votes to finalize a slice, the slice and its batches are on its own disk or a majority has said that they are on theirs. Before it votes for a first slice, its parent's proof is on its own disk or a majority has voted for it. A gateway has the slice and its proof on disk before a client hears of it | `slice-not-saved`, `slice-before-its-parents-proof` |
+| 4 | Before a validator votes to finalize a slice, the slice and its batches are on its own disk or a majority has said that they are on theirs. Before it votes for a first slice, its parent's proof is on its own disk or a majority has voted for it. A gateway has the slice and its proof on disk before a client hears of it | `slice-not-saved`, `slice-before-its-parents-proof`, `slice-published-unsynced` |
 | 5 | A vote to finalize a slice of block n counts as a vote at height n or above in every answer about freshness, whether or not the slice was saved, and after a restart too | `sliced-height-forgotten` |
 
 ### Why that is safe, with votes that follow
@@ -96,7 +96,7 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Block tree | A final slice enters it though never derived, and a notarized one is no dead end | Done. *rules:* `a_final_slice_is_published_once…`, `a_notarized_slice_outlasts…` |
 | Following | Both votes follow for slices, and only on the majority's parent | Done. *rules:* `a_close_is_followed_only…`. *slices:* `…beside_slow_voters` |
 | Mandates, taps, holds, controls | What slices admit is valid as one block | Done. The ledger's `what_slices_admit…`. The drawn schedules in *slices* send every kind, draws included |
-| A leader fails in mid-block | The next closes its slice | Done. *slices:* `a_dead_leaders_block…` |
+| A leader fails in mid-block | The next closes its slice, and is given until that slice's time | Done. *slices:* `a_dead_leaders_block…`, and the liar `postdate-slice`. The watchdog at first went by the block before, which reading found and no test did |
 | A term runs out | No fare waits for a whole block | Done. *slices:* `no_fare_waits…`, `a_term_with_few_slices…` |
 | Repeats | No slice is repeated | Done. *rules:* `a_slice_is_never_repeated` |
 | Catching up | The top may be a slice, whose parent is committed by its own proof | Done. *slices:* `a_node_that_missed…`, and the drawn schedules |
@@ -104,10 +104,10 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Wipe, fence, guard, sealed votes | They count views, and are unchanged | The drawn schedules |
 | Block log | A slice shares its block's batches, and gets no fingerprints | Done. The store's `a_slice_is_kept_beside…`. Each repeats the outline so far, which was not measured |
 | Power loss | A final slice and its proof outlive it | Done. *slices:* `a_slice_outlives…`. *open:* `a_lone_node…`, `after_a_power_cut…` |
-| `export-state` | The newest proved slice counts as the last block | Done. *open:* `an_export_after…` and two more |
+| `export-state` | The newest proved slice counts as the last block | Done. *open:* those in `exports.rs` |
 | Choice of chain | None gives up a final slice | Done. *open:* `a_choice_that_gives_up…` |
-| Halts | A slice that another chain does not begin with halts the node | Done, but for a node that skips by a snapshot. *open:* `a_node_whose_slice…` |
-| Backups | A slice does not pass for its block | The data folder's `a_slice_does_not_pass_for_its_block` |
+| Halts | A slice that another chain does not begin with halts the node | Done, unless the node skips by a snapshot and every peer has pruned that block. *open:* `a_node_whose_slice…`, `two_chains_that_differ_only…` |
+| Backups | A slice does not pass for its block | Done. The data folder's `a_slice_does_not_pass_for_its_block`, and real processes in `cli/tests/operating/open_block.rs` |
 | Handovers, changes | The old validators close the last block | Done. *slices:* `…while_validators_come_and_go` |
 | Headers, shares, statements, feed | Whole blocks only | By the types. *rules:* `a_peer_cannot_give…`. The liar `slice-as-block` |
 | Mempool | A slice sends certificates once, and a debit counts once | Done. The checker, in every schedule |
@@ -123,14 +123,24 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Checkers | None is relaxed | The checker of cuts follows each slice, by the parent views in honest votes. Runs end with a close |
 
 `tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, date it far ahead, close early, and serve a slice as a block.
+About 150 drawn schedules were run, with fares, slow voters and handovers. One failed, since the run ended before its last block was closed. `tollway-rig faults --slices` passed three seeds with real processes.
+
+The planted bugs were tried as switches in one build, and not through `scripts/plant-bugs`. All were caught but `sliced-height-forgotten`. Its new test has not been run with the bug, nor `postdate-slice` without its fix.
 
 ## Measured
 
 ### Among four
 
-Four validators and the load on four shared cores, with 20 ms round trips, the burn and 10,000 transfers a second, for 12 s. It is one run each, beside other work.
-Whole blocks had a p99 of 578 ms, at 53 µs of CPU a transfer. With slices the p50 was 121 ms, and each second's p99 from 161 to 174, at 65 µs.
-The first second's was 519, since the promise about freshness held up the first slice after an idle block. [It is shorter now](certificates-confirm.md).
+`tollway-rig bench --round-trip-ms 20 --accounts 100000 --rate 6000 --seconds 10`, with and without `--slices`, in turn. It is a `dev` build with the burn, and the validators and the load share four cores. Every audit was clean.
+
+| | p50, ms | p99, ms | CPU a transfer, µs |
+|---|---|---|---|
+| Whole blocks | 322, 327, 325 | 565, 572, 569 | 65, 77, 71 |
+| Slices | 103, 107, 105 | **142, 148, 146** | 100, 105, 106 |
+
+So slices cost each validator about 0.2 cores here. Among seven at 2,000 a second, with two killed for 6 of 14 s, one run each gave a p99 of 720 and 465 ms, and a longest gap of 750 and 707.
+An earlier release build at 10,000 a second had a p99 of 519 in its first second and about 166 afterwards. The promise about freshness held up the first slice after an idle block, and [is shorter now](certificates-confirm.md).
+The timed frames, the tempo and the limit on terms were not measured alone. Nor were the peak rate among four, or the highest rate.
 
 ### Among 100
 
