@@ -600,10 +600,10 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing` | The folder of marks was closed to others | Others may enter it, but not list or write it, and equal terms with another key must not find the mark. Where it removes the marks, it removes those in the network's folder too | [Other users' runs must find a mark](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. The mode guarded against guessing, which the test now tries itself. A mark's name needs the secret key, or the saved file, which shows the terms anyway |
 | `a_private_node_leaves_the_accounts_public_keys_to_their_readers`, now `a_private_node_closes_the_first_accounts_keys_and_another_users_node_is_told_to_copy_them` | `accounts.keys` had to stay open | It must be closed. Another user's node must say what to do, and start once that is done | [The old test demanded a leak](bugs/bug-ledger-open-to-other-users.md) | Accepted as stricter. The node that the old test protected is covered by the new one, and the changelog has the step |
 | `reports_a_refusal`, which two tests of `begin` in `operating/ceremony.rs` call | Read `tollway_peers_refusing` with a credential, before the node had a block | Demands the same value on the operator's own listener | [Such a node cannot tell whether a credential has expired](bugs/bug-wiped-node-revives-a-credential.md). It failed with that fix, and the changelog has the step | Accepted, as a changed rule. The value and the wait are the same, and a new test demands the `not_ready` |
-| Promise C14 | A `--save` file could be moved while its `.tollway-used-UID` stayed, and only the same user's run was stopped | Any user's run is. The whole folder may be moved only if the runs share their notes | [A run with nothing else in common is a first run](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. It promises more than before, and names the one move that it does not allow. C1 is kept only because that move is ruled out: it still pays twice, and the guide says so |
+| Promise C14 | A `--save` file could be moved while its `.tollway-used-UID` stayed, and only the same user's run was stopped | Any user's run is. The whole folder may be moved only if the runs share their notes and the file's full path | [A run with nothing else in common is a first run](bugs/bug-stalled-pay-after-a-moved-folder.md) | Accepted. It promises more than before, and names the one move that it does not allow. C1 is kept only because that move is ruled out: it still pays twice, and the guide says so. The check added the path, after `./day/../day/f.json` had paid again for `day/f.json` |
 | `checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first` | Lanes of 20 batches, and checks of 16 | Lanes of 40, and checks of 32 | A check holds 2,048 transfers, where it held 1,024 | Accepted. Only the sizes follow the constant, and each order is still exact |
 | `an_id_stays_taken_though_a_bit_of_it_or_of_its_sender_flips`, now `an_id_stays_taken_though_a_bit_of_its_print_flips` | Flipped each of the 160 bits of a sender and id | Flips each of the 64 bits of their secret hash, and demands that another hash is not taken for it | An entry keeps only that hash | Accepted. Every stored bit is still flipped. The old entry also survived several flips in one field, which no test or promise asked for |
 | `a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come`, and the model of the vote guard | The grafted proposal had another parent's hash | It has another parent's view too | [No header names the slice that it goes on from](slices.md), so a follower counts votes by the parent's view | Accepted. The engine takes the hash from the view, and a view has one notarized block, so a graft cannot differ in the hash alone. An honest one of the majority has still compared the hashes |
 | The end of a simulated run with slices | Read the last sliced height before the last writes | Reads it after them, and demands that its block is closed | Seed 379 with `--slices --fares 3` failed P1: a liar gave a certificate in the last moment, and the ledger was cut off before that block's close | Accepted. The test was wrong, no verdict changed, and runs without slices are the same. A block that is never closed still fails |
-| `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | |
-| `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | |
+| `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | Accepted, as a changed rule. The values are still exact, and the new test bounds the case that did harm. It is looser for one burst at an empty follower, which [the known issues](../docs/known-issues.md#deep-follower) say |
+| `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | **Rejected as a replacement.** The first bounds were not wrong, and the code does not meet them. The eased tests may stay, since no earlier test is weaker and the old client fails them, but they only guard today's figures. **Open:** [the first bounds](../docs/known-issues.md#kept-fares), and the seed that was not traced |
