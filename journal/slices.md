@@ -119,11 +119,11 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Upgrade | A rolled network is raised, and then slices | Simulated. *slices:* `a_network_slices_once…`. **Not from 0.3.0's programs** |
 | Limits in views | `VOTE_VIEWS_AWAY_MAX`, `VIEWS_RETAINED` and `ENGINE_MAILBOX` cover an eighth of the time | **Unchanged, and not studied** |
 | Execution and adoption | The base is needed 440 ms sooner. Without it a leader only delays slices | **Unchanged** |
-| Clients | They leave a slow gateway after 1.25 s, which is too long for a gate | **Not begun** |
+| Clients | They leave a slow gateway sooner than the 1.25 s of whole blocks | A lone payment is copied [by the measured waits](measured-gateways.md). **There is no call with a deadline** |
 | Checkers | None is relaxed | The checker of cuts follows each slice, by the parent views in honest votes. Runs end with a close |
 
 `tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, date it far ahead, close early, and serve a slice as a block.
-About 150 drawn schedules were run, with fares, slow voters and handovers. One failed, since the run ended before its last block was closed. `tollway-rig faults --slices` passed three seeds with real processes.
+About 150 drawn schedules were run, with fares, slow voters and handovers. One failed, since the run ended before its last block was closed. Three attacks of `--waiting` passed too: with a third of 31 scattering and stalling, the p99 was 183 ms. The others were not run to their end. `tollway-rig faults --slices` passed three seeds with real processes.
 
 The planted bugs were tried as switches in one build, and not through `scripts/plant-bugs`. All were caught but `sliced-height-forgotten`. Its new test has not been run with the bug, nor `postdate-slice` without its fix.
 
@@ -182,4 +182,4 @@ No network may run version 6 until the first four are done.
 4. The rows in bold above.
 5. Then the rest of the wait. Keep a core for votes while a block is executed. Let vouches keep up with slices. Send the first slice's cut before its parent is final.
    Trace what the slowest 1% miss: a lane may be cut only 71 transfers ahead of readiness among 100, and no slice takes it past its equal part.
-6. Clients that leave a slow gateway within a slice or two, a gate's call with a deadline, an example of a gate, and slices on the dashboard. None is begun.
+6. A gate's call with a deadline, an example of a gate, and slices on the dashboard. None is begun.
