@@ -105,7 +105,7 @@ Patience is no use against stalls without the rule for them: the stalled validat
 - We expected the scenes of slow disks to break, as they had for earlier tries. They passed unchanged, since the backoff is as it was.
 
 **The risk.** Patience lasts only while no validator at all complains. Among 67 real machines one may nearly always be complaining, from a stall that its timers did not see. Then this is the old rule with no grace, and a
-tighter deadline. The simulation has no cost for CPU, and cannot show that. Count `complained` on each node, with 33 of 100 down at the peak, before relying on it.
+tighter deadline. The simulation has no cost for CPU, and cannot show that. It did not come true [among 100](slowest-machine.md#among-100-again): in 20 s at the peak no node complained, with 33 killed or with 33 flooding. Those liars made no false complaints.
 
 ## What would close the rest
 

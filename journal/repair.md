@@ -35,6 +35,8 @@ The p99 under `scatter` was 1,210 and 1,110 ms before, and 1,300 and 1,260 after
 
 The last two rules by themselves, in unit tests among 31: where every answer takes 300 ms, the second cut asks 1 holder and not 30. A lane whose answers are all empty is asked for 6 times in a second, and not 49.
 
+Among 100 with 33 lying, in one run on other machines, the median machine asked 6 times a second and the three slowest 13, where it had been 30 and 56 to 100. With 33 killed, all together asked 12 times a second, and the median one never.
+
 ## Not built
 
 | Option | Why not |
@@ -45,4 +47,5 @@ The last two rules by themselves, in unit tests among 31: where every answer tak
 | The (f + 1)th slowest answer, and not the majority's | The same: liars that stall and one slow machine would set it |
 
 **What is left.** The pause grows only once a majority has been asked, so the first cut of an overload still asks nearly everyone. Each cut also starts the doubling afresh, which weakens it with slices.
+After a gap of 9 s with 33 killed, nearly every node asked 57 times a second for as long as the run lasted. That fits one request each 500 ms to each dead gateway, for a batch that it had claimed and that has since expired. It was not traced.
 300 validators were not run again, so it is not known whether they still collapse. Their repairs were perhaps a fifth of all messages, and frames the rest.

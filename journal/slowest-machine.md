@@ -40,6 +40,33 @@ It does take over in the end, since liars that endorse at chosen moments could m
 **A wrong guess.** The wait for the state looked like a fault of adoption. It is mostly a queue. The 34th fastest machine ended each block about 540 ms after the last, so the chain ran at its speed, and the queue before execution grew until something pushed back.
 That something is the slowest voter's state. Blocks came 539 ms apart on average, so no adoption could have ordered more than a twentieth more.
 
+## Among 100 again
+
+One run of each, on other machines, whose slowest had lost as many cores. The code had all of the above, the new rules for [leaders](blaming-leaders.md) and [repair](repair.md), and quicker execution and fewer vouches from other work.
+So no row is one change's own gain, though most can have only one cause.
+
+| | Before | After |
+|---|---|---|
+| **33 lying:** a commit, ms | 734 | **332** |
+| From the quorum's words to the finalization, ms | 126 | 14 |
+| Blocks whose last voter waited for its state | 32 of 42 | 3 of 48 |
+| Signatures a second on the three slowest machines | 48,000 to 55,000 | 9,000 to 12,000 |
+| Their background threads, in cores | 0.3 to 1.0 | 0.3 |
+| Honest leaders evicted | At least 1 | 0 |
+| The gap at the onset, s | 2.9 | **2.4,** with four liars in a row |
+| p99, s | 16 | **13.8** |
+| **33 killed:** transfers in a block, of 45,000 due | 17,000 to 72,000 | 37,000 to 53,000 |
+| A commit, ms | 244 | 264 |
+| The gap at the onset, s | 1.05 | **1.35** |
+| p99 from 3 s after the kill, ms | 1,180 | 980 |
+
+**What stands in the way.**
+
+- **A commit with a third out is three of the slowest machine's hops,** of 30 to 100 ms each, as its threads wait for a core. Only less work for its network threads, or one sync fewer, would shorten them.
+- **Neither gap meets its target** of 1 and 1.5 s. A kill's gap is the time from the last commit to the kill, 400 ms of silence, about 80 ms for each of four terms, and a commit. The first kill came just after a commit, and the second 350 ms after one.
+  Under lies the first leader took 880 ms, each further one 370 to 440, of which 110 is the slowest machine's vote to end the term, and the first commit 400.
+- **The p99 under lies is the backlog's.** The chain ordered 150,000 a second, and honest fares got 82,000 of the 90,000 that they offered.
+
 ## What following did not make needless
 
 | Mechanism | Verdict |
