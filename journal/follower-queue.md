@@ -12,14 +12,14 @@ This replaces the rule that doubled a queue which had both refused and run dry. 
 | The three worst seeds | 2.8; 3.0; 3.6 | 2.0; 2.4; 2.5 |
 | Blocks full | 98.9% | 98.8% |
 
-"Now" also has [the client that measures its gateways](measured-gateways.md), so the two gains are not told apart here. Sixteen seeds cannot show that a rate of 2% has gone.
+"Now" also has [the client that measures its gateways](measured-gateways.md), in an earlier form, so the two gains are not told apart here. It also let an empty queue grow fourfold. Sixteen seeds cannot show that a rate of 2% has gone.
 
 **Cost.** In a full network, a follower whose queue is empty takes a burst of two blocks of what it is served, where it took one. During a stall it refuses sooner.
 
 ## Not done
 
 - **One large request** that reaches an idle follower just before an overload is still accepted whole. Nothing can be measured before it has waited.
-- **Validators keep their rules.** The same measure would cap one whose lane waits after a start. But the rig's liars that flood use that state, so it would tame them and flatter every run under lies. The client now leaves such a queue within two blocks.
+- **Validators keep their rules.** The same measure would cap one whose lane waits after a start. But the rig's liars that flood use that state, so it would tame them and flatter every run under lies. The client now leaves such a queue within a few blocks.
 - **A client that refills once a block still starts slowly.** Letting the queue grow fourfold in each block did not mend that test, and takes deeper bursts.
 - **Lending and recalling are unchanged.** In a trace with handovers, 7 to 8% of the fares entered a lane twice, most of them because a handover queues every lane's contents again.
   Among 100 under lies, gateways forwarded 69,000 a second and recalled up to 44,000 in the first ten seconds. The likely cause is that each must learn alone which 33 validators drop what they are handed. It was not traced.

@@ -9,7 +9,7 @@ The client keeps one measure for each gateway, in `submitter/pace.rs`: the rows 
 
 1. **How much it gets.** Its share of the rows under way is at most 1.5 times its share of the certificates. One that has never been behind is spared, or an unused gateway could never start.
    One with a worse record than most, and no pace, gets the newest rows, which can afford to lose time. A late fare goes to a gateway that has a usual record and is not behind.
-2. **How long it may keep them.** A gateway is *slow* if it delivers under half of the median, and would take three times as long as usual over what it holds. After a block of that it loses every request that has been overtaken.
+2. **How long it may keep them.** A gateway is *slow* if it delivers under half of the median, and would take twice as long as usual over what it holds. After three blocks of that it loses every request that has been overtaken, and after one if it would take ten times as long.
    Any other keeps a request until most gateways hold nothing as old, and then for the usual patience, or for twice that while it is certifying that request or an older one.
 
 So a liar must either carry half a lane of honest fares, which shortens the backlog, or hold little.
@@ -22,25 +22,29 @@ The unbounded excuses of draining and of an older backlog are gone, and so are t
 | First in, first out | | 2.7; 2.9 | | 3.2; 2.7 | |
 | Before | 5.6; 7.7 | 7.3; 10.4 | 11.2 | 14.6 | 2.0 |
 | The earlier trial, by a sample | 5.3; 5.4 | 6.2; 5.8 | 5.9; 5.5 | 6.8; 7.8 | 2.0; 1.7 |
-| Now | 3.6; 3.5 | 4.4; 4.0 | **4.2; 4.2** | **6.0; 5.7** | 2.0; 1.8 |
+| A first version, which took honest followers' shares | 3.6; 3.5 | 4.4; 4.0 | 4.2; 4.2 | 6.0; 5.7 | 2.0; 1.8 |
+| **Now** | | | **5.1; 5.1** | **7.1; 7.5** | 1.9; 1.7 |
 
-The row for 10 is of the code just before two small corrections, listed under the wrong guesses. Liars that also accept everything and drop it gave a worst wait of 4.5 s among 10, against 6.3 before.
+Other changes came between these rows, and first in, first out is now 2.6 s. So the last row is little better than the trial's, but for its mean. In the test's shorter plan among 10, the worst wait went from 8.8 s to 5.5, and from 6.3 to 5.9
+where the liars also accept everything and drop it. **No real network has been run with this client under lies.**
 
 **Liars adapted to it,** in `tests/scripted/backlog.rs`. Five of 16 lie, and the chain stops for 2 s. In order, the worst wait would be 2.7 to 3 s. The model's gateways serve a fare even if another has ordered it, so it overstates the copies.
 
 | The liars | Before: p99; worst | Now | Ordered twice, in 1,000: before; now |
 |---|---|---|---|
-| Accept all, serve nothing | 4.6; 6.2 | 3.6; 4.4 | 0; 0 |
-| Accept all, serve a tenth | 11.9; 15.9 | 3.2; 4.4 | 30; 40 |
-| Accept all, serve four tenths | 15.8; 17.5 | 3.6; 4.3 | 98; 90 |
-| Accept all, serve six tenths, just inside the rule | 14.8; 16.8 | 4.8; 5.7 | 119; 28 |
-| Keep the pace with the newest, and leave the oldest | 8.2; 14.4 | 6.9; 7.2 | 32; 12 |
-| Serve and drop by turns of 3 s | 5.9; 8.0 | 3.8; 4.5 | 7; 0 |
-| Keep the pace, and drop one fare in seven | 6.6; 7.3 | 5.7; **9.4** | 4; 4 |
+| Accept all, serve nothing | 4.6; 6.2 | 3.5; 4.5 | 0; 0 |
+| Accept all, serve a tenth | 11.9; 15.9 | 3.7; 4.9 | 30; 40 |
+| Accept all, serve four tenths | 15.8; 17.5 | 4.6; 5.3 | 98; 45 |
+| Accept all, serve six tenths, just inside the rule | 14.8; 16.8 | 5.3; 6.7 | 119; 4 |
+| Keep the pace with the newest, and leave the oldest | 8.2; 14.4 | 7.6; 8.9 | 32; 38 |
+| Serve and drop by turns of 3 s | 5.9; 8.0 | 4.5; 5.4 | 7; 1 |
+| Keep the pace, and drop one fare in seven | 6.6; 7.3 | 6.1; 6.8 | 4; 4 |
 
-The last row's worst wait is worse. That was not traced.
+The tests' bounds were set for the first version, and three were eased after they had failed. That was [not accepted](changed-tests.md), so the first bounds stay an open issue. [A patch](trials/first-bounds-on-liars.patch) has two of them as known bugs.
 
 ### Each part, and what else was tried
+
+These are of the first version.
 
 | Change | Result |
 |---|---|
@@ -58,10 +62,12 @@ A copy of a queue that is moving races with it, so both take places. Blocks were
 | With that plan, 4 seeds each | Blocks full, % | Least share | 10 with liars: worst, s |
 |---|---|---|---|
 | Slow at twice the usual wait, and no more time for a moving queue | 96 to 98 | 0.93 | 4.4 |
-| **Slow at three times, and twice the time** | 97 to 99 | 0.97 | 4.9 |
+| The same, with twice the time for a moving queue | 97 to 98 | 0.96 | 4.4 |
+| Slow at three times, and twice the time | 97 to 99 | 0.97 | 4.9 |
 | Slow at five times, and no limit for a moving queue | 96 to 99 | 0.90 | 7.5 |
 
-The last row, and the last column, are from before the next fix.
+The last row, and the last column, are from before the scout's fix below. With the second row, `no_light_client_loses_a_block_as_a_flood_begins_with_k_0` failed: one client got 0.74 of its share, and blocks were 89% full against 93.
+Slow at five times still failed. Ten times passed, and so did three blocks in place of one, so the rule has both. That cost about a second of the worst wait among 31.
 
 **An old bug,** found by tracing a client whose share had fallen to 0.79. An idle client has no ticks, so its last scout stayed, with its old time. After a pause of 1.25 s the next payment was copied at once, and its gateway was blamed.
 If that copy began a burst, its certificate made the whole burst late, which the excuse of an older backlog had probably hidden. `a_payment_after_a_pause_goes_to_one_node` is the test.
@@ -90,5 +96,7 @@ In the model of 100 gateways in five sites, `tests/scripted/sites.rs`, in ms. Th
 ## What stands in the way
 
 - **The backlog itself.** Among 100 under lies, first in, first out would have given 9 to 14 s. No choice of gateway adds capacity.
-- **A liar can take a fare once,** which costs two blocks and a second pass through a lane. So the worst wait is that of first in, first out and 1.5 to 3 s more.
-- A liar that carries a real share can hold chosen fares for the whole patience, which is twice the median queue.
+- **A liar can take a fare once,** which costs two blocks and a second pass through a lane. So the worst wait is that of first in, first out and 2 to 5 s more.
+- **Copies race with a slow gateway,** since both go oldest first. Copying only what it will not reach in three blocks should waste nothing, and would allow the first version's speed. That needs lateness by row, and not by request. It is the next step.
+- A liar that is given little also holds little, and so is not slow. Judging a gateway with a bad record by its pace alone was not tried.
+- A liar that carries a real share can hold chosen fares for the whole patience, which is two to four times the median queue.

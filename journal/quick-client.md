@@ -14,7 +14,15 @@
 | Hashing | 0.24 | 0.20 | Nothing |
 | The rest: HTTP, the kernel, and moving a transfer's state about | About 2.1 | About 2.1 | Nothing |
 
-RESULTS
+| µs a transfer, in turn | Before | Now |
+|---|---|---|
+| Under the profiler | 4.36 | 3.34 |
+| Without it, in runs that kept up | 3.50; 2.90 | 2.85; 2.38 |
+| In runs that fell far behind, while other work had the cores | 3.17; 3.33 | 2.47; 2.27 |
+| Offered 100,000 a second where blocks carry 60,000 | 5.64 | 4.62, under the profiler |
+
+So about a fifth went. The changes were not timed apart, and the rig's load was not timed again.
+**One more run of the new build paid only 17,403 of 400,000,** and ended after 96 s, as a large build began on the same cores. Both builds fell behind at that time, so the validator was probably starved. Its log was not kept, so that is not shown.
 
 There is still one path: every transfer goes through the same queue.
 
@@ -28,4 +36,4 @@ Paying by order is bound by signing, and in Python and TypeScript also by derivi
 ## A bounded load
 
 `tollway-rig load --under-way ROWS`, and `bench` likewise, keep at most so many funded payments under way. Offered far more than the network carries, the load is then a closed loop, as other systems' benchmarks are, and nobody pays for refusals.
-Waits are still counted from when a row was due, so they mean nothing in such a run. Choose a little over two blocks' worth.
+Waits are still counted from when a row was due, so they mean nothing in such a run. A little over two blocks' worth should do. The option has not been run.
