@@ -94,3 +94,7 @@ The code is 6bb48412, on other machines, with the same seeds and burn. One run e
 **What went wrong in these runs.** One machine, which had lost five or six cores, was not ready when some of them began. Under lies it was a liar, and joined at second 23.
 A fifth run, of slices with 33 killed, so had 34 out until second 17, and its gap of 9 s says nothing of slices. Two of the 25 audits, one in each run with slices, ended without a verdict when their node closed the connection.
 Our script could begin the next run, and so kill the nodes, before every audit had ended, which is the likely cause. The other audits were clean.
+
+## At the end of these changes
+
+**The question.** With the client's new choice of gateways, do honest fares get their lanes' parts under lies? And what is this code's gain in calm and under faults, beside 0.3.0 on the same machines?
