@@ -19,6 +19,6 @@ The batch's own check is gone. Quotes now always settle the doubt: they did not 
 
 **Cost.** The sound row `500,1` under `amount,controller` is refused, as 0.3.0 refused it. The message gives the cures: quotes, or `amount` last.
 
-**Its limits.** A number here has one or two decimals or groups of three, and may end in one word or sign. At first that had to be a sign or three capitals, so `12,50 kr` paid 12. Several words read as a note, as in `25,100 Main Street`. So `12,5000` or `12,50 Swedish kronor` in a row that also leaves out a cell shows only in `--total`.
+**Its limits.** A number here has one or two decimals or groups of three, and may end in any words or signs. At first that had to be a sign or three capitals, so `12,50 kr` paid 12. Then it had to be one word, which missed `12,50 Swedish kronor`. So `25,100 Main Street` now needs quotes around its amount. `12,5000` in a row that also leaves out a cell shows only in `--total`.
 
 **Test.** `an_amount_with_a_comma_is_refused_in_every_order_of_columns_however_the_row_is_cut`.

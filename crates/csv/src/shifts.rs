@@ -108,7 +108,7 @@ fn could_follow_comma(start: &[u8], end: &[u8]) -> bool {
     is_money && could_be_currency(unit.trim_ascii())
 }
 
-/// Nothing, or one word or sign, such as EUR, kr, pounds or €. The rest of a date or a time has digits.
+/// Nothing, or any words or signs, such as EUR, € or Swedish kronor. The rest of a date or a time has digits.
 fn could_be_currency(unit: &[u8]) -> bool {
-    !unit.iter().any(|it| it.is_ascii_digit() || it.is_ascii_whitespace())
+    !unit.iter().any(u8::is_ascii_digit)
 }

@@ -68,7 +68,9 @@ fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
 #[test]
 fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
     let with_end = |end| orders_in(&format!("{HEADER},note\na,1800000000001,1,2,{end}\n"));
-    with_end("25,100 Main Street").unwrap();
+    with_end("\"25\",100 Main Street").unwrap();
+    with_end("25,10:30 to the zoo").unwrap();
+    assert_refused(with_end("12,50 Swedish kronor"), "line 2: `amount` may be");
     let words = ["12,50 kr", "12,50 kr.", "12,50Ft", "12,50 eur", "1,500 pounds", "12,50 рублей"];
     for end in ["25,000 EUR", "12,50 €", "1250,000"].into_iter().chain(words) {
         assert_refused(with_end(end), "line 2: `amount` may be");
