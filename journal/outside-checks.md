@@ -123,3 +123,43 @@ not be ordered, like other forgeries. Doctoring all of one long record took four
 
 **The whole check at 0dde6aff,** with seed 833 on a quiet machine: 38 runs, and 54 of its 55 verdicts kept. C3 broke three times, in `committees` and `journeys`, the runs that replace keys.
 Of the seeds 7600000 to 7604999, [one failed](bugs/bug-long-bound-after-slow-links.md).
+
+## Mandates, format 6 and two releases together
+
+Someone who wrote none of these changes checked them as they were merged, and again at e863bfaa. The machine was crowded, so nothing here says anything of speed.
+The promises at stake were P1 to P8, D7 to D10, D13, D18, A4, A11, R2, R4, R6, C1, C8, C14, F12 to F14, E9, S7, O10 and O12. No certified transfer was lost or moved, and no node gave a wrong answer.
+
+| Found | State |
+|---|---|
+| A controller that had handed control on could still give a lasting mandate for k - 1 blocks | Mended |
+| F14 said that any key's mandates end with it. A controller's do not | Reworded, and a known issue |
+| On a private network a payee could `prove` an opening with its mandate, and so read the rider's first balance | Mended |
+| A draw could take the fee of a revocation in the same block | Mended. An account that is already empty still cannot revoke |
+| A batch paid 12 for `12,50 kr` before a column of notes | Mended. `12, 50` still pays 12 |
+| After its folder was moved, a `--save` file under another spelling of its path paid again | C14 now rules that move out |
+
+**The black box.** Eight runs had 320 faults and 439,000 transfers, and broke nothing. A *mixed* run gives `run.py` a script in place of each program. That begins the network with 0.3.0,
+upgrades a node for good at a third to a half of its starts, and runs each client command with either release. So old disks and wipes meet both programs, with no change to the checker.
+
+| Code | Nodes | Scenarios | Seed |
+|---|---|---|---|
+| f8699a53 | 4, mixed | `unconfirmed,crashes,lease`, with journeys and orders | 9101 |
+| | 7, mixed, one telling `mixed` | `disks,clocks` | 9102 |
+| | 4, version 5 | `restore,sealed`, with journeys and orders | 9103 |
+| | 7, version 5, one lying | `committees` | 9104 |
+| | 4, mixed | `flicker,half_cut,far,restarts` | 9105 |
+| With the new client | 4, version 5, one lying to clients | `crashes,chaos`, with journeys and orders | 9106 |
+| e863bfaa | 4, mixed | `unconfirmed,chaos`, with journeys and orders | 9201 |
+| | 4, version 5, one lying | `chaos,lease`, with journeys and orders | 9202 |
+
+**Old folders.** Shares move only past height 65,536, which no other test of real nodes reaches. So 0.3.0 ran four validators and a follower at 10 ms a block, to 86,000 blocks and 33,000 payments.
+That network was rolled three times, the last at e863bfaa, with three to eight kills in each node's first start. Then old shares and blocks were deleted and flipped, backups of 0.3.0 were restored and brought up to date,
+and two validators had to answer alone. At each step two blocks of every segment were compared with 0.3.0's export, and all were the same. Earlier code also took back a node 70,000 blocks behind beside peers of 0.3.0, and refilled a wiped one.
+For a few seconds after a start, a validator that has no summary yet reports its filed pages as a gap.
+
+**Draws.** In three runs, three payees raced 163,000 draws against 4,000 riders' payments, revocations and periods of 7 s, in blocks of up to 8,500, through 20 kills, pauses and wipes.
+A separate replay of the export found every certificate in its place, and no draw beyond a cap, a revocation or a reserve. By hand: a private network rolled from 0.3.0 and raised to 5, orders on other terms,
+the limits of 32 mandates and 4 holds, the largest caps and periods, and `--resume` after kills and a rise in fees. Simulation seeds 8810000 to 8810039 with `--fares 8`, and 8820000 to 8820023 with `--fares 4 --handovers`, passed shortly before e863bfaa.
+
+**Not run:** the whole of `check-promises`, a real power cut, slices, more than seven validators, overload, the Python and TypeScript clients, and credentials under a wrong clock.
+Two later changes were only read: the pause for a leader that inherits a block, and the refusal of several words after an amount's decimals.
