@@ -16,16 +16,15 @@ One thing does differ. A validator that is left out knows it, and a slow one has
 | **No grace** | A majority's complaints evict at once. The grace, and its three exceptions, are deleted |
 | **Patience** | A backed block's commit may take until the engine's timeout, while nobody complains and this validator holds the block. That time does not count against the next block. Otherwise it has the rest of the bound, as before |
 | **Stalls** | A validator that wakes late takes as long again, or a bound, before it complains |
-| **Inheritance** | A new leader's time does not run while this validator fetches an earlier leader's block |
 | **Silence** | A heartbeat and two thirds of the bound, where it was all of it |
 | **No strike** for a leader that was never heard in its term | Dead leaders raised the bound until the rest of their row no longer seemed silent |
 
-That is four rules deleted and five added, so it is no simpler than before.
+That is four rules deleted and four added, so it is no simpler than before.
 
 ## As it was merged
 
 A first trial gave a new leader only two thirds of the bound too, and paused its time while a voter fetched the last leader's block. That cost an honest successor its term, [as told below](#what-failed-and-wrong-guesses).
-A new leader now has the whole bound. Each liar after the first gains 70 ms by that. These are the scenes of the next section, on the merged code, with each seed's gap in ms:
+A new leader now has the whole bound, and the pause is gone. Each liar after the first gains 70 ms by that. These are the scenes of the next section, on the merged code, with each seed's gap in ms:
 
 | Scene | Before | First trial | Merged | Honest evictions before; merged |
 |---|---|---|---|---|
@@ -39,11 +38,12 @@ A new leader now has the whole bound. Each liar after the first gains 70 ms by t
 
 In the third seed of `bare-majority` the first liar still led after 4 s, where the old rules had evicted all three. Over 22 s both did. The p99 was 900 under `just-in-time`, and 830 under `leave-out`.
 
-**We also took the pause out, and that was wrong.** The scenes above ended 4 s after the lies began. In a run of 20 s an honest successor lost its term, in one seed of two. Its block was backed in time and 30 of 31 validators had voted to finalize it.
+**Taking the pause out was wrong, and the product still has that fault.** The scenes above ended 4 s after the lies began. In a run of 20 s an honest successor lost its term, in one seed of two. Its block was backed in time and 30 of 31 validators had voted to finalize it.
 The last honest one could not: it was still fetching the liar's block, and a term's first block is finalized unsaved only on a committed parent. Its complaint ended everyone's patience.
-The pause is back, and now also lasts after the new leader's block is notarized. That seed then passed, and so did six more of 16 s. It is off with slices.
+[A patch](trials/inherited-block.patch) brings the pause back, and has it last after the new leader's block is notarized. With it that seed passed, and so did six more of 16 s, 30 simulated tests and the unit tests. It is off with slices.
+**It is not applied.** It needs the drawn seeds and a whole run of CI, and a sentence in the manual's rule 5. The scene is `bare` of `scripts/leader-scenes`, among 31 with seed 1 and a storm of 20 s.
 
-**`bare-majority` keeps its term longer than it did.** Those left to follow are one short of a majority, and the rest complain only if a commit is late, which it now seldom is. In those six seeds 0 to 3 of the three liars had gone after 13 s.
+**`bare-majority` keeps its term longer than it did.** Those left to follow are one short of a majority, and the rest complain only if a commit is late, which it now seldom is. In those six seeds, with the patch, 0 to 3 of the three liars had gone after 13 s.
 Meanwhile the followers' gaps were 1.2 to 1.45 s and the p99 1.1 to 1.3 s, since they ask for the block one peer at a time, 80 ms apart, and the liars stall. Under the old rules all three went in both seeds of 17 s, with a p99 of 1.1 and 1.2 s.
 Fetching as a cut's repair does, with twice as many peers each time, should shorten that.
 

@@ -37,8 +37,6 @@ pub struct Facts {
     pub may_slice: bool,
     /// Whether this node has yet to execute what it needs in order to judge the next block.
     pub awaits_execution: bool,
-    /// Whether it has yet to fetch the last block that an earlier leader had notarized.
-    pub awaits_inheritance: bool,
     /// How long a quorum takes to answer this node.
     pub round_trip: Duration,
     pub votes_heard: VotesHeard,

@@ -75,7 +75,7 @@ pub struct Watchdog {
     caught_up_at: SystemTime,
     backoff: Backoff,
     waits: Waits,
-    /// The last review, if this node was then waiting for its own execution or an earlier leader's block.
+    /// The last review, if this node was then waiting for its own execution.
     waiting_since: Option<SystemTime>,
     /// At the last review. A slice moves this, and not the beat.
     committed_view: u64,
@@ -278,7 +278,7 @@ impl Watchdog {
         self.waits.add(self.waiting_since.unwrap_or(now), now);
         // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.
         let is_executing = facts.awaits_execution && facts.owed.overfilled_in != self.tenure.term;
-        self.waiting_since = (is_executing || facts.awaits_inheritance).then_some(now);
+        self.waiting_since = is_executing.then_some(now);
 
         // A commit's usual time is not excused, or a leader could make every block that much later.
         let last_committed = std::mem::replace(&mut self.committed_view, facts.committed_view);

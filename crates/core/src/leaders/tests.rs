@@ -45,7 +45,6 @@ impl Validator {
             holds_block: true,
             may_slice: false,
             awaits_execution: false,
-            awaits_inheritance: false,
             round_trip: Duration::from_millis(20),
             votes_heard: VotesHeard::default(),
             shared_strikes: 0,
@@ -412,18 +411,6 @@ fn waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfil
         let expected = INTERVAL_MS + PART_MS + excused_ms;
         assert_eq!(validator.complains_at(), Some((expected, NoCommit)));
     }
-}
-
-/// A liar can show its last block to so few that the rest take long to fetch it. The next commit waits for them.
-#[test]
-fn a_new_leaders_time_runs_from_when_this_node_has_the_block_that_it_inherits() {
-    let mut validator = Validator::new(3);
-    validator.wait(3000);
-    validator.facts.awaits_inheritance = true;
-    validator.skip_term();
-    assert!(validator.is_content_until(3400));
-    validator.see(|facts| facts.awaits_inheritance = false);
-    assert_eq!(validator.complains_at(), Some((3400 + BOUND_MS, NoCommit)));
 }
 
 /// Otherwise a leader could censor for ever on a network that waits for execution in every interval.
