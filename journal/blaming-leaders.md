@@ -149,3 +149,5 @@ an elector that follows epochs, and the seed in snapshots. A node that is behind
 - One seed of three leaders that vanished, but whose gateways still took clients, failed the verdict that a transfer which expires in the calm gets an outcome. None of eight did before. No term ended near that time. It was not traced.
 - Seven idle processes were rolled from 0.3.0 to the trial, one at a time. At each of the eight mixes the leader and the next were paused. Each time exactly two terms ended, and none in calm.
 - The new tests of a slow disk and of stalls were seen to fail with the old rules. Those of crashed leaders and of `leave-out-for-good` pass with either.
+
+**The patch for an inherited block fails the whole suite.** With it, `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` ends with "the fare outlives the pause". That was not traced.

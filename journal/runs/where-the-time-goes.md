@@ -98,3 +98,47 @@ Our script could begin the next run, and so kill the nodes, before every audit h
 ## At the end of these changes
 
 **The question.** With the client's new choice of gateways, do honest fares get their lanes' parts under lies? And what is this code's gain in calm and under faults, beside 0.3.0 on the same machines?
+
+**The answer.** Honest fares still do not get their parts, and with 33 killed this code did worse than 0.3.0.
+
+The code is e863bfaa, with a burn of 12,750 rounds. Each pair ran in turn on the same machines, the new code first, once. All 30 audits were clean. [The tables](where-the-time-goes-3.txt) are apart.
+These machines were the most crowded so far: the median lost 0.5 to 0.8 cores, and the worst 5.1 to 5.8.
+
+| | Calm | 33 killed for 30 s, of 55 | 33 lying |
+|---|---|---|---|
+| p99 of the whole run | 749 | **7,467** | 9,103 |
+| The same, 0.3.0 | 909 | **4,667** | Infinite: 200,697 fares were never paid |
+| Longest gap; 0.3.0's | 597; 576 | 3,052; 3,172 | 2,725; 4,862 |
+| Cores stolen from the worst machine; in 0.3.0's run | 5.7; 5.4 | 5.8; 5.2 | 5.1; 5.7 |
+| A transfer: typical; mean of the slowest 1% | 417; 757 | 2,541; 8,404 | 6,490; 9,262 |
+| Has the cut | 12; 17; 184 | 93; 103; 221 | 27; 38; 115 |
+| Has sent its first vote | 41; 70; 221 | 142; 177; 481 | 75; 117; 259 |
+| Has the notarization | 62; 74; 226 | 530; 533; 590 | 308; 325; 365 |
+| Has committed | 107; 156; 3,724 | 688; 723; 1,290 | 485; 531; 677 |
+| The median machine's cores: executing; checking batches; messages; idle | 2.6; 0.5; 0.5; 2.6 | 2.5; 0.6; 0.4; 2.9 | 4.0; 0.8; 0.6; 1.2 |
+
+- **With 33 killed, the worst machine decides,** and it differed within each pair. Ours had 2.2 cores left, and 0.3.0's had 2.8. So a regression is neither shown nor ruled out. In the first seconds that machine got cuts up to 1.3 s late, and often lacked its base.
+  Four leaders that were alive lost their terms after the kill, against two, and two more before it. The new rules for leaders have no grace, which is the first suspect. The last of the killed voted again after 22 s, against 12.
+- **Under lies the backlog now drains in order:** the worst wait was 1.6 times that of first in, first out, where it had been 2.3. 0.3.0's run had a worse machine, and its load tool fell behind, so its figure shows only that it collapsed.
+- **We guessed that the client kept honest lanes short, and that was wrong or not all.** The chain ordered 150,000 a second, of which 77,000 were honest fares, where equal parts would give 100,000. That is untraced, and it is what keeps the backlog from draining.
+  The suspects are batches that liars deny holding, which are ready only once the slowest honest machine has them, and fares that enter a lane twice.
+
+## On one box without IFMA: a regression
+
+Four validators and the load on 32 quiet EPYC cores, three runs in turn. The new code is b2cbefcb, and every audit was clean.
+
+| | p99, 0.3.0 | Now | µs of CPU a transfer, 0.3.0 | Now |
+|---|---|---|---|---|
+| 90,000/s with the burn, 15 s | 558, 548, 551 | **704, 703, 709** | 45.7, 45.0, 45.6 | **51.0, 51.4, 53.7** |
+| 250,000/s with no burn, 10 s | 615, 631, 608 | **914, 877, 887** | 19.3, 20.1, 19.5 | **25.0, 27.5, 26.8** |
+
+Every gain in [signature rounds](../signature-rounds.md) was measured with IFMA, where a signature costs a third as much, and so were the runs among 100.
+
+## What stands in the way
+
+| Of | | The measurement |
+|---|---|---|
+| 200 ms in calm | A view with slices takes longer than their spacing, and slices double the cost of messages and checks | 163 ms from due to commit, and 3.8 views a block |
+| 500 ms with a third down | Each hop through the slowest machine, which a quorum needs | A majority votes by 50 ms, and the commit comes at 244 to 688 |
+| 1 s under lies | Honest lanes get half of a block, not two thirds, and the onset leaves a gap | 77,000 of 150,000 a second; 2.4 to 2.9 s |
+| 200,000/s | The median machine needs a whole interval for the floor's 75,000 | 500 ms a block, with 0.8 cores idle |
