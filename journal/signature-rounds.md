@@ -5,6 +5,8 @@ only short batches lean on. And the counters of [the trace among 100](runs/where
 
 Unless it says otherwise, a figure is from 7 cores of a Xeon with IFMA whose other cores were building code. The traffic is the rig's rush hour.
 
+**Without IFMA the rounds do harm, and that is not mended:** among 4 at the peak, the p99 rose from 560 to 730 ms. [The measurement](runs/where-the-time-goes.md#on-one-box-without-ifma-a-regression) came after the figures below.
+
 ## What a check costs
 
 | Signatures together | 1 | 2 | 4 | 8 | 32 | 128 | 256 | 512 | 1,024 | 2,048 | 4,096 | 16,384 |

@@ -132,7 +132,9 @@ Four validators and the load on 32 quiet EPYC cores, three runs in turn. The new
 | 90,000/s with the burn, 15 s | 558, 548, 551 | **704, 703, 709** | 45.7, 45.0, 45.6 | **51.0, 51.4, 53.7** |
 | 250,000/s with no burn, 10 s | 615, 631, 608 | **914, 877, 887** | 19.3, 20.1, 19.5 | **25.0, 27.5, 26.8** |
 
-Every gain in [signature rounds](../signature-rounds.md) was measured with IFMA, where a signature costs a third as much, and so were the runs among 100.
+**[Signature rounds](../signature-rounds.md) cause the longer wait.** Their commit, 1e55c2d1, had a p99 of 734, 731 and 710 in turn with its parent's 574, 560 and 556, at 90,000/s for 8 s with a million accounts.
+A transfer took 47.7, 46.5 and 52.5 µs against 42.9, 45.2 and 44.4. Whether they explain all of the cost at 250,000/s was not measured.
+Their gains had been measured only with IFMA, where a signature costs a third as much. The likely mechanism is that a check of 2,048 signatures then takes about 40 ms on one thread, so vouches and batches miss the cut. A check should be sized by its measured time.
 
 ## What stands in the way
 
