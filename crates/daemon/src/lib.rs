@@ -323,7 +323,6 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
         Default::default()
     });
     Ok(Setup {
-        newest_version: tollway_protocol::Version::NEWEST,
         epochs: SavedEpochs::default(),
         secret,
         genesis_keys: folder.account_keys(spec.genesis())?,

@@ -45,11 +45,11 @@ impl Version {
     /// An account may let a payee draw from it, up to a cap in each period.
     pub const MANDATES: Self = Self(5);
 
-    /// A block may be committed in [slices](crate::Slice). It is above [`Self::NEWEST`], so only tests run it.
+    /// A block may be committed in [slices](crate::Slice).
     pub const SLICES: Self = Self(6);
 
     /// The last that this program has. New networks begin with it.
-    pub const NEWEST: Self = Self::MANDATES;
+    pub const NEWEST: Self = Self::SLICES;
 
     /// Whether this program can admit and execute blocks of this version.
     pub fn is_supported(self) -> bool {

@@ -5,11 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tollway_client::Signer;
-use tollway_datadir::{ClusterNode, data_folder::mark_key_as_unused};
-use tollway_node::UnusedKey;
-use tollway_protocol::{ChainSpec, ValidatorSecret, Version, test_seed::TestSeed};
+use tollway_datadir::ClusterNode;
+use tollway_protocol::{ChainSpec, test_seed::TestSeed};
 
 use crate::probe::Probe;
 
@@ -62,33 +61,6 @@ impl Folder {
             Some(signer) => Probe::new(api).with_signer(self.spec()?, signer),
             None => Ok(Probe::new(api)),
         }
-    }
-
-    /// Has a network that has never run begin at the protocol version with slices. That changes its id, and
-    /// only `tollway-rig node` runs it.
-    pub fn begin_with_slices(&self) -> Result<()> {
-        ensure!(
-            self.files.test_credential().is_none(),
-            "a private network's credential has its id"
-        );
-        let (old, seed) = (self.spec()?, self.seed()?);
-        let mut genesis = old.genesis().clone();
-        genesis.rules.version = Version::SLICES;
-        let new = ChainSpec::new(genesis)?;
-        let identity =
-            |node: usize| ValidatorSecret::from_seed(seed.node_seed(node as u16)).identity.public();
-        let old_mark = |node| {
-            let name = hex::encode(UnusedKey::of_joiner(&old, identity(node)).name());
-            self.node_path(node).join("data").join(UnusedKey::PARTITION).join(name)
-        };
-        let has_run =
-            |node| !old_mark(node).exists() || self.node_path(node).join("data/blocks").exists();
-        ensure!(!(0..self.nodes()).any(has_run), "a node of this network has run already");
-        for node in 0..self.nodes() {
-            fs::remove_file(old_mark(node))?;
-            mark_key_as_unused(&self.node_path(node), UnusedKey::of_joiner(&new, identity(node)))?;
-        }
-        write_json(&self.path().join("genesis.json"), new.genesis())
     }
 
     pub fn opening_balances(&self) -> Result<Vec<u64>> {

@@ -97,12 +97,6 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Have a test network that has never run commit its blocks in slices. Run its nodes with `tollway-rig node`.
-    Slice {
-        /// The network's folder.
-        #[arg(long)]
-        dir: PathBuf,
-    },
     /// List a new network's validators in the order in which they will lead.
     Leaders {
         /// The network's folder.
@@ -205,7 +199,6 @@ impl Command {
                 unreachable!("each makes its own runtime")
             }
             Self::Status { dir } => status(&Folder::open(dir)?).await,
-            Self::Slice { dir } => Folder::open(dir)?.begin_with_slices(),
             Self::Leaders { dir } => {
                 let spec = Folder::open(dir)?.spec()?;
                 let order = first_leaders(&Leaders::new(&spec))

@@ -14,8 +14,8 @@ fn a_seed_of_faults_breaks_no_promise() {
 }
 
 #[test]
-fn a_seed_of_faults_breaks_no_promise_with_slices() {
-    break_no_promise(&["--slices"]);
+fn a_seed_of_faults_breaks_no_promise_with_whole_blocks() {
+    break_no_promise(&["--protocol-version=5"]);
 }
 
 fn break_no_promise(arguments: &[&str]) {

@@ -7,7 +7,7 @@ use tempfile::tempdir;
 use tollway_daemon::Config;
 use tollway_rig::{
     funding::Funding,
-    local::{self, LocalNetwork, Setup},
+    local::{LocalNetwork, Setup},
 };
 
 use crate::program::{ACCOUNTS, BALANCE, REFUSED, UNKNOWN, eventually, exit_with, succeed};
@@ -19,12 +19,7 @@ fn sliced_network(root: &Path) -> LocalNetwork {
     let init_arguments = ["--followers", "1", "--snapshot-interval", "1h"].map(String::from).into();
     let setup =
         Setup { validators: 1, block_interval_ms: 1000, init_arguments, ..Setup::default() };
-    let mut network =
-        LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
-    network.folder().begin_with_slices().unwrap();
-    let rig = local::tollway().unwrap().with_file_name("tollway-rig");
-    [VALIDATOR, FOLLOWER].into_iter().for_each(|node| network.set_command(node, &rig, &["node"]));
-    network
+    LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap()
 }
 
 async fn status(network: &LocalNetwork) -> Value {

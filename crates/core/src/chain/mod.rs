@@ -108,8 +108,6 @@ pub struct Chain {
     /// Descendants of the last committed block.
     tentative: BTreeMap<(Height, Hash), Entry>,
     slices: Slices,
-    /// The last protocol version whose blocks this node derives and executes.
-    newest_version: Version,
     /// The latest view in which a committed block was finalized as a repeat.
     repeated_in: u64,
     /// The highest commit in the stream. Blocks replayed after a reset are not published again.
@@ -129,17 +127,11 @@ impl Chain {
             committed: VecDeque::new(),
             tentative: BTreeMap::new(),
             slices: Slices::default(),
-            newest_version: Version::NEWEST,
             repeated_in: 0,
             published: Height::GENESIS,
             resets: 0,
             rollbacks: 0,
         }
-    }
-
-    /// Only a test goes beyond [`Version::NEWEST`].
-    pub fn with_versions_up_to(self, newest_version: Version) -> Self {
-        Self { newest_version, ..self }
     }
 
     /// Returns what the event changed for followers of the stream, if anything. Every root that can
@@ -318,10 +310,6 @@ impl Chain {
         self.spec.epoch_at(self.ordered().map_or(self.published, |header| header.height).next())
     }
 
-    pub fn newest_version(&self) -> Version {
-        self.newest_version
-    }
-
     pub fn status(&self) -> &SyncStatus {
         &self.status
     }
@@ -378,7 +366,7 @@ impl Chain {
     /// version than this program has.
     pub fn knows_rules_after(&self, parent: Hash) -> bool {
         let version = self.get(parent).map(|it| self.spec.version_at(it.header().height.next()));
-        self.knows_epoch_after(parent) && version.is_none_or(|it| it <= self.newest_version)
+        self.knows_epoch_after(parent) && version.is_none_or(Version::is_supported)
     }
 
     fn knows_epoch_after(&self, parent: Hash) -> bool {

@@ -139,7 +139,6 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         room_wanted_bytes: Box::new(|| 0),
         first_height: tollway_protocol::Height(1),
         snapshot_interval: 32,
-        newest_version: tollway_protocol::Version::NEWEST,
         may_begin: true,
         last_vote: Default::default(),
         choice: None,

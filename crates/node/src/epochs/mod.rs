@@ -17,7 +17,7 @@ use tollway_host::{Host, Priority, Watch, disk::stop};
 use tollway_p2p::{Peers, Request, Response, Urgency};
 use tollway_protocol::{
     Boundary, ChainSpec, ChangeError, CompactBlock, Epoch, EpochMark, Finality, Hash, Height,
-    SignedChange, Timestamp, encode,
+    SignedChange, Timestamp, Version, encode,
 };
 
 use self::files::{Files, Saved};
@@ -207,8 +207,8 @@ impl Epochs {
 
     async fn stop_unless_supported(&self, epoch: &Epoch) {
         let (version, first, newest) =
-            (epoch.rules().version, epoch.first_height(), self.0.chain.snapshot().newest_version());
-        if version > newest {
+            (epoch.rules().version, epoch.first_height(), Version::NEWEST);
+        if !version.is_supported() {
             self.0.host.fail(format_args!(
                 "the network has protocol version {version} from block {first}, and this program has \
                  only versions up to {newest}: install a later release, and start the node again"

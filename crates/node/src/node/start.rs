@@ -12,7 +12,7 @@ use tollway_history::{Reader, Shelves};
 use tollway_host::{Host, Runtime, Watch, disk};
 use tollway_ledger::{GenesisKeys, LiveIds};
 use tollway_p2p::{Link, Peers};
-use tollway_protocol::{ChainSpec, Height, ValidatorSecret, Version};
+use tollway_protocol::{ChainSpec, Height, ValidatorSecret};
 use tollway_store::Store;
 
 use super::{Node, handovers::Handovers, seat::Seats};
@@ -62,8 +62,6 @@ pub struct Setup {
     pub last_vote: Watch<Option<Signed>>,
     /// The chain that the operators chose, if two have ever met.
     pub choice: Option<Choice>,
-    /// The node stops at a later protocol version. Only a test goes beyond [`Version::NEWEST`].
-    pub newest_version: Version,
 }
 
 /// Starts a node on whatever its storage holds. It catches up, and then votes, by itself.
@@ -116,8 +114,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
     }
 
     let live_ids = Arc::new(LiveIds::default());
-    let chain =
-        Chain::new(spec.clone(), live_ids.clone()).with_versions_up_to(setup.newest_version);
+    let chain = Chain::new(spec.clone(), live_ids.clone());
     let chain = ChainHandle::start(host.clone(), metrics.clone(), chain);
     let executor = Executor::start(host.clone(), metrics.clone(), chain.clone(), peers.clone());
     let recorder =

@@ -237,7 +237,6 @@ mod tests {
             room_wanted_bytes: Box::new(|| 0),
             first_height: Height(1),
             snapshot_interval: 1,
-            newest_version: tollway_protocol::Version::NEWEST,
             may_begin: false,
             last_vote: Default::default(),
             choice,

@@ -60,12 +60,9 @@ pub struct Setup {
     /// Threads for each node. The default is the node's own.
     #[arg(long)]
     pub threads: Option<usize>,
-    /// Commit blocks in slices.
-    //
-    // It takes the wait for the next block out of a payment's. It is off because no network runs that protocol
-    // version yet. Use it to measure or test slices. See `journal/slices.md`.
+    /// Begin at an older protocol version. Those before 6 commit only whole blocks.
     #[arg(long)]
-    pub slices: bool,
+    pub protocol_version: Option<u16>,
     /// A further argument for `tollway init`. May be repeated.
     #[arg(long = "init-arg", allow_hyphen_values = true)]
     pub init_arguments: Vec<String>,
@@ -80,7 +77,7 @@ impl Default for Setup {
             burn_us: 0,
             block_interval_ms: 500,
             threads: Some(2),
-            slices: false,
+            protocol_version: None,
             init_arguments: Vec::new(),
         }
     }
@@ -122,17 +119,13 @@ impl LocalNetwork {
         init.args(["--burn-us", &setup.burn_us.to_string()]);
         init.args(["--block-interval-ms", &setup.block_interval_ms.to_string()]);
         init.args(["--base-port", &ports.first().to_string()]);
+        init.args(setup.protocol_version.map(|version| format!("--protocol-version={version}")));
         program::run(init.args(&setup.init_arguments))?;
 
         let folder = Folder::open(root.join("network"))?;
-        let mut program = tollway.to_owned();
-        if setup.slices {
-            folder.begin_with_slices()?;
-            program.set_file_name("tollway-rig");
-        }
         let node = |api: &String| Node {
             probe: Probe::new(api),
-            command: (program.clone(), vec!["node".to_owned()]),
+            command: (tollway.to_owned(), vec!["node".to_owned()]),
             cores: None,
             process: None,
         };

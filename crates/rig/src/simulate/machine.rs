@@ -17,7 +17,7 @@ use tollway_gateway::Gateway;
 use tollway_host::{Host, Watch, Workers, partition};
 use tollway_node::{SavedEpochs, Setup, UnusedKey};
 use tollway_p2p::{Channel, Link, Outbox, PeerId, To};
-use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret, Version};
+use tollway_protocol::{ChainSpec, Timestamp, ValidatorSecret};
 
 use super::{
     disk::Image,
@@ -54,8 +54,6 @@ pub struct Machine {
     /// False for a node of a real network, which waits for its operator.
     pub may_begin: Mutex<bool>,
     pub checkpoint: Mutex<Option<Arc<ChainSpec>>>,
-    /// The last protocol version that its next start runs, unless genesis has a later one.
-    pub newest_version: Mutex<Version>,
     running: Mutex<Option<Running>>,
 }
 
@@ -91,7 +89,6 @@ impl Machine {
             choice: Mutex::default(),
             may_begin: Mutex::new(true),
             checkpoint: Mutex::default(),
-            newest_version: Mutex::new(Version::NEWEST),
             running: Mutex::default(),
         }
     }
@@ -213,7 +210,6 @@ async fn run_node(
         room_wanted_bytes: Box::new(move || *room_wanted_bytes.lock()),
         first_height: *machine.first_height.lock(),
         snapshot_interval: world.plan.snapshot_interval,
-        newest_version: world.plan.version.max(*machine.newest_version.lock()),
         may_begin: *machine.may_begin.lock(),
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice,

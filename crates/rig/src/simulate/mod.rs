@@ -100,12 +100,9 @@ pub struct Simulate {
     // Use it after a change to how a node votes or saves. See `journal/following.md`.
     #[arg(long, conflicts_with_all = ["plan", "waiting", "overload"])]
     slow_voters: bool,
-    /// Run the protocol version that commits blocks in slices. Any liars also lie about slices.
-    //
-    // It tries slices under every fault and lie. It is off because no network runs that version yet. Use it after a
-    // change to how a node votes or catches up. See `journal/slices.md`.
-    #[arg(long)]
-    slices: bool,
+    /// Begin every seed at this protocol version. Otherwise four drawn seeds in five begin at the newest.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=i64::from(Version::NEWEST.0)))]
+    protocol_version: Option<u16>,
     #[command(flatten)]
     attack: Attack,
     /// Print each seed's plan, as `--plan` reads it, and run nothing.
@@ -155,7 +152,10 @@ impl Simulate {
             if plan.workload.fares > 0 {
                 plan.version = plan.version.max(Version::FARES);
             }
-            if self.slices { plan.with_slices() } else { plan }
+            match self.protocol_version {
+                Some(version) => plan.at_version(Version(version)),
+                None => plan,
+            }
         };
         if self.print_plans {
             self.seeds.clone().for_each(|seed| println!("{}", plan_of(seed).to_text()));

@@ -219,7 +219,7 @@ impl Plan {
     pub fn draw(seed: u64) -> Self {
         match seed % OVERLOADED_ONE_IN == OVERLOADED_ONE_IN - 1 {
             true => Self::draw_overloaded(seed),
-            false => Self::draw_at(seed, None, None).with_liars_placed(),
+            false => Self::draw_at(seed, None, None).with_liars_placed().with_lies_about_slices(),
         }
     }
 
@@ -247,7 +247,7 @@ impl Plan {
         };
         let clients = addresses.iter().copied().map(client).collect();
         plan.overload = Some(Overload { during: start..start + interval * 10, clients });
-        plan.with_liars_placed()
+        plan.with_liars_placed().with_lies_about_slices()
     }
 
     /// A majority is less than a quorum at these sizes, and the validators beyond one are slow, so they follow.
@@ -282,7 +282,7 @@ impl Plan {
         let fault = Fault::CrashAll { fuse: Some(fuse), loses_power: true };
         plan.episodes.push(Episode { during: start..start + draw.interval, fault });
         plan.episodes.sort_by_key(|episode| episode.during.start);
-        plan.with_liars_placed()
+        plan.with_liars_placed().with_lies_about_slices()
     }
 
     fn draw_at(seed: u64, validators: Option<usize>, block_interval_ms: Option<u64>) -> Self {
@@ -385,17 +385,21 @@ impl Plan {
         Self { joiners: 3, notice_max: Some(1 + (self.seed % 6) as u32), ..self }
     }
 
-    /// Every rider pays in every block, or few slices would be cut.
-    pub fn with_slices(mut self) -> Self {
+    pub fn at_version(mut self, version: Version) -> Self {
         // The liars' places follow from genesis, which has the version.
         let leading = BTreeSet::from_iter(self.leaders().take(self.liars.len()));
         let do_liars_lead = self.liars == leading;
-        self.version = Version::SLICES;
-        self.workload.rides = self.workload.rides.max(6);
+        self.version = version;
         if do_liars_lead {
             self.liars = self.leaders().take(self.liars.len()).collect();
         }
-        if !self.liars.is_empty() && self.wait_max.is_none() {
+        self.with_lies_about_slices()
+    }
+
+    /// A plan that bounds waits names all of its lies itself.
+    fn with_lies_about_slices(mut self) -> Self {
+        let has_some = self.lies.iter().any(|lie| Lie::about_slices().contains(lie));
+        if self.may_slice() && !self.liars.is_empty() && self.wait_max.is_none() && !has_some {
             let mut draw = Draw::new(self.seed.rotate_left(32));
             self.lies.extend(Lie::about_slices().sample(&mut draw.rng, 2));
         }

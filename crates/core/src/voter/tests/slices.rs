@@ -11,9 +11,7 @@ use crate::{
 const LATE: Timestamp = Timestamp(1_000_000);
 
 fn node_with(rules: Rules) -> Node {
-    let mut node = Node::among(1, rules, &[Amount(BALANCE); 3]);
-    node.chain = node.chain.with_versions_up_to(Version::SLICES);
-    node
+    Node::among(1, rules, &[Amount(BALANCE); 3])
 }
 
 fn rules() -> Rules {
@@ -136,7 +134,7 @@ fn what_follows_a_slice_has_a_later_number_and_the_same_time_and_state() {
 
 #[test]
 fn there_is_no_slice_before_its_version_or_without_a_lag() {
-    for rules in [Rules { version: Version::NEWEST, ..rules() }, Rules { k: 0, ..rules() }] {
+    for rules in [Rules { version: Version::MANDATES, ..rules() }, Rules { k: 0, ..rules() }] {
         let mut node = node_with(rules);
         let ballot = ballot(&node, node.top(), Some(1), &[]);
         assert_eq!(vote_at(&mut node, ballot, LATE), r#"Field("slice")"#);
@@ -147,7 +145,6 @@ fn there_is_no_slice_before_its_version_or_without_a_lag() {
 fn the_limit_on_size_is_for_all_slices_together() {
     let rules = Rules { block_transfers_max: 1024, block_transfers_floor: 1024, ..rules() };
     let mut node = Node::among(1, rules, &[Amount(1 << 20); 3]);
-    node.chain = node.chain.with_versions_up_to(Version::SLICES);
     let fares = Vec::from_iter((0..1025).map(|id| crate::chain::tests::payment(1, id, 2)));
     let genesis = node.top();
     let open = extend(&mut node, genesis, Some(1), &fares[..1000]);

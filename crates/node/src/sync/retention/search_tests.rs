@@ -32,7 +32,6 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         room_wanted_bytes: Box::new(|| 0),
         first_height: Height(first_height),
         snapshot_interval: 1,
-        newest_version: tollway_protocol::Version::NEWEST,
         may_begin: false,
         last_vote: Default::default(),
         choice: None,

@@ -21,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const FOLLOWER: usize = 4;
 
 fn sliced(seed: u64) -> Plan {
-    Plan { has_follower: true, ..calm_network(seed, Rules::default()) }.with_slices()
+    Plan { has_follower: true, ..calm_network(seed, Rules::default()) }
 }
 
 /// A transfer, and what its certificate says.

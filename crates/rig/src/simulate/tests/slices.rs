@@ -33,7 +33,7 @@ fn ms(ms: u64) -> Duration {
 }
 
 fn slicing(seed: u64) -> Plan {
-    calm_network(seed, Rules::default()).with_slices()
+    calm_network(seed, Rules::default())
 }
 
 impl Scene {
@@ -122,7 +122,7 @@ fn slices_stop_within_a_block_of_views_slowing_and_come_back_with_their_speed() 
 #[test]
 fn no_slice_follows_a_full_block() {
     let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
-    let plan = calm_network(0, rules).with_slices();
+    let plan = calm_network(0, rules);
     let addresses = [0, 1, 2];
     let clients = addresses.map(|address| Bulk { address, senders: 40, rate: 1024 });
     let overload = Overload { during: ms(6000)..ms(10_000), clients: clients.into() };
@@ -205,9 +205,8 @@ fn a_term_with_few_slices_ends_after_its_time_and_delays_no_block() {
 
 #[test]
 fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
-    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+    Scene::play(Plan { version: Version::MANDATES, ..slicing(0) }, async |scene @ Scene(world)| {
         for machine in &world.machines {
-            *machine.newest_version.lock() = Version::SLICES;
             machine.start(world, machine.stop(world, false));
             assert!(scene.pays_within(PATIENCE, machine.number).await);
             assert!(scene.within(PATIENCE, || scene.status(machine.number).voting).await);
@@ -227,7 +226,7 @@ fn a_network_slices_once_its_nodes_are_rolled_and_it_is_raised() {
 fn a_restarted_validator_answers_for_the_height_of_a_slice_that_it_finalized() {
     for seed in 0..3 {
         let rules = Rules { block_interval_ms: 8000, ..Rules::default() };
-        let mut plan = calm_network(seed, rules).with_slices();
+        let mut plan = calm_network(seed, rules);
         plan.workload.reads = 8;
         let victim = Aim::Machine(plan.leaders().nth(2).expect("terms never end"));
         let crash = |at| {
@@ -248,7 +247,7 @@ fn a_restarted_validator_answers_for_the_height_of_a_slice_that_it_finalized() {
 #[test]
 fn a_restarted_validator_answers_for_a_slice_whose_finalization_it_had_saved() {
     let rules = Rules { block_interval_ms: 16_000, ..Rules::default() };
-    Scene::play(calm_network(0, rules).with_slices(), async |scene @ Scene(world)| {
+    Scene::play(calm_network(0, rules), async |scene @ Scene(world)| {
         let [leader, _, victim, _] = scene.by_turn();
         world.sleep(rules.batch_lifetime() + world.interval()).await;
         let slice = scene.begin_block(leader).await;
@@ -318,7 +317,8 @@ fn no_lie_about_slices_breaks_a_promise() {
 fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
     let with_fares = |mut plan: Plan| {
         plan.workload.fares = 2;
-        plan.with_slices()
+        plan.workload.rides = plan.workload.rides.max(6);
+        plan.at_version(Version::SLICES)
     };
     let tally = simulate(plans.map(with_fares), None, |_| {});
     assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
