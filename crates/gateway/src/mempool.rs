@@ -214,8 +214,7 @@ impl Task {
     ) -> Option<()> {
         let (node, host) = (&self.node, &self.node.host);
         let mut seat = node.seat();
-        let mut mempool =
-            Machine::new(seat.peers.roster().clone(), host.parallelism(), host.random());
+        let mut mempool = Machine::new(seat.peers.roster().clone(), host.checkers(), host.random());
         // The last block that was followed, and whether batches that are being signed are for a lane that has ended.
         let (mut height, mut is_batching_stale) = (Height::GENESIS, false);
         let load = |seat: &Seat| {

@@ -25,7 +25,8 @@ use prometheus_client::{
 };
 use rand::{CryptoRng, Rng, SeedableRng, rngs::ChaCha8Rng};
 use tokio::sync::oneshot;
-use tollway_protocol::Timestamp;
+use tollway_core::lanes::Checkers;
+use tollway_protocol::{Timestamp, Verifier};
 
 use crate::{
     Pools, Watch,
@@ -281,6 +282,15 @@ impl Host {
             Workers::Pools(pools) => pools.threads(),
             Workers::Simulated(_) => 2,
         }
+    }
+
+    /// A simulation goes the same way on every processor.
+    pub fn checkers(&self) -> Checkers {
+        let size = match &self.0.workers {
+            Workers::Pools(_) => Verifier::fastest().check_size(),
+            Workers::Simulated(_) => Checkers::default().size,
+        };
+        Checkers { threads: self.parallelism(), size }
     }
 
     /// A number that no peer or client can predict.

@@ -22,12 +22,21 @@ impl Verifier {
     pub const ALL: [Self; 2] = [Self::Commonware, Self::Zebra];
 
     /// The one that suits this processor.
-    fn fastest() -> Self {
+    pub fn fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && !is_x86_feature_detected!("avx512ifma") {
             return Self::Zebra;
         }
         Self::Commonware
+    }
+
+    /// The most signatures worth checking together, which take about 10 ms. More would gain little, and
+    /// vouches and batches would miss their cut.
+    pub fn check_size(self) -> u64 {
+        match self {
+            Self::Commonware if cfg!(target_arch = "x86_64") => 2048,
+            _ => 512,
+        }
     }
 
     /// Whether every signature holds, at a fraction of the cost of checking each.

@@ -127,7 +127,7 @@ impl Start {
                 spec,
                 me: ME,
                 roster: roster(),
-                checks_max: 1,
+                checkers: Default::default(),
                 seed: 0,
             },
             now,
@@ -330,7 +330,7 @@ fn forwarded_transfers() {
         if is_one_in(2, bytes) {
             transfers = transfers.into_iter().map(sign).collect();
         }
-        let mut mempool = Mempool::new(roster(), 1, 0);
+        let mut mempool = Mempool::new(roster(), Default::default(), 0);
         mempool.update(None, Some(start.tip.clone()), TIME, |_| {});
         for part in transfers.chunks(SIGNATURE_BATCH_MAX) {
             mempool.submit(Submission::new(Caller::forwarder(LIAR), (), 0, part), &load, TIME);

@@ -9,6 +9,21 @@ use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader, 
 use super::{LaneBatch, limits::OPENINGS_A_SIGNATURE, log::Stage};
 use crate::PeerId;
 
+/// What a machine has to check signatures with.
+#[derive(Clone, Copy, Debug)]
+pub struct Checkers {
+    /// How many checks may be under way at once.
+    pub threads: usize,
+    /// The signatures in a full check, which is fewer on a slower processor.
+    pub size: u64,
+}
+
+impl Default for Checkers {
+    fn default() -> Self {
+        Self { threads: 1, size: 2048 }
+    }
+}
+
 /// Work for one thread. Signatures are cheaper by the thousand, so it spans lanes.
 #[derive(Debug)]
 pub struct Check(pub(super) Vec<Job>, pub(super) Arc<Verified>);

@@ -17,7 +17,7 @@ use tollway_protocol::ValidatorIndex;
 use super::{
     Action, Check, Checked, Lane, Lanes, Load,
     check::{Job, Verify},
-    limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS},
+    limits::CHECK_APART_TRANSFERS,
     log::{Slot, Stage},
 };
 
@@ -38,8 +38,8 @@ pub(super) struct Round {
 }
 
 impl Round {
-    fn is_due(self, now: SystemTime) -> bool {
-        self.at <= now || self.signatures >= CHECK_TOGETHER_TRANSFERS
+    fn is_due(self, check_size: u64, now: SystemTime) -> bool {
+        self.at <= now || self.signatures >= check_size
     }
 }
 
@@ -76,8 +76,9 @@ impl Lanes {
             return None;
         }
         self.unopened += opening;
-        let is_round_due = is_to_verify && self.join_round(weight, now).is_due(now);
-        let is_urgent = is_sought || is_round_due || self.unopened >= CHECK_TOGETHER_TRANSFERS;
+        let is_round_due =
+            is_to_verify && self.join_round(weight, now).is_due(self.check_size, now);
+        let is_urgent = is_sought || is_round_due || self.unopened >= self.check_size;
         let latest = if is_urgent { now } else { self.opening_at(now) };
         self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
         None
@@ -110,11 +111,11 @@ impl Lanes {
     pub(super) fn start_check(&mut self, now: SystemTime) {
         let load = self.load_to_receive(now);
         let size = match self.lanes.iter().map(Lane::sought_unstarted).sum::<u64>() {
-            0 => CHECK_TOGETHER_TRANSFERS,
+            0 => self.check_size,
             sought => u64::div_ceil(sought + self.unopened, self.checks_free as u64)
-                .clamp(CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS),
+                .clamp(CHECK_APART_TRANSFERS, self.check_size),
         };
-        let round = self.round.filter(|round| round.is_due(now));
+        let round = self.round.filter(|round| round.is_due(self.check_size, now));
         let is_verifying = round.is_some() || self.is_about_to_cut(now);
         let (mut jobs, mut transfers) = (Vec::new(), 0);
         for depth in [Depth::Sought, Depth::Reachable { load: &load, is_verifying }] {

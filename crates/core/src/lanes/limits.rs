@@ -44,9 +44,6 @@ pub const AHEAD_PAUSE_INTERVALS: u32 = 128;
 /// leaves out the slowest sixth of the rest.
 pub const SILENT_A_SPARED_HOLDER: usize = 3;
 
-/// Signatures checked in one go. More gain little, and keep the first waiting.
-pub const CHECK_TOGETHER_TRANSFERS: u64 = 2048;
-
 /// What cannot wait is spread over the free threads, in checks of at least this many signatures.
 pub const CHECK_APART_TRANSFERS: u64 = 128;
 

@@ -70,7 +70,7 @@ use self::{
 };
 pub use self::{
     budget::Budget,
-    check::{Check, Checked},
+    check::{Check, Checked, Checkers},
     copies::BatchCopy,
     cut::{Forgery, Named},
     limits::LaneLimits,
@@ -90,8 +90,7 @@ pub struct Config {
     pub epoch: Arc<Epoch>,
     pub me: PeerId,
     pub roster: Roster,
-    /// How many [`Action::Check`]s may be under way at once.
-    pub checks_max: usize,
+    pub checkers: Checkers,
     /// For salts, and for choosing among peers. No peer may be able to guess it.
     pub seed: u64,
 }
@@ -200,6 +199,7 @@ pub struct Lanes {
     junk_until: Timestamp,
 
     checks_free: usize,
+    check_size: u64,
     /// The clock of the fair queue of checks, in transfers.
     check_turn: u64,
     verified: Arc<Verified>,
@@ -277,7 +277,7 @@ pub struct Offer {
 /// Changing the machine.
 impl Lanes {
     pub fn new(
-        Config { spec, epoch, me, roster, checks_max, seed }: Config,
+        Config { spec, epoch, me, roster, checkers, seed }: Config,
         now: SystemTime,
     ) -> Self {
         let limits = LaneLimits::new(epoch.rules(), epoch.validators().len());
@@ -326,7 +326,8 @@ impl Lanes {
             ahead: Ahead::new(now),
             slicing: Default::default(),
             junk_until: Timestamp(0),
-            checks_free: checks_max,
+            checks_free: checkers.threads,
+            check_size: checkers.size,
             verified: Arc::default(),
             vouched_at: now,
             claimed_at: now - limits.report_pause(),

@@ -21,7 +21,7 @@ use crate::{
     access::Privacy,
     chain::Tip,
     fair_queue::{FairQueue, Flow},
-    lanes::limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS},
+    lanes::{Checkers, limits::CHECK_APART_TRANSFERS},
 };
 
 /// At most [`SIGNATURE_BATCH_MAX`] rows of one request. Each moves from `undecided` to the verdict.
@@ -125,7 +125,7 @@ impl<R> Submission<R> {
 
 pub(super) struct Checks<R> {
     queue: FairQueue<Submission<R>>,
-    cores: usize,
+    checkers: Checkers,
     /// The checks under way for sources that are not in debt, and for those that are.
     running: [usize; 2],
     /// Each connection's transfers that are queued or being checked.
@@ -146,10 +146,10 @@ pub struct Check<R> {
 pub struct Checked<R>(Check<R>);
 
 impl<R> Checks<R> {
-    pub fn new(cores: usize) -> Self {
+    pub fn new(checkers: Checkers) -> Self {
         Self {
             queue: FairQueue::new(QUEUED_TRANSFERS_MAX),
-            cores,
+            checkers,
             running: [0; 2],
             unverified: HashMap::default(),
             gathering: Gathering::default(),
@@ -197,19 +197,20 @@ impl<R> Checks<R> {
         waste: &Waste,
         now: Timestamp,
     ) -> Option<Check<R>> {
-        let (queued, is_full) = (self.queue.size(), self.queue.size() >= CHECK_TOGETHER_TRANSFERS);
+        let (queued, Checkers { threads, size: full }) = (self.queue.size(), self.checkers);
+        let is_full = queued >= full;
         if !is_full && self.gathering.ends_after(now).is_some() {
             return None;
         }
         let size = if is_full || self.gathering.has_waited() {
-            CHECK_TOGETHER_TRANSFERS as usize
+            full as usize
         } else {
             SIGNATURE_BATCH_MAX
         };
         let is_worth_a_core = queued >= CHECK_APART_TRANSFERS;
         let has_core = |running, cores| running == 0 || (is_worth_a_core && running < cores);
         let mut may_start =
-            [has_core(self.running[0], self.cores), has_core(self.running[1], self.cores / 2)];
+            [has_core(self.running[0], threads), has_core(self.running[1], threads / 2)];
         let (mut submissions, mut transfers, mut is_for_debtors) = (Vec::new(), 0, false);
         while transfers < size
             && let Some(submission) = self.queue.pop(|source| {

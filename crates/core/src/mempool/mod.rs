@@ -65,7 +65,7 @@ use crate::{
     Caller, Roster, Source,
     access::Privacy,
     chain::{FinalSlice, Tip},
-    lanes::{LaneLimits, Load, Offer, Queued, Writer},
+    lanes::{Checkers, LaneLimits, Load, Offer, Queued, Writer},
 };
 
 pub enum Notice<R> {
@@ -96,11 +96,11 @@ pub struct Mempool<R> {
 }
 
 impl<R: Clone> Mempool<R> {
-    /// Up to `cores` checks run at once. `seed` is for choosing whom to forward to.
-    pub fn new(roster: Roster, cores: usize, seed: u64) -> Self {
+    /// `seed` is for choosing whom to forward to.
+    pub fn new(roster: Roster, checkers: Checkers, seed: u64) -> Self {
         Self {
             tip: None,
-            checks: Checks::new(cores),
+            checks: Checks::new(checkers),
             backlog: Backlog::new(),
             outlet: Outlet::new(seed),
             roster,

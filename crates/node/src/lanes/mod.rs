@@ -55,7 +55,7 @@ impl Lanes {
             epoch: peers.epoch().clone(),
             me: peers.me(),
             roster: peers.roster().clone(),
-            checks_max: host.parallelism(),
+            checkers: host.checkers(),
             seed: host.random(),
         };
         let machine = Watch::new(lanes::Lanes::new(config, host.clock()));

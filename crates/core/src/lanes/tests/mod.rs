@@ -197,7 +197,7 @@ fn checks_go_in_order_with_lanes_taking_turns_and_what_a_cut_names_first() {
 
     network.seek(0, 1, &network.cut_to(&[(2, tip(&named[39]))]));
     let turns = network.next_check();
-    assert_eq!(turns.len() * LONGEST, CHECK_TOGETHER_TRANSFERS as usize);
+    assert_eq!(turns.len() * LONGEST, Checkers::default().size as usize);
     let mut rounds = Vec::from_iter(turns.chunks(3).take(2).map(<[_]>::to_vec));
     rounds.iter_mut().for_each(|round| round.sort_unstable());
     assert_eq!(rounds, [[(1, 2), (2, 1), (3, 1)], [(1, 3), (2, 2), (3, 2)]]);

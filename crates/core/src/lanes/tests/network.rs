@@ -116,7 +116,7 @@ impl Network {
             roster: Roster::new((0..validators).map(peer), validators + 1 + FOLLOWERS_FIRST),
             spec,
             me: peer(me),
-            checks_max: 1,
+            checkers: Default::default(),
             seed,
         };
         Peer { machine: Lanes::new(config, self.now()), writer, height: 0, signatures: 0 }

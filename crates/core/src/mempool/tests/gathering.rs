@@ -1,7 +1,7 @@
 //! When signatures wait for others.
 
 use super::*;
-use crate::lanes::limits::{CHECK_APART_TRANSFERS, CHECK_TOGETHER_TRANSFERS, FRAME_PAUSE_MAX};
+use crate::lanes::limits::{CHECK_APART_TRANSFERS, FRAME_PAUSE_MAX};
 
 const WAIT: Duration = Duration::from_millis(30);
 
@@ -73,7 +73,7 @@ fn riders_that_found_room_are_not_refused_after_their_check_for_a_hot_senders_sa
 #[test]
 fn a_full_check_waits_no_longer() {
     let mut network = Network::after(CHECK_APART_TRANSFERS);
-    for part in network.fares(3..3 + CHECK_TOGETHER_TRANSFERS as u32).chunks(512) {
+    for part in network.fares(3..3 + CHECKERS.size as u32).chunks(512) {
         assert_eq!(network.decided_now(), None);
         network.submit_to_gather(TILL, part, WAIT);
     }

@@ -10,7 +10,7 @@ mod privacy;
 
 use tollway_protocol::Signature;
 
-use self::network::{BANK, BLOCK_MS, LIFETIME_BLOCKS, Network, PAYER, START};
+use self::network::{BANK, BLOCK_MS, CHECKERS, LIFETIME_BLOCKS, Network, PAYER, START};
 use super::{
     limits::{HOT_TRANSFERS_MIN, QUEUED_TRANSFERS_MAX},
     waste::Waste,

@@ -14,13 +14,14 @@ use crate::{
         Update,
         tests::{Node, payment},
     },
-    lanes::{LaneLimits, Load, Named, Offer},
+    lanes::{Checkers, LaneLimits, Load, Named, Offer},
     mempool::{
         Checked, Forwarded, Mempool, Notice, OwnBatch, Submission, limits::SIGNATURE_BATCH_MAX,
     },
     voter::derive,
 };
 
+pub const CHECKERS: Checkers = Checkers { threads: 2, size: 2048 };
 pub const BLOCK_MS: u64 = 500;
 pub const STEPS_A_BLOCK: u64 = 10;
 const STEP_MS: u64 = BLOCK_MS / STEPS_A_BLOCK;
@@ -86,7 +87,7 @@ impl Network {
         let mut network = Self {
             node: Node::among(validators, rules, &balances),
             gateways: (0..=validators)
-                .map(|seed| Mempool::new(roster(validators), 2, seed as u64))
+                .map(|seed| Mempool::new(roster(validators), CHECKERS, seed as u64))
                 .collect(),
             limits: LaneLimits::new(&rules, validators),
             now: Timestamp(START.0 * BLOCK_MS),
@@ -113,7 +114,7 @@ impl Network {
 
     /// Its lane opens again a lifetime later.
     pub fn restart(&mut self, validator: usize) {
-        let mut mempool = Mempool::new(roster(self.lanes.len()), 2, 0);
+        let mut mempool = Mempool::new(roster(self.lanes.len()), CHECKERS, 0);
         let view = self.node.block(self.node.top()).header().view;
         mempool.update(None, self.gateways[validator].tip.clone(), self.now, |_| {});
         mempool.open_lane(

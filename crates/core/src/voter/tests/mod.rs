@@ -73,7 +73,7 @@ impl Offer {
             spec,
             me: PeerId(1),
             roster: Roster::new([PeerId(0)], 2),
-            checks_max: 1,
+            checkers: Default::default(),
             seed: 0,
         };
         let (mut lanes, keys) = (Lanes::new(config, now), node.chain.executed().unwrap());
