@@ -608,3 +608,9 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | Accepted, as a changed rule. The values are still exact, and the new test bounds the case that did harm. It is looser for one burst at an empty follower, which [the known issues](../docs/known-issues.md#deep-follower) say |
 | `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | **Rejected as a replacement.** The first bounds were not wrong, and the code does not meet them. The eased tests may stay, since no earlier test is weaker and the old client fails them, but they only guard today's figures. **Open:** the client's first bounds are back as [known bugs](../docs/known-issues.md#kept-fares). The simulation's 6 blocks are not, and that seed was not traced |
 | `the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note` | `25,100 Main Street` under `amount,note` was paid | It is paid only with quotes around 25, and `12,50 Swedish kronor` is refused | The two have one shape, and the second paid 12 | Accepted as stricter. The row that was paid has two readings, and a sound note that begins with digits still has a case |
+
+## When new networks got slices
+
+| Test | Old | New | Reason | Verdict and state |
+|---|---|---|---|---|
+| The black box's verdicts `A1 a block is not dated ahead of the clocks` and `R4 no honest validator finalizes in a term that it voted to end` | The first proof of a height came no sooner than its date, less the tolerance. Only a whole block's view ended the bar of a *nullify* | The first proof of the whole block keeps that bound, and each slice's is held to its own due time. The view of a slice that a quorum voted to finalize ends the bar too | Both failed on the first runs with slices. A slice has its close's date, and all 210 views that were looked at were final slices | Not yet checked by a second person |
