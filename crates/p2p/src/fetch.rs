@@ -2,7 +2,10 @@
 
 use commonware_macros::select;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tollway_core::sync::fetch::{Piece, Purpose};
+use tollway_core::{
+    lanes::limits::HEARTBEAT,
+    sync::fetch::{Piece, Purpose},
+};
 use tollway_protocol::Timestamp;
 
 use super::{PeerId, Peers, Request, Response};
@@ -37,7 +40,10 @@ impl Peers {
         others.sort_by_cached_key(|&peer| {
             let stalled_at = conduct[peer.index()].stalled_at;
             let stalls = stalled_at.is_some_and(|at| now.since(at) < limits::STALLER_MEMORY);
-            (self.is_silent(peer), stalls, host.random())
+            // A validator that has just failed is not yet silent, and would cost a hedge delay.
+            let is_quiet =
+                now.since(self.last_heard(peer)) > HEARTBEAT + limits::PROPOSAL_HEDGE_DELAY;
+            (self.is_silent(peer), stalls, is_quiet, host.random())
         });
         others
     }

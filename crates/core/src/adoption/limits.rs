@@ -14,3 +14,6 @@ pub const FAR_SLOWER: f64 = 1.5;
 /// How many blocks a node adopts before it tries executing again, after each slow execution in a row. One
 /// slow execution may be chance.
 pub const RESTS: [u32; 4] = [0, 4, 16, 64];
+
+/// A node whose execution took several times the time for it rests longer by the square of that, up to this.
+pub const SLOWNESS_MAX: u32 = 4;

@@ -22,7 +22,7 @@ use std::time::Duration;
 use tollway_ledger::throttle::execution_time;
 use tollway_protocol::{Hash, Height, Rules};
 
-use self::limits::{BUSY_PART, FAR_SLOWER, RESTS};
+use self::limits::{BUSY_PART, FAR_SLOWER, RESTS, SLOWNESS_MAX};
 pub use self::{
     endorsements::{Endorsement, Endorsements, WriteSetId},
     suppliers::Suppliers,
@@ -102,9 +102,17 @@ impl Adoption {
         // Where all are about as busy, resting would only leave more signatures to the others.
         let is_slow = took > busy_time(rules)
             && endorsed_after.is_some_and(|others| others < took.mul_f64(BUSY_PART));
+        // A small block says nothing of how a large one would go.
+        if !is_slow && self.rest > 0 && !self.expects_to_be_slow(rules, timing.weight) {
+            self.rest -= 1;
+            return;
+        }
         self.last = Some(timing);
         if is_slow {
-            self.rest = RESTS[self.slow_in_a_row.min(RESTS.len() - 1)];
+            // While the chain needs its votes, each trial of a very slow node holds the chain up.
+            let slowness = took.div_duration_f64(execution_time(rules)) as u32;
+            let times = slowness.clamp(1, SLOWNESS_MAX).pow(2);
+            self.rest = RESTS[self.slow_in_a_row.min(RESTS.len() - 1)] * times;
             self.slow_in_a_row += 1;
         } else {
             (self.rest, self.slow_in_a_row) = (0, 0);
@@ -118,14 +126,6 @@ impl Adoption {
             endorsed_after.is_some_and(|others| took > others.mul_f64(FAR_SLOWER))
         };
         self.slow_in_a_row > 1 && self.last.is_some_and(is_far_slower)
-    }
-
-    /// Whether to apply the write set of the block at `height` now. It comes about when the next cut does, so a
-    /// slow node lets that block commit first, if no vote needs the state for another interval after that.
-    pub fn may_apply(&self, chain: &Chain, height: Height) -> bool {
-        let is_child_committed = chain.ordered().is_none_or(|ordered| ordered.height > height);
-        let has_slack = chain.spec().k() >= 3 && !Self::is_overdue(chain, height);
-        is_child_committed || !(self.is_slow() && has_slack)
     }
 
     /// Applying the write set of a block of this weight `took` so long.

@@ -130,16 +130,25 @@ fn write_sets_are_wanted_once_two_blocks_wait_and_are_overdue_when_the_next_vote
 }
 
 #[test]
-fn only_a_far_slower_node_leaves_its_duty_and_puts_a_write_set_off_until_the_next_commit() {
+fn only_a_far_slower_node_leaves_its_duty() {
     assert_eq!([600, 700].map(|took_ms| timed(took_ms, Some(450)).is_slow()), [false, true]);
-    for (k, took_ms, applies_at_once) in [(3, 700, false), (3, 600, true), (2, 700, true)] {
-        let (mut node, adoption) = (Node::new(k), timed(took_ms, Some(450)));
-        let steps = [(); 2].map(|()| {
-            node.commit_next(&[]);
-            adoption.may_apply(&node.chain, Height(1))
-        });
-        assert_eq!(steps, [applies_at_once, true], "k = {k}, {took_ms} ms");
-    }
+}
+
+#[test]
+fn a_small_block_that_is_quickly_executed_does_not_end_a_rest() {
+    let (rules, mut adoption) = (Rules::default(), timed(900, Some(300)));
+    let small = Timing { weight: 50, took: ms(60), is_only_a_bound: false, endorsed_after: None };
+    let is_slow = [(); 5].map(|()| {
+        adoption.on_executed(&rules, small);
+        adoption.is_slow()
+    });
+    assert_eq!(is_slow, [true, true, true, true, false]);
+}
+
+#[test]
+fn the_slower_a_node_is_the_longer_it_rests() {
+    let rests = [900, 1000, 2000, 60_000].map(|took_ms| timed(took_ms, Some(300)).rest);
+    assert_eq!(rests, [4, 16, 64, 64]);
 }
 
 #[test]

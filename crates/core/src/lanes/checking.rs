@@ -155,6 +155,7 @@ impl Lanes {
         let lane = &self.lanes[id.index()];
         let is_sought = |slot: &Slot| lane.sought.is_some_and(|it| slot.tip.number <= it.number);
         let is_on_duty = lane.duty.is_on || self.is_about_to_cut(now);
+        let is_urgent = |slot: &Slot| is_sought(slot) && (is_on_duty || !self.is_spared());
         let (checked, held) = (lane.log.checked().number, lane.log.held().number);
         let unverified =
             lane.log.between(checked, held).find(|slot| matches!(slot.stage, Stage::Opened(_)));
@@ -170,7 +171,9 @@ impl Lanes {
             _ => false,
         };
         let slot = match depth {
-            Depth::Sought => unverified.or(unopened).filter(|slot| is_sought(slot)),
+            Depth::Sought => unverified
+                .filter(|slot| is_urgent(slot))
+                .or(unopened.filter(|slot| is_sought(slot))),
             Depth::Reachable { load, is_verifying } => unverified
                 .filter(|slot| is_verifying && is_due(slot))
                 .or_else(|| unopened.filter(|slot| self.is_near(id, slot.tip.number, load))),
@@ -178,7 +181,7 @@ impl Lanes {
 
         let is_vouched = slot.vouchers.count_ones(..) >= self.vouchers_needed();
         let opened = slot.stage.opened().cloned();
-        let verify = if opened.is_none() && (is_vouched || !(is_due(slot) || is_sought(slot))) {
+        let verify = if opened.is_none() && (is_vouched || !(is_due(slot) || is_urgent(slot))) {
             Verify::No
         } else if matches!(depth, Depth::Reachable { is_verifying: false, .. }) && !is_sought(slot)
         {

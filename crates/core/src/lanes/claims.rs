@@ -168,9 +168,9 @@ impl Claims {
         }
     }
 
-    /// When the oldest batch that is not committed became owed.
-    pub fn owed_since(&self, log: &Log) -> Option<SystemTime> {
-        let open = self.owed.iter().find(|&&(number, _)| number > log.committed().number);
+    /// When the oldest batch numbered above `after` became owed.
+    pub fn owed_since(&self, after: u64) -> Option<SystemTime> {
+        let open = self.owed.iter().find(|&&(number, _)| number > after);
         open.map(|&(_, since)| since)
     }
 
@@ -207,8 +207,9 @@ impl Claims {
     }
 
     /// The last batch worth asking for: its `gateway` claims it, or so many `others` that one is honest.
-    pub fn worth_repairing(&self, gateway: ValidatorIndex, others: usize) -> u64 {
-        self.reached_by(others, |holding| holding.claimed).max(self.claimed_by(gateway))
+    pub fn worth_repairing(&self, gateway: Option<ValidatorIndex>, others: usize) -> u64 {
+        let written = gateway.map_or(0, |gateway| self.claimed_by(gateway));
+        self.reached_by(others, |holding| holding.claimed).max(written)
     }
 
     pub fn claimed_by(&self, validator: ValidatorIndex) -> u64 {

@@ -8,7 +8,9 @@ use tollway_protocol::{Block, LaneTip, ValidatorIndex};
 use super::{
     Action, Capacity, Claim, Frame, Heard, Lane, LaneBatch, Lanes, Room, Salt, ShortNumber, Stance,
     claims::Mismatch,
-    limits::{CROWDED_PART, FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN},
+    limits::{
+        CROWDED_PART, FRAME_PAUSE_MAX, FRAME_RUSH, HEARTBEAT, REPAIR_TICK, TICK_MIN, heartbeat,
+    },
     log::{Slot, Stage},
 };
 use crate::PeerId;
@@ -89,7 +91,9 @@ impl Lanes {
             Room::Closed => Room::Closed,
         };
         let news: News = (kind, self.stance);
-        let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + HEARTBEAT;
+        #[expect(clippy::disallowed_methods, reason = "it is safe to beat quicker too early")]
+        let heartbeat = heartbeat(self.spec.newest_epoch().rules().slices() > 1);
+        let is_told = |(told, at): &(News, SystemTime)| *told == news && now < *at + heartbeat;
         let vouches = self.take_vouches(now);
         let endorsements = std::mem::take(&mut self.endorsements);
         let salt = Salt(self.rng.random());

@@ -22,6 +22,11 @@ pub const CROWDED_PART: f64 = 0.75;
 pub const FRAME_PAUSE_MAX: Duration = Duration::from_millis(40);
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
 
+/// With slices it is halved, so that a dead leader is noticed sooner. Release 0.3.0 cannot run such a network.
+pub fn heartbeat(has_slices: bool) -> Duration {
+    if has_slices { HEARTBEAT / 2 } else { HEARTBEAT }
+}
+
 /// The budget and the room in a frame count for this long.
 pub const FRAME_MEMORY: Duration = Duration::from_secs(1);
 

@@ -24,6 +24,8 @@ pub struct Log {
     /// The lane's tip in the last committed block, and that block's time.
     committed: LaneTip,
     time: Timestamp,
+    /// That of the newest block that is known to be final. No later birth is taken.
+    final_time: Timestamp,
     /// Each follows the one before.
     slots: VecDeque<Slot>,
     transfers: u64,
@@ -109,6 +111,7 @@ impl Log {
             limits,
             committed: LaneTip::default(),
             time: Timestamp(0),
+            final_time: Timestamp(0),
             slots: VecDeque::new(),
             transfers: 0,
             opened: 0,
@@ -197,9 +200,12 @@ impl Log {
         self.has_room_for(self.limits.batch_length)
     }
 
-    /// The next batch's birth, if it is here and born of a block that this node has not committed.
+    /// The next batch's birth, if it is here and born of a block that this node does not know to be final.
     pub fn awaited_birth(&self) -> Option<Timestamp> {
-        self.early.get(&(self.end().number + 1)).map(Slot::birth).filter(|&birth| birth > self.time)
+        self.early
+            .get(&(self.end().number + 1))
+            .map(Slot::birth)
+            .filter(|&birth| birth > self.final_time)
     }
 
     /// The hash of the batch with this number, if it is here with all before it. It may wait only for a block.
@@ -264,10 +270,16 @@ impl Log {
         self.slots.truncate(expired.unwrap_or(usize::MAX));
         self.early.retain(|&number, slot| number > tip.number && !is_expired(slot));
         self.early_transfers = self.early.values().map(|slot| slot.batch.weight()).sum();
-        (self.committed, self.time) = (tip, time);
+        (self.committed, self.time, self.final_time) = (tip, time, self.final_time.max(time));
         self.recount();
         self.take_early();
         !is_same_version || expired.is_some()
+    }
+
+    /// Takes the time of a final block.
+    pub fn allow_births_until(&mut self, time: Timestamp) {
+        self.final_time = self.final_time.max(time);
+        self.take_early();
     }
 
     /// Drops every batch numbered above `number`.
@@ -338,7 +350,8 @@ impl Log {
 
     fn is_next(&self, slot: &Slot) -> bool {
         slot.batch.signed.header.previous == self.end()
-            && self.rules.is_batch_live(slot.birth(), self.time)
+            && slot.birth() <= self.final_time
+            && self.time < slot.birth().plus(self.rules.batch_lifetime())
             && self.is_well_formed(slot)
             && self.is_wanted(slot.tip)
             && self.has_room_for(slot.batch.weight())

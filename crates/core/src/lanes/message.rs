@@ -54,6 +54,7 @@ pub enum Stance {
     Absent,
     Content,
     /// This term's leader has missed its deadline.
+    /// With slices it may name a later term than the sender's, and then stands for those before it too.
     Complaining(Term),
 }
 

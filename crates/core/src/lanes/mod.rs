@@ -46,6 +46,7 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -102,6 +103,8 @@ pub enum Event {
     BlockDue(Duration),
     /// A block of this time has been notarized, so long after that time.
     Notarized(Timestamp, Duration),
+    /// A block of this time is final, though this node may have yet to commit it.
+    Finalized(Timestamp),
     /// Whether this node is too slow to execute every block.
     Slow(bool),
     /// This validator has executed these blocks.
@@ -226,6 +229,12 @@ struct Heard {
     capacity: Capacity,
     stance: Stance,
     at: SystemTime,
+}
+
+impl Heard {
+    fn is_recent(&self, now: SystemTime) -> bool {
+        now < self.at + FRAME_MEMORY
+    }
 }
 
 /// The newest notarized block.
@@ -354,6 +363,7 @@ impl Lanes {
                 let began_at = now.checked_sub(delay).unwrap_or(now);
                 self.notarized = Notarized { time, began_at, delay };
             }
+            Event::Finalized(time) => self.take_batches_born_until(time, now),
             Event::Endorsed(endorsements) => self.endorsements.extend(endorsements),
             Event::Slow(is_slow) => self.is_slow = is_slow,
             Event::BudgetIsGuess(is_guess) => self.is_budget_a_guess = is_guess,
@@ -422,6 +432,16 @@ impl Lanes {
         // Batches may have been waiting for this block, or for an account that it opened.
         self.check_at = Some(now);
         self.ensure_round(now);
+    }
+
+    /// Gateways that have committed a block date their batches by it. If those waited for this node's own commit,
+    /// a slow node would open, derive and sync one block after another, and could not keep up.
+    fn take_batches_born_until(&mut self, time: Timestamp, now: SystemTime) {
+        if self.is_current && time > self.time {
+            self.lanes.iter_mut().for_each(|lane| lane.log.allow_births_until(time));
+            self.check_at = Some(now);
+            self.ensure_round(now);
+        }
     }
 
     /// Takes a batch from its own gateway.
@@ -579,11 +599,11 @@ impl Lanes {
             .map(|heard| heard.at)
     }
 
-    /// How many other validators are complaining of this term's leader.
-    pub fn complaints(&self, term: Term, now: SystemTime) -> usize {
-        self.lately_heard(now)
-            .filter(|(_, heard)| heard.stance == Stance::Complaining(term))
-            .count()
+    /// How many other validators' complaints name one of these terms.
+    pub fn complaints(&self, terms: RangeInclusive<Term>, now: SystemTime) -> usize {
+        let is_named =
+            |stance| matches!(stance, Stance::Complaining(term) if terms.contains(&term));
+        self.lately_heard(now).filter(|(_, heard)| is_named(heard.stance)).count()
     }
 
     /// Other lanes are checked and made ready at the pace of the budget, or of this node's own if that is
@@ -595,7 +615,7 @@ impl Lanes {
 
     fn lately_heard(&self, now: SystemTime) -> impl Iterator<Item = (ValidatorIndex, Heard)> {
         let heard = self.heard.iter().map(|(&validator, &heard)| (validator, heard));
-        heard.filter(move |(_, heard)| now < heard.at + FRAME_MEMORY)
+        heard.filter(move |(_, heard)| heard.is_recent(now))
     }
 
     fn is_validator(&self) -> bool {

@@ -4,9 +4,9 @@
 //! closed. That quorum has f + 1 honest validators, who told the leader too, so a lying gateway cannot
 //! make a leader owe what it could not have cut.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use tollway_protocol::{Block, Header, ValidatorIndex};
+use tollway_protocol::{Block, CompactBlock, Header, ValidatorIndex};
 
 use super::{
     Lanes,
@@ -51,17 +51,26 @@ impl Expectation {
 
 impl Lanes {
     pub fn owed(&self) -> Owed {
+        self.owed_beyond(None)
+    }
+
+    /// The same without what a final `slice` of the next block has taken. The close is then owed only by the beat.
+    pub fn owed_beyond(&self, slice: Option<&CompactBlock>) -> Owed {
         let Expectation { committed_at, overfilled_in, term, .. } = self.expectation;
+        let latest = committed_at + slice.map_or(Duration::ZERO, |_| self.limits.interval);
         let open = || {
             (0..)
                 .map(ValidatorIndex)
                 .zip(&self.lanes)
                 .filter(|(_, lane)| !lane.is_closed_at(self.time))
         };
-        let oldest = open().filter_map(|(id, lane)| Some((lane.claims.owed_since(&lane.log)?, id)));
-        let (since, lane) = match oldest.min().filter(|&(since, _)| since < committed_at) {
+        let oldest = open().filter_map(|(id, lane)| {
+            let sliced = slice.map_or(0, |slice| slice.lane(id.index()).number);
+            Some((lane.claims.owed_since(sliced.max(lane.log.committed().number))?, id))
+        });
+        let (since, lane) = match oldest.min().filter(|&(since, _)| since < latest) {
             Some((since, lane)) => (since, Some(lane)),
-            None => (committed_at, None),
+            None => (latest, None),
         };
         let passed_over = open().find(|(_, lane)| lane.claims.lapses >= LAPSES_MAX);
         Owed { since, lane, overfilled_in, passed_over: passed_over.map(|(id, _)| (id, term)) }

@@ -142,6 +142,8 @@ impl Lanes {
         let awaiting = self.lanes.iter().filter_map(|lane| lane.log.awaited_birth()).count();
         let (is_behind, mut is_lacking) = (awaiting > self.epoch.faults(), false);
         for (gateway, lane) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
+            // A dead gateway's last claim stands for ever, though its batches have long expired.
+            let is_up = self.heard.get(&gateway).is_some_and(|heard| heard.is_recent(now));
             // No answer could be taken until that block is committed here. But a liar may have made it up, so it
             // has to be notarized, or awaited by so many lanes that one is honest.
             let awaits_block = lane
@@ -151,7 +153,7 @@ impl Lanes {
             lane.overdue = if lane.is_closed_at(self.time) || awaits_block {
                 0
             } else {
-                lane.claims.worth_repairing(gateway, self.epoch.faults() + 1)
+                lane.claims.worth_repairing(is_up.then_some(gateway), self.epoch.faults() + 1)
             };
             if lane.needs().next().is_some() {
                 is_lacking = true;

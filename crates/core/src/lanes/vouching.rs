@@ -13,6 +13,7 @@ use std::time::SystemTime;
 use tollway_protocol::{CompactBlock, LaneTip, ValidatorIndex};
 
 use super::{Lane, Lanes, Vouch, log::Stage};
+use crate::voter::can_follow;
 
 /// This node's part in verifying one lane.
 pub(super) struct Duty {
@@ -109,7 +110,13 @@ impl Lanes {
         let (tick, due) = (self.limits.tick(), self.notarized.began_at + self.limits.interval);
         // Vouches take longer than a slice.
         let is_newest = !self.is_crowded && (due - 4 * tick..due + tick).contains(&arrived_at);
-        self.is_validator() && (is_newest || self.slice_spacing().is_some())
+        self.is_validator() && !self.is_spared() && (is_newest || self.slice_spacing().is_some())
+    }
+
+    /// Whether this node waits for vouches even for what a cut names. It follows the majority meanwhile, and
+    /// verifying would only take the cores that its votes need.
+    pub(super) fn is_spared(&self) -> bool {
+        self.is_slow && can_follow(&self.epoch)
     }
 
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins

@@ -9,9 +9,9 @@ use std::time::{Duration, SystemTime};
 use tollway_protocol::Rules;
 
 use super::limits::{
-    ALLOWANCE, GROWTH_MAX, GROWTH_SHORT, MULTIPLIED_ROUND_TRIP_MAX, OVERRUNS_ALLOWED,
-    ROUND_TRIPS_ALLOWED, STRIKE_FACTOR, STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE,
-    STRIKES_QUICK, execution_allowance,
+    ALLOWANCE, GROWTH_MAX, MULTIPLIED_ROUND_TRIP_MAX, OVERRUNS_ALLOWED, ROUND_TRIPS_ALLOWED,
+    STRIKE_FACTOR, STRIKE_LASTS, STRIKE_LASTS_BOUNDS, STRIKES_FREE, STRIKES_QUICK,
+    execution_allowance,
 };
 
 /// How a term failed.
@@ -58,7 +58,7 @@ impl Backoff {
 
     /// About two seconds. Only late terms on a slow chain raise the bound further.
     pub fn short_bound(&self, round_trip: Duration) -> Duration {
-        self.grown(GROWTH_SHORT, round_trip)
+        self.bound(STRIKES_QUICK, round_trip)
     }
 
     /// Slow links both fail terms and lengthen the round trip. Multiplying the two would count them twice.
@@ -80,7 +80,7 @@ impl Backoff {
     /// If two late terms in a row were slow even to end, a view is slower still. The bounds that are too short
     /// for one are then skipped.
     pub fn strike(&mut self, failure: Failure, round_trip: Duration, now: SystemTime) {
-        let (mut ceiling, mut needed) = (GROWTH_SHORT, Duration::ZERO);
+        let (mut ceiling, mut needed) = (self.growth(STRIKES_QUICK), Duration::ZERO);
         if let Failure::Late { overrun } = failure {
             needed =
                 overrun.min(std::mem::replace(&mut self.last_overrun, overrun)) * OVERRUNS_ALLOWED;

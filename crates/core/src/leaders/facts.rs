@@ -2,11 +2,13 @@
 
 use std::{
     cmp::Ordering,
+    ops::RangeInclusive,
     time::{Duration, SystemTime},
 };
 
 use tollway_protocol::Height;
 
+use super::limits::SUCCESSORS_COVERED;
 use crate::{lanes::Owed, term::Term};
 
 /// What a validator sees at one moment.
@@ -26,15 +28,20 @@ pub struct Facts {
     pub change_omitted_in: Option<Term>,
     /// When the leader last sent a frame as a voter.
     pub leader_heard_at: Option<SystemTime>,
-    /// How many other validators are complaining of this term.
+    /// The same for the leaders of the next terms.
+    pub successors_heard_at: [Option<SystemTime>; SUCCESSORS_COVERED],
+    /// How many other validators' complaints name one of [`covering_terms`].
     pub complaints: usize,
     /// Whether this term has an uncommitted block that a majority have voted for, and that this validator
     /// has accepted and may still finalize.
     pub is_block_backed: bool,
     /// Whether it has derived or fetched an uncommitted block or slice of this term. It may follow without one.
     pub holds_block: bool,
-    /// Whether the next block may be committed in slices.
+    /// Whether it has yet to commit something that is final, or that an earlier leader left.
+    pub lags: bool,
+    /// Whether the next block may be committed in slices, and whether one of those is.
     pub may_slice: bool,
+    pub is_block_open: bool,
     /// Whether this node has yet to execute what it needs in order to judge the next block.
     pub awaits_execution: bool,
     /// How long a quorum takes to answer this node.
@@ -43,6 +50,12 @@ pub struct Facts {
     /// The most strikes that a majority say that they have. One that has restarted, or has skipped
     /// terms, would otherwise give every term up too soon.
     pub shared_strikes: u32,
+}
+
+/// The terms that a complaint may name, and count against the leader of `term`. Without slices some validators
+/// may run release 0.3.0, which counts it only for the term that it names.
+pub fn covering_terms(term: Term, may_slice: bool) -> RangeInclusive<Term> {
+    term..=Term(term.0 + if may_slice { SUCCESSORS_COVERED as u64 } else { 0 })
 }
 
 /// When a vote for a block last came during its own term, and when one last came after its term had ended.

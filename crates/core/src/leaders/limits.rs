@@ -39,6 +39,9 @@ pub const DELAY_SAMPLES: usize = 5;
 /// of the validators and then for the other, and yet rare delays do not add up over a term.
 pub const COMPLAINT_LASTS: Duration = Duration::from_secs(2);
 
+/// A complaint also covers up to so many silent successors, so each costs only its round of votes.
+pub const SUCCESSORS_COVERED: usize = 3;
+
 /// With slices a term's views last about a minute, and eight times as long under a leader that cuts none. So
 /// a term also ends after so many block intervals, and no sooner than they take at half a second each.
 pub const SLICED_TERM_INTERVALS: u32 = 160;
@@ -46,14 +49,12 @@ pub const SLICED_TERM_INTERVALS: u32 = 160;
 /// So many evictions leave the bound as it is: a short row of liars says nothing about the network.
 pub const STRIKES_FREE: u32 = 3;
 
-/// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all.
+/// Each further one multiplies the bound by [`STRIKE_FACTOR`], up to this many in all. It is then about two seconds,
+/// and only late terms raise it further.
 pub const STRIKES_QUICK: u32 = 9;
 pub const STRIKE_FACTOR: f64 = 1.5;
 
-/// Any failure raises the bound until it has grown so many times, to about two seconds.
-pub const GROWTH_SHORT: f64 = 11.39;
-
-/// That is about half a minute. No transfer would outlive longer views.
+/// The bound grows at most so many times, to about half a minute. No transfer would outlive longer views.
 pub const GROWTH_MAX: f64 = 180.0;
 
 /// Ending a term takes one sync and one round of votes. A commit takes about so many times that.
@@ -69,9 +70,8 @@ pub const STRIKE_LASTS_BOUNDS: u32 = 16;
 pub const ENDINGS_KEPT: usize = 16;
 
 /// Once so many terms have ended without a finalization, and a whole round of leaders, terms get longer.
-/// They double after each further [`REST_DOUBLING_TERMS`], and so last about a twentieth of the outage so far.
+/// They double after each further quarter of this, and so last about a twentieth of the outage so far.
 pub const TERMS_BEFORE_REST: u64 = 64;
-pub const REST_DOUBLING_TERMS: u64 = 16;
 
 /// A term that a validator leaves within this part of the engine's timeout was only caught up with.
 pub const LIVED_TERM_DIVISOR: u32 = 8;

@@ -13,6 +13,7 @@
 //! | Back | The rest of the bound is for the commit, which may take longer while nobody complains | [`Watchdog::deadline`] |
 //! | Excuse | Such a commit does not count against the next, nor do this node's own stalls and waits | [`Watchdog::excuse`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
+//! | Cover | With slices, a complaint also covers the leader's silent successors | the same |
 //! | Rotate | With slices, a term ends after 160 block intervals, however few views it has had | the same |
 //! | Evict | When a majority complains, vote to end the term | the same |
 //!
@@ -45,11 +46,14 @@ use self::{
 pub use self::{
     delay::Delay,
     ending::{Cause, Ending, Grievance},
-    facts::{Facts, VotesHeard},
+    facts::{Facts, VotesHeard, covering_terms},
     rest::Rest,
 };
 use crate::{
-    lanes::{Stance, limits::HEARTBEAT},
+    lanes::{
+        Stance,
+        limits::{HEARTBEAT, heartbeat},
+    },
     term::Term,
 };
 
@@ -163,15 +167,14 @@ impl Watchdog {
         let bound = self.bound(facts, now);
         self.excuse(facts, bound, now);
         self.keep_beat(facts, bound, now);
-        let since = facts.owed.since.min(self.beat.at);
-        self.waits.forget_before(since);
+        // A close cannot be cut before the last slice is notarized, which waits for the slowest of a quorum.
+        let close_allowance = if facts.is_block_open { bound } else { Duration::ZERO };
+        let since = facts.owed.since.min(self.beat.at + close_allowance);
+        self.waits.forget_before(since.min(self.beat.at));
         let deadline = self.deadline(since, facts, bound);
-        let heard_at = facts.leader_heard_at.unwrap_or(self.started_at).max(self.started_at);
-        // No frame waits for a disk, so however slow views are, a dead leader is soon passed over.
-        let frames_bound = bound.min(self.backoff.short_bound(facts.round_trip));
-        let silent_at =
-            heard_at + HEARTBEAT + frames_bound - quorums_part(&self.rules, frames_bound);
-        let silent_at = silent_at.max(self.caught_up_at);
+        let silent_at = self.silent_at(facts.leader_heard_at, facts, bound);
+        let successors_silent_at =
+            facts.successors_heard_at.map(|heard_at| self.silent_at(heard_at, facts, bound));
         let grievance = match facts.owed.lane {
             _ if now >= silent_at => Some(Grievance::Silent),
             _ if facts.change_omitted_in == Some(self.tenure.term) => {
@@ -202,16 +205,42 @@ impl Watchdog {
             *evicted_in = facts.view;
         }
 
+        let covered = match complaint {
+            Some(_) if facts.may_slice => &successors_silent_at[..],
+            _ => &[],
+        };
+        let silent = covered.iter().take_while(|&&at| now >= at).count();
+        let last_term = Term(term.0 + silent as u64);
+
         // While this node waits, the deadline moves with the clock.
         let deadline = self.waiting_since.is_none().then_some(deadline);
-        let times = [deadline, Some(silent_at), complaint.and_then(|(_, until)| until)];
+        let lapses_at = complaint.and_then(|(_, until)| until);
+        let times = [deadline, Some(silent_at), covered.get(silent).copied(), lapses_at];
         let review_at = times.into_iter().flatten().filter(|&at| at > now).min();
         let review_at = *self.review_at.insert(review_at.unwrap_or(now + HEARTBEAT));
         Decision {
-            stance: if complaint.is_some() { Stance::Complaining(*term) } else { Stance::Content },
+            stance: if complaint.is_some() {
+                Stance::Complaining(last_term)
+            } else {
+                Stance::Content
+            },
             evicts,
             review_at,
         }
+    }
+
+    /// From when a validator counts as silent, unless it is heard again.
+    fn silent_at(
+        &self,
+        heard_at: Option<SystemTime>,
+        facts: &Facts,
+        bound: Duration,
+    ) -> SystemTime {
+        let heard_at = heard_at.unwrap_or(self.started_at).max(self.started_at);
+        // No frame waits for a disk, so however slow views are, a dead leader is soon passed over.
+        let bound = bound.min(self.backoff.short_bound(facts.round_trip));
+        (heard_at + heartbeat(facts.may_slice) + bound - quorums_part(&self.rules, bound))
+            .max(self.caught_up_at)
     }
 
     fn has_had_its_time(&self, tenure: &Tenure, facts: &Facts, at: SystemTime) -> bool {
@@ -290,7 +319,9 @@ impl Watchdog {
         }
         let backed_at = self.tenure.backed_at.unwrap_or(now);
         self.tenure.backed_at = facts.is_block_backed.then_some(backed_at);
-        self.tenure.is_patient = facts.complaints == 0 && facts.holds_block;
+        // A node that lags cannot tell that the leader has kept the block from it. It is often the very voter that
+        // the commit waits for, and its complaint would end everyone's patience.
+        self.tenure.is_patient = facts.complaints == 0 && (facts.holds_block || facts.lags);
     }
 
     /// A commit counts as made no later than about an interval after its leader's last, and than a bound

@@ -9,9 +9,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use super::limits::{
-    LIVED_TERM_DIVISOR, REST_DOUBLING_TERMS, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST,
-};
+use super::limits::{LIVED_TERM_DIVISOR, REST_DOUBLINGS_MAX, TERMS_BEFORE_REST};
 use crate::term::Term;
 
 pub struct Rest {
@@ -50,7 +48,7 @@ impl Rest {
         let round = self.voters.len() as u64;
         let barren = term.0.saturating_sub(finalized.0).checked_sub(TERMS_BEFORE_REST.max(round));
         let doublings =
-            barren.map(|terms| (1 + terms / REST_DOUBLING_TERMS).min(REST_DOUBLINGS_MAX));
+            barren.map(|terms| (1 + terms * 4 / TERMS_BEFORE_REST).min(REST_DOUBLINGS_MAX));
         let stretch = doublings.map(|doublings| 1 << doublings);
         self.pass_over_old_terms(term, now);
         for (voter, &is_voting) in self.voters.iter_mut().zip(voting) {

@@ -1,6 +1,6 @@
 use super::{
     Grievance::{NoCommit, Overdue, Silent},
-    limits::{ALLOWANCE, GROWTH_SHORT, STRIKE_LASTS},
+    limits::{ALLOWANCE, STRIKE_LASTS},
     *,
 };
 use crate::lanes::Owed;
@@ -11,6 +11,8 @@ const INTERVAL_MS: u64 = 500;
 const BOUND_MS: u64 = ALLOWANCE.as_millis() as u64 + 3 * 20;
 /// The leader's part of that.
 const PART_MS: u64 = BOUND_MS * 2 / 3;
+/// Of the bound, by the ninth strike.
+const GROWTH_SHORT: f64 = 11.390625;
 const LANE: ValidatorIndex = ValidatorIndex(7);
 
 fn at(ms: u64) -> SystemTime {
@@ -40,10 +42,13 @@ impl Validator {
             first_block_wait: Duration::ZERO,
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
+            successors_heard_at: [Some(at(1 << 30)); _],
             complaints: 0,
             is_block_backed: false,
             holds_block: true,
+            lags: false,
             may_slice: false,
+            is_block_open: false,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
             votes_heard: VotesHeard::default(),
@@ -547,4 +552,54 @@ fn a_dead_leader_is_soon_evicted_however_long_the_bound_and_its_last_block_gets_
     });
     assert!(validator.run(2700, |decision| decision.stance != Stance::Content).is_some());
     assert!(validator.decision.evicts);
+}
+
+#[test]
+fn with_slices_silence_is_noticed_sooner_and_a_complaint_covers_each_successor_once_it_is_silent() {
+    for (may_slice, heartbeat_ms, terms) in [(true, 125, [3, 4, 5, 5]), (false, 250, [3; 4])] {
+        let mut validator = Validator::new(3);
+        validator.is_leader_up = false;
+        validator.see(|facts| {
+            facts.may_slice = may_slice;
+            facts.successors_heard_at = [10, 20, 9000].map(|ms| Some(at(ms)));
+        });
+        let silent_ms = heartbeat_ms + PART_MS;
+        assert_eq!(validator.complains_at(), Some((silent_ms, Silent)));
+        let stances = [9, 10, 20, 1000].map(|later_ms| {
+            validator.wait(silent_ms + later_ms);
+            validator.decision.stance
+        });
+        assert_eq!(stances, terms.map(|term| Stance::Complaining(Term(term))));
+    }
+}
+
+#[test]
+fn a_silent_successor_draws_no_complaint_while_the_leader_does_its_work() {
+    let mut validator = Validator::new(3);
+    validator.see(|facts| (facts.may_slice, facts.successors_heard_at) = (true, [None; _]));
+    assert!(validator.is_content_until(INTERVAL_MS));
+}
+
+#[test]
+fn a_node_that_lags_is_patient_without_the_block() {
+    let mut validator = Validator::new(3);
+    validator.see(|facts| (facts.holds_block, facts.lags) = (false, true));
+    validator.back();
+    assert!(validator.is_content_until(1500));
+    validator.see(|facts| facts.lags = false);
+    assert_eq!(validator.complains_at(), Some((1500, NoCommit)));
+}
+
+#[test]
+fn a_block_that_has_begun_gets_a_bound_more_for_its_close_but_none_for_a_batch_that_is_left_out() {
+    for (owed_ms, lane, expected) in [
+        (INTERVAL_MS, None, (BOUND_MS + INTERVAL_MS + PART_MS, NoCommit)),
+        (30, Some(LANE), (30 + INTERVAL_MS + PART_MS, Overdue(LANE))),
+    ] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| {
+            (facts.is_block_open, facts.owed.since, facts.owed.lane) = (true, at(owed_ms), lane);
+        });
+        assert_eq!(validator.complains_at(), Some(expected));
+    }
 }

@@ -155,9 +155,13 @@ impl Support {
         heard.headers.get(&block).filter(|_| heard.saves.count(block) >= self.majority)
     }
 
+    /// The block's header, if anyone has sent it.
+    pub fn header(&self, view: u64, block: Hash) -> Option<&Header> {
+        self.by_view.get(&view)?.headers.get(&block)
+    }
+
     fn voted_for(&self, proposal: Proposal) -> Option<&Header> {
-        let header = self.by_view.get(&proposal.view)?.headers.get(&proposal.block);
-        header.filter(|_| self.has_votes(proposal))
+        self.header(proposal.view, proposal.block).filter(|_| self.has_votes(proposal))
     }
 }
 

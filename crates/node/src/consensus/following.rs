@@ -10,6 +10,7 @@ use tollway_core::{
 };
 use tollway_host::Watch;
 use tollway_p2p::{PeerId, Peers};
+use tollway_protocol::{Hash, Header};
 
 use crate::{chain::ChainHandle, limits, sync::fence::Evidence};
 
@@ -50,6 +51,12 @@ impl Following {
 
     pub fn has_votes(&self, proposal: Proposal) -> bool {
         self.support.read(|support| support.has_votes(proposal))
+    }
+
+    /// The header of a view's block or slice, if this node has derived it or been told of it.
+    pub fn header(&self, view: u64, block: Hash) -> Option<Header> {
+        let told = self.support.read(|support| support.header(view, block).cloned());
+        told.or_else(|| Some(self.chain.snapshot().proposed(block)?.header().clone()))
     }
 
     pub async fn until_has_votes(&self, proposal: Proposal) {

@@ -253,8 +253,6 @@ impl Executor {
             ControlFlow::Break(result) => return result,
             ControlFlow::Continue(fetched) => fetched,
         };
-        let is_time = self.chain.until(|it| self.adoption.lock().may_apply(it, job.block.height()));
-        self.host.timeout(self.rules_after(&job.before).block_interval(), is_time).await;
         if let Some(state) = self.adopt(job, fetched).await {
             return Ok(state);
         }

@@ -183,8 +183,9 @@ fn a_stance_reaches_the_others_at_once_and_counts_only_for_its_term_and_while_it
     let heard = |network: &Network, peer| {
         network.peers[0].machine.voter_heard_at(ValidatorIndex(peer), network.now()).is_some()
     };
-    let complaints =
-        |network: &Network, term| network.peers[0].machine.complaints(Term(term), network.now());
+    let complaints = |network: &Network, term| {
+        network.peers[0].machine.complaints(Term(term)..=Term(term), network.now())
+    };
     network.run(100);
     network.apply(1, Event::Stance(Stance::Complaining(Term(5))));
     network.run(DELAY_MS);

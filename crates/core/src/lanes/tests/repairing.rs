@@ -386,3 +386,32 @@ fn a_node_whose_answers_are_all_slow_soon_asks_one_holder_for_a_cut_and_later_fo
     });
     assert_eq!(asked, [30, 1, 30]);
 }
+
+#[test]
+fn a_gateway_that_has_died_is_not_asked_for_ever_for_what_it_last_claimed() {
+    let mut network = Network::new(7, 1);
+    let last = tip(&network.batches(6, 1, 1)[0]);
+    network.claim(6, 6, last, 0);
+    network.run(10_000);
+    assert_eq!(network.asked_by(0), [6, 6]);
+}
+
+#[test]
+fn a_batch_that_is_born_of_a_final_block_is_opened_before_this_node_has_committed_that() {
+    let mut network = Network::new(7, 1);
+    let birth = network.top().header().time.plus(network.limits.interval);
+    let fares = network.fares(1);
+    let batch = network.node.batch(1, LaneTip::default(), birth, &fares);
+    network.send(1, 0, &[batch]);
+    let events = [
+        Event::Notarized(birth, Duration::ZERO),
+        Event::Finalized(birth.minus(Duration::from_millis(1))),
+        Event::Finalized(birth),
+    ];
+    let held = events.map(|event| {
+        network.apply(0, event);
+        network.run(100);
+        network.held(0, 1)
+    });
+    assert_eq!(held, [0, 0, 1]);
+}

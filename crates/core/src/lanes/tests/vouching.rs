@@ -113,7 +113,7 @@ fn a_forgery_that_f_liars_vouch_for_is_never_cut_owed_or_derived() {
     assert_eq!((network.ready(0, 1), network.checked(0, 1)), (1, 0));
     assert_eq!(network.choose(0, 1000).reaches[1].batches, 0);
     let Lane { claims, log, .. } = &network.peers[0].machine.lanes[1];
-    assert_eq!(claims.owed_since(log), None);
+    assert_eq!(claims.owed_since(log.committed().number), None);
 
     let cut = network.cut_to(&[(1, last)]);
     assert!(network.named(0, &cut).is_none());
@@ -310,5 +310,21 @@ fn a_lane_whose_junk_is_refused_or_expires_is_verified_only_as_far_as_its_equal_
         }
         network.pass_blocks(LIFETIME_BLOCKS);
         assert_eq!(flood(&mut network), 5 * part, "it is forgiven");
+    }
+}
+
+#[test]
+fn a_slow_node_verifies_what_a_cut_names_only_if_its_vouches_are_long_overdue() {
+    for (is_slow, is_vouched, signatures) in [(false, true, 2), (true, true, 0), (true, false, 2)] {
+        let mut network = Network::off_duty();
+        network.apply(0, Event::Slow(is_slow));
+        let batches = network.batches(1, 1, 2);
+        let (last, cut) = (tip(&batches[0]), network.cut_to(&[(1, tip(&batches[0]))]));
+        network.send(1, 0, &batches);
+        network.seek(0, 2, &cut);
+        network.run(50);
+        (2..5).filter(|_| is_vouched).for_each(|from| network.vouch(from, 1, last));
+        assert!(network.time_until(500, |network| network.named(0, &cut).is_some()).is_some());
+        assert_eq!(network.peers[0].signatures, signatures);
     }
 }

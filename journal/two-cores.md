@@ -1,0 +1,38 @@
+# A machine with two cores left
+
+**Problem.** Among 100 with 33 killed, [one run](runs/where-the-time-goes.md#at-the-end-of-these-changes) had a p99 of 7.5 s, and six live leaders lost their terms. One machine had lost 5.8 of its 8 cores to other tenants, and every quorum needed it.
+
+## What happened, from the logs
+
+| Second | Seen | Cause |
+|---|---|---|
+| 0 to 10 | That machine committed 1 to 2 s late, and the quorum did without it | Its loop below |
+| 3.0 and 3.8 | Two leaders were evicted for a lane each, with all 100 up | Each had left out a batch that was owed 80 to 100 ms before its cut. The second had cut 250 ms before its block's date. The logs do not say why the batches were left out |
+| 11.3 to 12.2 | The new leader's first block was notarized after 207 ms, and finalized after 1,341 | The slow machine had cast no second vote for several blocks. So its answers about freshness were old, and it sat out their [promise](lease.md) for 750 ms |
+| 12 to 46 | Its first vote came 200 to 1,600 ms after a majority's | It lacked the state after block n − 3 |
+| 16.2, 18.7, 37.6, 43.4 | Four leaders were evicted while their blocks were backed | The chain waited for that vote. The machine itself lacked the block, so by the rules it had no patience, and one complaint ends everyone's. Complaints were not logged, so that is read from the code |
+| After each eviction | The next commit took 0.6 to 2 s | A term's first block is finalized unsaved only on a committed parent |
+
+**Its loop.** A batch is born at its gateway's last commit, and no node took it before its own. So the machine opened and verified a block's batches (120 ms), derived it (170), and saved and committed it (375), one after another.
+That is 665 ms for a block of 500, with cores idle in between. And it went on doing work that others had done:
+
+- It verified 20,000 signatures a second, on 0.3 to 1.4 of its 1.6 cores. Whatever a cut named was verified at once. The slowest machines of the two earlier runs spent 0.4 to 0.6 cores so, and with slices it is every signature.
+- It tried executing again at seconds 25 and 35, and the chain stood for 1.2 and 2.0 s. One small block that was quickly executed had also ended its rest.
+- It put each write set off until it had committed the next block, which it did a second late.
+
+## The changes
+
+| Change | Why it is safe |
+|---|---|
+| Batches that are born of a **final** block are taken before this node commits it | A cut's validity is judged as before |
+| A slow node waits for vouches even for what a cut names, until they are overdue | Nothing counts as checked without them |
+| A small block does not end a rest, and a rest grows with the square of the slowness | If nobody outruns it, it executes after a second at most |
+| A write set is applied at once | The wait spared a slow node's deriving, which its vote no longer needs |
+| A validator's answer about freshness rises with each finalization that it hears of | An answer is an upper bound, and a quorum has voted that high |
+| A node that lags is patient without the block | It lags only if the view is already final, or its parent is an earlier leader's. Each commit still uses a third of the bound, so no batch is hidden for long |
+| Peers that have been quiet for 330 ms are asked last | For 3 s after a failure a third of all fetches went to the dead |
+
+## The 4,000 repairs a second
+
+A gateway's own claim was enough to ask for a batch, and a dead gateway's last claim stood for ever. Once its batch had expired, each of 67 nodes asked each of 33 dead gateways twice a second, which makes 4,400.
+It took a gap of a batch's lifetime to begin, and it did not feed itself. A claim now counts only while its gateway is heard.
