@@ -144,6 +144,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
 | [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
+| [lanes-under-lies.md](lanes-under-lies.md) | Why honest lanes got half of each block beside liars that pay, and what can bound such liars |
 | [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
 | [lanes-review.md](lanes-review.md) | Why tags, forks and derived blocks are safe, four faults that a review found, and what it left |
 | [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |

@@ -10,6 +10,9 @@ use crate::limits::TIMED_VIEWS_MAX;
 /// The log's target for a line as each step ends. `scripts/where-time-goes` reads these lines.
 pub const STEPS_LOG: &str = "tollway::steps";
 
+/// Under that one, a leader logs what each lane had at each of its cuts, and what it was given.
+pub const LANES_LOG: &str = "tollway::steps::lanes";
+
 /// In the order that they end.
 #[derive(Clone, Copy)]
 pub enum Step {

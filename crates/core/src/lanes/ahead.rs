@@ -13,7 +13,7 @@ use tollway_protocol::{SignedTransfer, ValidatorIndex};
 
 use super::{
     Action, Lane, LaneBatch, Lanes, Repair,
-    limits::{AHEAD_PAUSE_INTERVALS, ANSWER_TRANSFERS_MAX, REPAIR_TICK, SILENT_A_SPARED_HOLDER},
+    limits::{AHEAD_PAUSE_INTERVALS, ANSWER_TRANSFERS_MAX, FAULTS_A_SPARED_HOLDER, REPAIR_TICK},
     log::{Slot, Stage},
     repair::HEADER_TRANSFERS,
 };
@@ -73,8 +73,9 @@ impl Ahead {
 impl Lanes {
     /// Marks how far past what is ready a cut may go now. What the leader would have to supply fits in one answer.
     ///
-    /// While validators are silent, readiness waits for the slowest of the rest. So a cut may then take what nearly
-    /// a quorum holds. The silent are among the f, so over f of those holders are still honest, and can supply it.
+    /// While f validators are silent, or deny what they hold, readiness waits for the slowest of the rest. So a cut
+    /// also takes what nearly a quorum holds, and leaves those holders to supply it. Over two thirds of f of them
+    /// are honest. That is too few to start a repair, so it reaches only a little past what is ready.
     pub(super) fn look_ahead(&mut self, now: SystemTime) {
         let may_supply = self.is_leading && now >= self.ahead.allowed_at;
         // A newer sender would make voters wait until they had executed more than the block's base.
@@ -87,7 +88,7 @@ impl Lanes {
             BTreeSet::from_iter(self.lately_heard(now).map(|(id, _)| id).chain(self.own_lane));
         let (faults, burst) = (self.epoch.faults(), self.limits.burst());
         let silent = (self.lanes.len() - heard.len()).min(faults);
-        let spared = if self.is_leading { silent / SILENT_A_SPARED_HOLDER } else { 0 };
+        let spared = if self.is_leading { faults / FAULTS_A_SPARED_HOLDER } else { 0 };
         // Voters may have to repair a burst for each of f liars, however few of those are still heard.
         let room_if_heard = burst * faults as u64 / (faults - silent).max(1) as u64;
         for (id, Lane { log, claims, .. }) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {

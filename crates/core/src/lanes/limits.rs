@@ -45,9 +45,9 @@ pub const ANSWER_TRANSFERS_MAX: u64 = 7 * BATCH_TRANSFERS_MAX as u64;
 /// A leader that had to supply more than that of one cut, cuts only what is ready for so many intervals.
 pub const AHEAD_PAUSE_INTERVALS: u32 = 128;
 
-/// For so many silent validators, a cut waits for one holder fewer than a quorum. With a third silent that
-/// leaves out the slowest sixth of the rest.
-pub const SILENT_A_SPARED_HOLDER: usize = 3;
+/// For so many of the f validators that may fail, a cut waits for one holder fewer than a quorum. If they all do,
+/// that leaves out the slowest sixth of the rest.
+pub const FAULTS_A_SPARED_HOLDER: usize = 3;
 
 /// What cannot wait is spread over the free threads, in checks of at least this many signatures.
 pub const CHECK_APART_TRANSFERS: u64 = 128;
@@ -58,7 +58,7 @@ pub const OPENINGS_A_SIGNATURE: u64 = 12;
 /// The most block intervals for which a lane that has forked stays closed. The least is half as many.
 pub const CLOSED_INTERVALS: u32 = 7200;
 
-/// Lanes are filled this part of an interval ahead of time, to cover the batches in transit and an
+/// Lanes are filled at least this part of an interval ahead of time, to cover the batches in transit and an
 /// error in the budget. Under overload, every transfer waits that much longer in its lane.
 pub const HEAD_START_INTERVALS: f64 = 0.25;
 

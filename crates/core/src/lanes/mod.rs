@@ -30,6 +30,7 @@ mod checking;
 mod claims;
 mod copies;
 mod cut;
+mod depths;
 mod frames;
 mod junk;
 pub mod limits;
@@ -74,6 +75,7 @@ pub use self::{
     check::{Check, Checked, Checkers},
     copies::BatchCopy,
     cut::{Forgery, Named},
+    depths::Depths,
     limits::LaneLimits,
     message::{
         Capacity, Claim, Cut, CutKind, Frame, LaneBatch, Reach, Repair, Room, Salt, ShortNumber,
@@ -503,6 +505,7 @@ impl Lanes {
             time: self.time,
             intervals: elapsed.div_duration_f64(self.limits.interval),
             intervals_max: self.intervals_max(now),
+            head_start: self.head_start(now),
             usual_wait: self.usual_wait(now),
             next_frame_in: self.frame_at.duration_since(now).unwrap_or_default(),
             gathering: self.gathering(now),
@@ -522,6 +525,19 @@ impl Lanes {
             return until_next;
         }
         1.0 + intervals(now.duration_since(began_at).unwrap_or_default()).min(until_next)
+    }
+
+    /// A cut takes only what is ready, so a lane has to be filled as far ahead as its batches take to become so,
+    /// from the wait for their frame on. Liars can make that the slowest validator's time, by denying that they
+    /// hold them. With less, a full block would give this lane less than its part, and the liars the rest.
+    fn head_start(&self, now: SystemTime) -> f64 {
+        let oldest_unready = self.own_lane.and_then(|own| {
+            let Lane { log, claims, .. } = &self.lanes[own.index()];
+            log.between(claims.ready(), u64::MAX).next()
+        });
+        let waited = oldest_unready.and_then(|slot| now.duration_since(slot.arrived_at).ok());
+        let delay = waited.unwrap_or_default() + self.limits.frame_pause_max();
+        delay.div_duration_f64(self.limits.interval).clamp(HEAD_START_INTERVALS, 1.0)
     }
 
     fn usual_wait(&self, now: SystemTime) -> Duration {

@@ -10,10 +10,7 @@ use tollway_protocol::Timestamp;
 
 use super::{
     LaneLimits, Room,
-    limits::{
-        BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, FRAME_PAUSE_MAX, HEAD_START_INTERVALS,
-        WINDOWS_BLOCKS_MAX,
-    },
+    limits::{BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, FRAME_PAUSE_MAX, WINDOWS_BLOCKS_MAX},
 };
 
 /// What the lanes hold at one moment, in transfers.
@@ -34,6 +31,8 @@ pub struct Load {
     pub intervals: f64,
     /// The most of those intervals that the lanes are filled for.
     pub intervals_max: f64,
+    /// The intervals by which this node's lane is filled ahead of time.
+    pub head_start: f64,
     /// Most lanes have a batch that has waited this long for a block. Liars are too few to set it.
     pub usual_wait: Duration,
     /// The time until this node's next frame, for which a batch that is not full waits.
@@ -65,7 +64,7 @@ impl Load {
     /// the allowance, or what this one is short of its equal part. So lanes that liars have filled
     /// keep nobody below that part.
     pub fn room(&self) -> u64 {
-        let intervals = HEAD_START_INTERVALS + self.intervals.min(self.intervals_max);
+        let intervals = self.head_start + self.intervals.min(self.intervals_max);
         let allowance = |budget: u64| (budget as f64 * intervals).ceil() as u64;
         let surplus = allowance(self.executable).saturating_sub(self.others);
         let part = allowance(self.budget).div_ceil(self.sharers);

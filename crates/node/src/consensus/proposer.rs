@@ -13,7 +13,7 @@ use tollway_ledger::Reserve;
 use tollway_protocol::{Batch, Hash, Height, Timestamp, ValidatorIndex};
 
 use super::{Oversight, Voter};
-use crate::{executor::Executor, limits};
+use crate::{commit_path::LANES_LOG, executor::Executor, limits};
 
 #[derive(Clone)]
 pub struct Proposer {
@@ -174,7 +174,17 @@ impl Proposer {
     ) -> Vec<Reach> {
         let is_held_back = |batch: &Batch| reserve.may_withhold_verdict(time, batch.transfers());
         let lanes = &self.voter.lanes;
-        lanes.update(|lanes, now| lanes.choose_before(is_held_back, stem, slice, budget, salt, now))
+        lanes.update(|lanes, now| {
+            let reaches = lanes.choose_before(is_held_back, stem, slice, budget, salt, now);
+            tracing::debug!(
+                target: LANES_LOG,
+                date_ms = time.0,
+                slice,
+                budget = budget.shared,
+                lanes = ?lanes.depths(stem, &reaches),
+            );
+            reaches
+        })
     }
 
     /// Lengthens a cut that `budget` has stopped short, by as much as its block would refuse.

@@ -163,9 +163,9 @@ fn just_before_a_cut_only_the_leader_hears_claims_that_would_need_a_frame_of_the
 }
 
 #[test]
-fn only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder() {
+fn a_cut_does_not_wait_for_the_last_holder_whether_the_others_are_silent_or_deny() {
     // Of ten validators, seven are a quorum.
-    for (heard, holders, batches_cut) in [(7, 6, 1), (7, 5, 0), (8, 6, 0)] {
+    for (heard, holders, batches_cut) in [(7, 6, 1), (7, 5, 0), (10, 6, 1), (10, 5, 0)] {
         let mut network = Network::led_by_the_first(10, 1);
         let batches = network.batches(1, 1, 1);
         network.send(1, 0, &batches);
@@ -175,6 +175,19 @@ fn only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder() {
         let cut = network.choose(0, 1000);
         assert_eq!(cut.reaches[1].batches, batches_cut, "{holders} holders of {heard}");
     }
+}
+
+/// Three of the six holders may be liars, and the other three too few to start a repair.
+#[test]
+fn with_all_heard_a_cut_takes_only_one_burst_without_the_last_holder() {
+    let mut network = Network::led_by_the_first(10, 1);
+    let batches = network.batches(1, 4, LONGEST);
+    network.send(1, 0, &batches);
+    network.run(1100);
+    (1..10).for_each(|from| network.claim(from, 2, LaneTip::default(), 0));
+    (1..6).for_each(|from| network.claim(from, 1, tip(&batches[3]), 0));
+    network.run(200);
+    assert_eq!(network.choose(0, 1000).reaches[1].batches, 1);
 }
 
 /// Of ten validators three are silent, and one of the rest claims nothing new.

@@ -75,6 +75,7 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
             time,
             intervals,
             intervals_max: 1.0 + HEAD_START_INTERVALS,
+            head_start: HEAD_START_INTERVALS,
             usual_wait: Duration::ZERO,
             next_frame_in,
             gathering: Duration::ZERO,
@@ -84,4 +85,23 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
         };
         assert_eq!(load.room(), room, "{load:?}");
     }
+}
+
+#[test]
+fn a_lane_is_filled_as_far_ahead_as_its_batches_take_to_become_ready() {
+    let mut network = Network::new(4, 1);
+    let head_start_ms = |network: &Network| {
+        let load = network.peers[0].machine.load(network.now());
+        (load.head_start * load.limits.interval.as_secs_f64() * 1000.0).round() as u64
+    };
+    let batch = network.write(0, 1).unwrap();
+    assert_eq!(head_start_ms(&network), 125);
+    network.run(200);
+    assert_eq!(head_start_ms(&network), 240, "its wait so far, and the pause before a frame");
+    network.run(600);
+    assert_eq!(head_start_ms(&network), 500);
+
+    (1..3).for_each(|from| network.claim(from, 0, tip(&batch), 0));
+    network.run(50);
+    assert_eq!(head_start_ms(&network), 125);
 }

@@ -168,6 +168,7 @@ impl Network {
             time,
             intervals: self.now.since(time).div_duration_f64(self.limits.interval),
             intervals_max: 1.25,
+            head_start: 0.25,
             usual_wait: self.usual_wait(),
             next_frame_in: Duration::from_millis(self.now.0.next_multiple_of(STEP_MS) - self.now.0),
             gathering: Duration::ZERO,
