@@ -489,6 +489,8 @@ impl Lanes {
         let all: u64 = self.lanes.iter().filter(is_open).map(|lane| lane.log.transfers()).sum();
         let lane = self.own_lane.map(|own| &self.lanes[own.index()]);
         let own = lane.filter(is_open).map_or(0, |lane| lane.log.transfers());
+        let to_level = |lane: &Lane| lane.log.transfers().min(own + self.limits.batch_length);
+        let all_to_level: u64 = self.lanes.iter().filter(is_open).map(to_level).sum();
         let elapsed = now.duration_since(self.began_at).unwrap_or_default();
         let Budget { shared, executable } = self.budget(now);
         Load {
@@ -502,6 +504,7 @@ impl Lanes {
             is_budget_a_guess: self.is_budget_a_guess,
             own,
             others: all - own,
+            rivals: all_to_level - own,
             time: self.time,
             intervals: elapsed.div_duration_f64(self.limits.interval),
             intervals_max: self.intervals_max(now),

@@ -26,6 +26,8 @@ pub struct Load {
     /// What waits in this node's lane, and in all the others.
     pub own: u64,
     pub others: u64,
+    /// As much of the others' as a cut would take before this lane's next batch.
+    pub rivals: u64,
     /// The time of the last committed block, and the block intervals since then.
     pub time: Timestamp,
     pub intervals: f64,
@@ -61,12 +63,12 @@ pub struct Queued {
 
 impl Load {
     /// How many more transfers this node's lane may hold now: what the lanes together are short of
-    /// the allowance, or what this one is short of its equal part. So lanes that liars have filled
-    /// keep nobody below that part.
+    /// the allowance, or what this one is short of its equal part. A cut fills all lanes to one level, so
+    /// deeper ones count only that far. Otherwise liars would get all the room that honest lanes leave.
     pub fn room(&self) -> u64 {
         let intervals = self.head_start + self.intervals.min(self.intervals_max);
         let allowance = |budget: u64| (budget as f64 * intervals).ceil() as u64;
-        let surplus = allowance(self.executable).saturating_sub(self.others);
+        let surplus = allowance(self.executable).saturating_sub(self.rivals);
         let part = allowance(self.budget).div_ceil(self.sharers);
         let most = if self.is_wasteful { part } else { part.max(surplus) };
         most.min(self.limits.transfers_written()).saturating_sub(self.own)
@@ -98,7 +100,7 @@ impl Load {
     /// How many more transfers the lane may hold within its equal part, which even a full block takes.
     /// Only this is lent to other validators. Every lane sees the rest of the allowance, and would lend it too.
     pub fn spare(&self) -> u64 {
-        Self { others: u64::MAX, ..*self }.room()
+        Self { rivals: u64::MAX, ..*self }.room()
     }
 
     /// How many more places other validators may take even in a full lane, if they have so many `held`.

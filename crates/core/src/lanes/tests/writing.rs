@@ -72,6 +72,7 @@ fn a_lane_has_room_for_what_all_are_short_of_the_allowance_or_it_of_its_equal_pa
             is_budget_a_guess: false,
             own,
             others,
+            rivals: others,
             time,
             intervals,
             intervals_max: 1.0 + HEAD_START_INTERVALS,
@@ -104,4 +105,22 @@ fn a_lane_is_filled_as_far_ahead_as_its_batches_take_to_become_ready() {
     (1..3).for_each(|from| network.claim(from, 0, tip(&batch), 0));
     network.run(50);
     assert_eq!(head_start_ms(&network), 125);
+}
+
+#[test]
+fn a_lane_shares_what_the_rest_leave_with_one_that_a_liar_has_filled() {
+    // The allowance is 900, and the equal part of it 300.
+    for (own_batches, has_room) in [(5, true), (7, false)] {
+        let mut network = Network::with_floor(4, 1, 0, 400);
+        network.apply(0, Event::Budget(400));
+        let liars = network.batches(1, 16, LONGEST);
+        network.send(1, 0, &liars);
+        for sent in network.batches(0, own_batches, LONGEST) {
+            let batch = Batch::decode(sent.transfers.clone()).unwrap();
+            network.apply(0, Event::Written(sent, batch.into()));
+        }
+        network.run(800);
+        let load = network.peers[0].machine.load(network.now());
+        assert_eq!((load.others, load.spare(), load.room() > 0), (1024, 0, has_room), "{load:?}");
+    }
 }

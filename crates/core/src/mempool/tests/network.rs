@@ -165,6 +165,7 @@ impl Network {
             is_budget_a_guess: self.is_budget_a_guess,
             own: self.lanes.get(gateway).map_or(0, |run| length(run)),
             others,
+            rivals: others,
             time,
             intervals: self.now.since(time).div_duration_f64(self.limits.interval),
             intervals_max: 1.25,
