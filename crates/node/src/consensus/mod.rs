@@ -18,6 +18,7 @@ mod following;
 mod holder;
 mod proposer;
 mod relay;
+mod repeated_votes;
 mod saver;
 mod sealing;
 mod signer;
