@@ -173,8 +173,8 @@ pub fn read(
             // Up to here that height was of whole blocks.
             if let Some(slice) = &last.open_slice {
                 last.lacks_later_block |= last.committed_height >= slice.height;
-                last.committed_height = last.committed_height.max(slice.height);
             }
+            last.committed_height = last.committed_height.max(proofs.sliced_height());
             Ok(last)
         };
         tokio::select! {
@@ -237,6 +237,11 @@ impl Proofs {
     fn add_slice(&mut self, proof: Finality) {
         self.height = self.height.max(proof.header.height.minus(1));
         self.slices.insert(proof.header.view, proof);
+    }
+
+    /// The highest block of which they prove a slice, stored or not.
+    fn sliced_height(&self) -> Height {
+        self.slices.values().map(|proof| proof.header.height).max().unwrap_or_default()
     }
 
     /// The latest of the child of `parent` that the log has.

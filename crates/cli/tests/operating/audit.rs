@@ -35,6 +35,8 @@ async fn a_statement_for_a_period_adds_up_and_a_payee_proves_its_lines_on_a_priv
             ),
         );
         times.push(succeed(root, &format!("verify --dir network {amount}.json")));
+        // So that the next payment has a later block, and so a later time.
+        traffic::client(folder, [0]).latest_block(TIMEOUT).await.unwrap();
     }
     let time = |payment: usize| times[payment]["time"].as_str().unwrap();
     let nodes = Vec::from_iter((0..5).map(|node| folder.api(node))).join(",");

@@ -11,7 +11,7 @@ use std::{
 use tempfile::tempdir;
 use tollway_client::{Answer, Node};
 use tollway_datadir::read_json;
-use tollway_protocol::{AccountId, Finality, Height, api::Hex, encode};
+use tollway_protocol::{AccountId, Finality, Height, Version, api::Hex, encode};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -133,9 +133,15 @@ async fn an_export_notices_that_the_logs_files_were_cut_back_or_deleted() {
 /// On a slow disk, a kill often comes between the journal's finalization and the log's commit.
 #[tokio::test]
 async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
-    let root = tempdir().unwrap();
+    for version in [Version::MANDATES, Version::NEWEST] {
+        export_by_the_journal(version).await;
+    }
+}
+
+async fn export_by_the_journal(version: Version) {
+    let (root, protocol_version) = (tempdir().unwrap(), Some(version.0));
     let init_arguments = vec!["--snapshot-interval".into(), "1h".into()];
-    let setup = Setup { validators: 1, init_arguments, ..Setup::default() };
+    let setup = Setup { validators: 1, protocol_version, init_arguments, ..Setup::default() };
     let funding = Funding::uniform(ACCOUNTS, BALANCE);
     let mut network = LocalNetwork::launch(root.path(), &setup, &funding).await.unwrap();
     let client = traffic::client(network.folder(), [0]);
@@ -177,7 +183,13 @@ async fn an_export_has_the_block_that_only_the_journal_of_votes_proves() {
 
     cut_last_record();
     let without = export("without", "");
-    assert_eq!(without["committed_height"], paid.0 - 1);
+    // A slice has the payment, unless that came just in time for the close.
+    if data.join("open").exists() {
+        assert_eq!(export("sliced", &through)["state_root"], whole["state_root"]);
+        assert!(without["committed_height"] == paid.0 && without["open_slice"].is_u64());
+    } else {
+        assert_eq!(without["committed_height"], paid.0 - 1);
+    }
     assert_eq!(without["lacks_later_block"], true);
     export("short", &format!("--through {}", paid.0 - 1));
     let proof: serde_json::Value = read_json(&root.path().join("short/proof.json")).unwrap();

@@ -7,7 +7,7 @@ use tempfile::tempdir;
 use tollway_daemon::Config;
 use tollway_datadir::read_json;
 use tollway_node::Choice;
-use tollway_protocol::{Finality, Height, api::Hex, encode};
+use tollway_protocol::{Finality, Height, Version, api::Hex, encode};
 use tollway_rig::{
     funding::Funding,
     local::{self, LocalNetwork, Setup},
@@ -27,12 +27,21 @@ async fn after_a_payment(
     validators: usize,
     segment_heights: u64,
 ) -> (LocalNetwork, Height) {
+    let setup = Setup { validators, ..Setup::default() };
+    after_a_payment_to(root, setup, segment_heights).await
+}
+
+async fn after_a_payment_to(
+    root: &Path,
+    setup: Setup,
+    segment_heights: u64,
+) -> (LocalNetwork, Height) {
     let init_arguments = vec!["--snapshot-interval".into(), "1h".into()];
-    let setup = Setup { validators, block_interval_ms: 100, init_arguments, ..Setup::default() };
+    let setup = Setup { block_interval_ms: 100, init_arguments, ..setup };
     let mut network =
         LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
     let rig = local::tollway().unwrap().with_file_name("tollway-rig");
-    for node in 0..validators {
+    for node in 0..setup.validators {
         network.set_command(
             node,
             &rig,
@@ -267,9 +276,17 @@ async fn an_export_counts_the_blocks_that_its_saved_changes_prove() {
 
 #[tokio::test]
 async fn an_export_names_no_block_whose_header_alone_has_outlived_a_power_cut() {
+    for version in [Version::MANDATES, Version::NEWEST] {
+        export_beside_a_lone_header(version).await;
+    }
+}
+
+async fn export_beside_a_lone_header(version: Version) {
     let folder = tempdir().unwrap();
     let root = folder.path();
-    let (mut network, paid) = after_a_payment(root, 1, 1024).await;
+    let setup = Setup { validators: 1, protocol_version: Some(version.0), ..Setup::default() };
+    let (mut network, paid) = after_a_payment_to(root, setup, 1024).await;
+    network.wait_for(0, |status| status.ordered_height >= paid).await.unwrap();
     network.kill(0);
     let (_, proof) = export(root, "whole", &format!("--through {paid}"));
     let Hex::<Finality>(block) = serde_json::from_value(proof["block"].clone()).unwrap();
@@ -286,8 +303,14 @@ async fn an_export_names_no_block_whose_header_alone_has_outlived_a_power_cut() 
         }
     }
     let (said, _) = export(root, "settled", "");
-    assert_eq!(said["committed_height"], paid.0 - 1);
-    let (said, proof) = export(root, "last", &format!("--through {}", paid.0 - 1));
+    // A slice has the payment, unless that came just in time for the close.
+    let is_sliced = data.join("open").exists();
+    let last = if is_sliced { paid } else { paid.minus(1) };
+    assert!(
+        said["committed_height"] == last.0 && said["open_slice"].is_u64() == is_sliced,
+        "{said}"
+    );
+    let (said, proof) = export(root, "last", &format!("--through {last}"));
     assert_eq!([&said["lacks_later_block"], &proof["leaves_out_transfers"]], [true, true]);
 }
 
