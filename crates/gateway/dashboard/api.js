@@ -31,13 +31,16 @@ export async function read(path) {
   return (await get(`v1/${path}`)).json();
 }
 
-/** The closed lanes, the refusals so far by code, and the waits so far as [seconds, how many took no longer]. */
+/** The closed lanes, the blocks and slices so far, the refusals so far by code, and the waits so far as [seconds, how many took no longer]. */
 export async function readMetrics() {
   const text = await (await get("metrics")).text();
   const series = (pattern) => [...text.matchAll(pattern)].map(([, label, count]) => [label, Number(count)]);
+  const single = (name) => Number(text.match(new RegExp(`^tollway_${name} (\\d+)`, "m"))?.[1] ?? 0);
   const waits = series(/^tollway_stage_seconds_bucket\{le="(.+?)",stage="accepted_to_committed"\} (\d+)/gm);
   return {
-    closedLanes: Number(text.match(/^tollway_closed_lanes (\d+)/m)?.[1] ?? 0),
+    closedLanes: single("closed_lanes"),
+    blocks: single("ordered_height"),
+    slices: single("slices_total"),
     refusals: new Map(series(/^tollway_gateway_refused_total\{code="(\w+)"\} (\d+)/gm)),
     waits: waits.map(([bound, count]) => [bound === "+Inf" ? Infinity : Number(bound), count]),
   };

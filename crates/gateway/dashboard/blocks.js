@@ -31,6 +31,8 @@ export function showBlocks(status, { k }) {
     block.style.setProperty("--age", top - height + 1);
   }
   backlog = status.backlog;
+  write("next-label", status.open_slice ? `slice ${status.open_slice.number}` : "next");
+  byId("next").classList.toggle("open", Boolean(status.open_slice));
   showSizes();
 
   byId("carry").hidden = k === 0 || top <= k;

@@ -69,7 +69,9 @@ export function showMetrics(metrics) {
   const hasNotRestarted = (reading) => total(reading) <= total(now);
   readings = readings.every(hasNotRestarted) ? readings : [];
   readings = [...readings.filter((reading) => now.at - reading.at <= HISTORY_MS), now];
-  showWait(readings.find((reading) => now.at - reading.at <= WAIT_WINDOW_MS), now);
+  const lately = readings.find((reading) => now.at - reading.at <= WAIT_WINDOW_MS);
+  showWait(lately, now);
+  showSlices(lately, now);
   showRefusals(readings[0], now);
   showClosedLanes(metrics.closedLanes);
 }
@@ -82,10 +84,16 @@ function showClosedLanes(count) {
 
 function showWait(before, now) {
   const buckets = now.waits.map(([bound, count], index) => [1000 * bound, count - (before.waits[index]?.[1] ?? 0)]);
-  const median = quantile(buckets, 0.5);
-  write("wait", rounded(median));
-  write("wait-tail", rounded(quantile(buckets, 0.99)));
-  waitChart.add(median);
+  const tail = quantile(buckets, 0.99);
+  write("wait", rounded(quantile(buckets, 0.5)));
+  write("wait-tail", rounded(tail));
+  waitChart.add(tail);
+}
+
+function showSlices(before, now) {
+  const [slices, blocks] = [now.slices - before.slices, now.blocks - before.blocks];
+  const isSliced = slices > 0 && blocks > 0;
+  write("slices", isSliced ? `Lately a block has had ${(slices / blocks).toFixed(1)} slices before its close, each as final as a block.` : "");
 }
 
 /** Supposes that the values in a bucket are spread evenly over it. */

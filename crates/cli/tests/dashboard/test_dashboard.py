@@ -87,6 +87,9 @@ def test_the_figures_show_the_demonstration_traffic(browser):
     sees(browser, "#rate", r"^[1-9]")
     median, tail = sees(browser, "#wait, #wait-tail", r"([\d,]+) \| ([\d,]+)")
     assert 0 < number(median) <= number(tail)
+    (slices,) = sees(browser, "#slices", r"has had ([\d.]+) slices")
+    assert 0 < float(slices) < 10
+    sees(browser, "#next", r"slice [1-7]")
     sees(browser, ".figure", r"\d of k = 3 blocks")
     sees(browser, "#refusals", r"Expired [1-9]")
     sees(browser, "#validators-note", "hears 4 of 4. A block takes 3")
