@@ -200,7 +200,8 @@ impl Client {
         let began_at = Instant::now();
         let left = || timeout.saturating_sub(began_at.elapsed());
         loop {
-            let state = self.latest_block(left()).await.map_err(Error::unless_unproved)?.carried;
+            let latest = self.latest(crate::node::Latest::OrSlice, left()).await;
+            let state = latest.map_err(Error::unless_unproved)?.carried;
             if account.0 < state.accounts || Some(state.height) >= min_height {
                 return Ok(state);
             }

@@ -32,7 +32,7 @@ pub async fn read(
         key,
         balance,
         height: state.height(),
-        settled: state.height() <= settled_height,
+        settled: finality.is_some() || state.height() <= settled_height,
         spendable: tip.reserve.available(account).unwrap_or_default(),
         proof: finality.map(prove).map(Hex),
         profile: (profile != Profile::default()).then(|| describe(account, &profile)),
@@ -64,19 +64,18 @@ pub async fn read_many(
     limiter.compute(read).await.map_err(|damage: String| damaged(node, damage))
 }
 
-/// For a proof it is a settled state, with the block that carries it.
+/// For a proof it is a settled state, with the block or the slice that carries it.
 async fn fresh_state(
     node: &Node,
     query: AccountQuery,
 ) -> Result<(Arc<Tip>, State, Option<Finality>), Code> {
-    let state_of = |tip: &Tip| match query.proof {
-        true => tip.settled.clone().map(|(state, finality)| (state, Some(finality))),
-        false => Some((tip.executed.clone(), None)),
-    };
-    let height_of = |tip: &Tip| state_of(tip).map(|(state, _)| state.height());
-    let tip = tips::fresh(node, query.min_height.unwrap_or_default(), height_of).await?;
-    let (state, finality) = state_of(&tip).expect("the tip was chosen for having it");
-    Ok((tip, state, finality))
+    let min_height = query.min_height.unwrap_or_default();
+    if query.proof {
+        let (tip, state, finality) = tips::carried(node, min_height).await?;
+        return Ok((tip, state, Some(finality)));
+    }
+    let tip = tips::fresh(node, min_height, |tip| Some(tip.executed.height())).await?;
+    Ok((tip.clone(), tip.executed.clone(), None))
 }
 
 fn describe(payer: AccountId, profile: &Profile) -> api::Profile {

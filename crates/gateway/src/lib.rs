@@ -138,7 +138,8 @@ impl Gateway {
         expires_at: Option<Timestamp>,
     ) -> Result<api::TransferReport, Rejection> {
         let pending = self.mempool.get(from, id);
-        self.hinted(receipts::report(&self.history, (from, id), expires_at, pending).await)
+        let sliced = self.lookup.find_in_slice((from, id));
+        self.hinted(receipts::report(&self.history, (from, id), expires_at, pending, sliced).await)
     }
 
     pub async fn transfer_at(&self, position: Position) -> Result<api::TransferReport, Rejection> {

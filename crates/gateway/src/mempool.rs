@@ -323,9 +323,12 @@ impl Task {
         let work = move || {
             let Update { commit, slice, tip, .. } = update;
             if let Some(last @ FinalSlice { slice, finality, .. }) = &slice {
-                mempool.follow_slice(last, &task.nobody, |notice| {
-                    if let mempool::Notice::Ordered { entry, transfers } = notice {
+                mempool.follow_slice(last, &task.nobody, |notice| match notice {
+                    mempool::Notice::Ordered { entry, transfers } => {
                         task.send_certificates((slice, finality), entry, transfers, committed_at);
+                    }
+                    mempool::Notice::Released { submitter, row, signed } => {
+                        let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
                     }
                 });
             }

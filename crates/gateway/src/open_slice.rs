@@ -20,8 +20,12 @@ struct Indexed {
 }
 
 impl SliceIndex {
-    /// For each transfer, the position and the expiry of the one in the slice that has its sender and id.
-    pub fn find(&self, slice: &Slice, sought: &[Transfer]) -> Vec<Option<(Position, Timestamp)>> {
+    /// For each sender and id, the position and the expiry of the transfer in the slice that has them.
+    pub fn find(
+        &self,
+        slice: &Slice,
+        sought: &[(AccountId, TransferId)],
+    ) -> Vec<Option<(Position, Timestamp)>> {
         let (header, indexed) = (slice.header(), &mut *self.0.lock());
         if indexed.parent.replace(header.parent) != Some(header.parent) {
             indexed.entries = 0;
@@ -35,8 +39,8 @@ impl SliceIndex {
             indexed.ids.extend(ids);
             indexed.entries += 1;
         }
-        let find = |transfer: &Transfer| {
-            let &(index, expires_at) = indexed.ids.get(&(transfer.from, transfer.id))?;
+        let find = |id| {
+            let &(index, expires_at) = indexed.ids.get(id)?;
             // Another request may have brought a later slice.
             (index < header.count())
                 .then_some((Position { height: header.height, index }, expires_at))

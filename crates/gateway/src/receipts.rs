@@ -14,7 +14,7 @@ use super::{
 };
 
 /// An id can be used again once it has expired. `expires_at` says which use is meant. `pending`
-/// finds the transfer among those that this gateway has accepted.
+/// finds the transfer among those that this gateway has accepted, and `sliced` in the open block.
 ///
 /// What is not found is unknown, never expired: the expiry is only the caller's claim, and with a
 /// wrong one the search is of the wrong blocks.
@@ -23,6 +23,7 @@ pub async fn report(
     (from, id): (AccountId, TransferId),
     expires_at: Option<Timestamp>,
     pending: impl Future<Output = Option<SignedTransfer>>,
+    sliced: impl Future<Output = Option<(Position, Timestamp)>>,
 ) -> Result<TransferReport, Rejection> {
     let node = &history.node;
     let tip = tips::executed(node).await?;
@@ -30,8 +31,11 @@ pub async fn report(
     let is_meant = |expiry| expires_at.is_none_or(|meant| meant == expiry);
     let report = |status| TransferReport { status, height, ..Default::default() };
 
-    // A transfer stops being pending only after it is among the live ids, so look there second.
+    // A transfer stops being pending, or in an open block, only after it is among the live ids. So look there last.
     let pending = pending.await;
+    if let Some((position, _)) = sliced.await.filter(|&(_, expiry)| is_meant(expiry)) {
+        return report_certified(history, position, &tip).await;
+    }
     let ordered = match expires_at {
         Some(expires_at) => node.live_ids.find_expiring(from, id, expires_at),
         None => node.live_ids.find(from, id),
@@ -85,10 +89,18 @@ async fn report_ordered(
     position: Position,
     tip: &Tip,
 ) -> Result<TransferReport, Rejection> {
-    let node = &history.node;
-    let Position { height, index } = position;
     // The live ids and the store may be one block ahead of the tip.
-    tips::wait_for(node, |tip| tip.ordered.height >= height).await?;
+    tips::wait_for(&history.node, |tip| tip.ordered.height >= position.height).await?;
+    report_certified(history, position, tip).await
+}
+
+/// For a position in a published block or slice.
+async fn report_certified(
+    history: &History,
+    position: Position,
+    tip: &Tip,
+) -> Result<TransferReport, Rejection> {
+    let Position { height, index } = position;
     let excerpt =
         history.excerpts(height, &[index], |mut all| all.pop()).await?.ok_or(Code::NotReady)?;
     let (slot, &signed) = excerpt.at(index).ok_or(Code::NotReady)?;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use commonware_macros::select;
 use tollway_host::watch::or_never;
+use tollway_ledger::State;
 use tollway_node::{Node, Tip, sync::ProvedSlice};
-use tollway_protocol::{Code, FreshnessProof, Height, api::FreshnessQuery};
+use tollway_protocol::{Code, Finality, FreshnessProof, Header, Height, api::FreshnessQuery};
 
 use super::Rejection;
 use crate::limits::READ_WAIT_MAX;
@@ -30,6 +31,40 @@ pub async fn fresh(
     node.host.timeout(READ_WAIT_MAX, fresh).await.flatten().ok_or(Code::NotReady)
 }
 
+/// A fresh state of at least `min_height` whose root is committed, the header that carries it, and the tip.
+///
+/// While a block is open, only its slices carry a fresh root.
+pub async fn carried(node: &Node, min_height: Height) -> Result<(Arc<Tip>, State, Finality), Code> {
+    current(node)?;
+    let carried = async {
+        let floor = node.fresh_height().await?.max(min_height);
+        let by_block = |tip: &Option<Arc<Tip>>| {
+            let (state, finality) = tip.as_ref()?.settled.clone()?;
+            let tip = tip.clone().filter(|_| state.height() >= floor)?;
+            Some((tip, state, finality))
+        };
+        let by_slice = async {
+            let finality = until_slice(node, |header| header.carried.height >= floor).await;
+            let executed = |tip: &Option<Arc<Tip>>| {
+                let mut recent = tip.as_ref()?.recent.iter();
+                let state = recent.find(|state| *state.summary() == finality.header.carried)?;
+                Some((tip.clone()?, state.clone(), finality.clone()))
+            };
+            node.tip.find(executed).await
+        };
+        Some(select! { whole = node.tip.find(by_block) => whole, sliced = by_slice => sliced })
+    };
+    node.host.timeout(READ_WAIT_MAX, carried).await.flatten().ok_or(Code::NotReady)
+}
+
+/// Waits for a final slice of which `holds` is true.
+async fn until_slice(node: &Node, holds: impl Fn(&Header) -> bool) -> Finality {
+    let wanted = |newest: &Option<ProvedSlice>| {
+        newest.as_ref().map(|it| it.finality.clone()).filter(|it| holds(&it.header))
+    };
+    node.open_slice().newest.find(wanted).await
+}
+
 /// A tip whose executed state is fresh.
 pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
     fresh(node, Height::GENESIS, |tip| Some(tip.executed.height())).await
@@ -42,7 +77,7 @@ pub async fn caught_up_with_itself(node: &Node) -> Result<Arc<Tip>, Code> {
     wait_for(node, |tip| tip.executed.height() >= floor).await
 }
 
-/// A fresh block, proved so to the client that drew `nonce`. A whole one's carried state can be proved here.
+/// A fresh block, proved so to the client that drew `nonce`. Its carried state can be proved here.
 ///
 /// A client that has not asked for slices would take one's hash for its block's.
 pub async fn prove_fresh(node: &Node, query: FreshnessQuery) -> Result<FreshnessProof, Code> {
@@ -54,12 +89,10 @@ pub async fn prove_fresh(node: &Node, query: FreshnessQuery) -> Result<Freshness
             let (_, finality) = tip.as_ref()?.settled.as_ref()?;
             (finality.header.height >= bound).then(|| finality.clone())
         };
-        let high_slice = |newest: &Option<ProvedSlice>| {
-            newest.as_ref().map(|it| it.finality.clone()).filter(|it| it.header.height >= bound)
-        };
+        let high_slice = until_slice(node, |header| header.height >= bound);
         let finality = select! {
             whole = node.tip.find(high_finality) => whole,
-            slice = or_never(query.slices.then(|| node.open_slice().newest.find(high_slice))) => slice,
+            slice = or_never(query.slices.then_some(high_slice)) => slice,
         };
         Some(FreshnessProof { finality, survey })
     };

@@ -81,7 +81,8 @@ impl BalanceProof {
         spec: &ChainSpec,
         account: AccountId,
     ) -> Result<(Amount, Height), ProofError> {
-        let state = &self.finality.verify(spec)?.carried;
+        // A final slice carries the same state as its block will.
+        let state = &self.finality.verify_prefix(spec)?.carried;
         let groups = self.siblings.split_at_checked(state.balances_depth());
         let (path, salt) = match groups.filter(|_| account.0 < state.accounts) {
             Some((path, [])) => (path, None),

@@ -435,7 +435,8 @@ impl<R: Clone> Mempool<R> {
     fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
         let under_way = self.backlog.pending.under_way(transfer.signer());
         tip.reserve.preview(transfer, time, under_way.debits)?;
-        self.judge_terms(tip, transfer)?;
+        self.judge_terms(tip, transfer)
+            .map_err(|code| self.refusal_by_slice(tip, transfer, time).unwrap_or(code))?;
         if !self.backlog.waste.allows(Signers::alone(transfer.signer()), under_way.transfers) {
             return Err(Code::SenderThrottled);
         }

@@ -1,9 +1,9 @@
 //! Tells clients of their transfers in a final slice, before the block is whole.
 
-use tollway_protocol::Transfer;
+use tollway_protocol::{Amount, Code, Timestamp, Transfer};
 
 use super::{Mempool, Notice, Ordered, lane::Lane, pending::key_of};
-use crate::chain::FinalSlice;
+use crate::chain::{FinalSlice, Tip};
 
 impl<R: Clone> Mempool<R> {
     /// The transfers stay pending until the block is committed, so a debit still counts once: here, or in the
@@ -25,16 +25,31 @@ impl<R: Clone> Mempool<R> {
             self.backlog.pending.warm(batch.transfers().iter());
             let mut transfers = Vec::new();
             for (index, signed) in (0..).zip(batch.transfers()) {
-                let entry = self.backlog.pending.get_mut(key_of(signed));
-                if let Some(entry) = entry.filter(|entry| entry.signed == *signed) {
-                    let submitter = std::mem::replace(&mut entry.submitter, nobody.clone());
-                    transfers.push(Ordered { index, submitter, row: entry.row });
+                let Some(entry) = self.backlog.pending.get_mut(key_of(signed)) else { continue };
+                let (submitter, row) =
+                    (std::mem::replace(&mut entry.submitter, nobody.clone()), entry.row);
+                if entry.signed == *signed {
+                    transfers.push(Ordered { index, submitter, row });
+                } else {
+                    // Another has taken its id, as a cancel does.
+                    notify(Notice::Released { submitter, row, signed: entry.signed });
                 }
             }
             if !transfers.is_empty() {
                 notify(Notice::Ordered { entry: number, transfers });
             }
         }
+    }
+
+    /// Why the final slice rules this transfer out, if it does. A rival that is pending here may be in it.
+    pub(super) fn refusal_by_slice(
+        &self,
+        tip: &Tip,
+        transfer: &Transfer,
+        time: Timestamp,
+    ) -> Option<Code> {
+        let open = self.open.as_ref().filter(|open| open.slice.height() == tip.reserve.height())?;
+        tip.reserve.clone().after(&open.summaries).preview(transfer, time, Amount::ZERO).err()
     }
 
     /// Whether the final slice has this transfer, or another with its id and expiry. The tip's reserve would

@@ -13,7 +13,8 @@ use tollway_core::{access::Privacy, mempool::check_each};
 use tollway_ledger::{Ordered, State};
 use tollway_node::Node;
 use tollway_protocol::{
-    Absence, Code, Height, Question, SignedTransfer, Timestamp, Transfer,
+    Absence, AccountId, Code, Height, Position, Question, SignedTransfer, Slice, Timestamp,
+    Transfer, TransferId,
     stream::{Event, Row},
 };
 use tollway_store::Search;
@@ -143,17 +144,27 @@ impl Lookup {
         })
     }
 
-    /// Returns the rows that the newest final slice does not decide.
-    async fn locate_in_slice(&self, rows: Vec<Asked>, findings: &mut Findings) -> Vec<Asked> {
-        // Even if the store has its whole block by now, the tip may not.
+    /// The newest final slice, unless the tip has its whole block. The store may have that a moment sooner.
+    fn open_slice(&self) -> Option<Arc<Slice>> {
         let newest = self.node.open_slice().newest.get().and_then(|open| open.slice);
         let ordered = self.node.tip.get().map(|tip| tip.ordered.height);
-        let Some(slice) = newest.filter(|it| !rows.is_empty() && Some(it.height()) > ordered)
-        else {
-            return rows;
-        };
+        newest.filter(|slice| Some(slice.height()) > ordered)
+    }
+
+    /// The position and the expiry of the open block's transfer that has this sender and id.
+    pub async fn find_in_slice(
+        &self,
+        id: (AccountId, TransferId),
+    ) -> Option<(Position, Timestamp)> {
+        let (index, slice) = (self.slice_index.clone(), self.open_slice()?);
+        self.limiter.compute(move || index.find(&slice, &[id])).await[0]
+    }
+
+    /// Returns the rows that the newest final slice does not decide.
+    async fn locate_in_slice(&self, rows: Vec<Asked>, findings: &mut Findings) -> Vec<Asked> {
+        let Some(slice) = self.open_slice().filter(|_| !rows.is_empty()) else { return rows };
         let (index, time) = (self.slice_index.clone(), slice.header().time);
-        let sought = Vec::from_iter(rows.iter().map(|(_, signed)| signed.transfer));
+        let sought = Vec::from_iter(rows.iter().map(|(_, it)| (it.transfer.from, it.transfer.id)));
         let holders = self.limiter.compute(move || index.find(&slice, &sought)).await;
         let (lifetime, mut undecided) = (self.node.spec.longest_lifetime(), Vec::new());
         for (asked @ (_, SignedTransfer { transfer, .. }), holder) in rows.into_iter().zip(holders)

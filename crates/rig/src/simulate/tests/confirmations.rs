@@ -72,7 +72,7 @@ fn an_old_certificate_of_one_row_confirms_no_refusal_by_a_node_whose_clock_had_s
         let opening =
             world.sign(world.new_transfer(AccountId(3), Payee::New(key.public()), 20, fee));
         assert_eq!(scene.submit(healthy, opening).await, Said::Certified);
-        let (opened_by, k) = (scene.height(healthy), world.plan.rules.k);
+        let (opened_by, k) = (scene.last_final(healthy).height.0, world.plan.rules.k);
         assert!(opened_by <= scene.status(stale).executed_height.0 + k);
         assert!(scene.within(PATIENCE, || scene.height(healthy) > opened_by + 2 * k).await);
         ailments.lock().sync_delay = usual;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollway_p2p::Channel;
-use tollway_protocol::{Header, Rules, encode};
+use tollway_protocol::{Header, Rules, SignedTransfer, Version, encode, limits::SLICES};
 
 use super::{
     between, calm_network,
@@ -33,6 +33,12 @@ fn ms(ms: u64) -> Duration {
 
 fn seven(seed: u64) -> Plan {
     Plan { validators: VALIDATORS, ..calm_network(seed, Rules::default()) }
+}
+
+/// A fare that comes 100 ms after a commit is cut 400 ms later: into a block, and into a slice.
+fn cut_twice_a_second(seed: u64) -> [Plan; 2] {
+    let rules = Rules { block_interval_ms: 500 * u64::from(SLICES), ..Rules::default() };
+    [Plan { version: Version::MANDATES, ..seven(seed) }, Plan { rules, ..seven(seed) }]
 }
 
 fn by_turn(plan: &Plan) -> [usize; VALIDATORS] {
@@ -106,7 +112,7 @@ fn a_validator_that_cannot_execute_follows_for_k_blocks_and_then_holds_the_chain
 async fn certify_unsaved(
     scene: &Scene,
     [leader, _, a, b, stuck @ ..]: [usize; VALIDATORS],
-) -> Header {
+) -> (Header, SignedTransfer) {
     for traffic in [Traffic::FinalizeVotes, Traffic::On(Channel::SealedVotes)] {
         scene.lose(0, [a, b], Group::from_iter(0..VALIDATORS), traffic);
     }
@@ -117,27 +123,41 @@ async fn certify_unsaved(
         scene.0.sleep(ms(200)).await;
         stuck.iter().for_each(|&node| scene.slow_down(node, STUCK));
     };
-    assert_eq!(futures::join!(scene.submit(leader, scene.fare()), jam).0, Said::Certified);
-    let header = scene.top(leader);
-    assert_eq!(header.transfers, 1);
-    header
+    let fare = scene.fare();
+    assert_eq!(futures::join!(scene.submit(leader, fare), jam).0, Said::Certified);
+    let header = scene.last_final(leader);
+    assert_eq!((header.count(), header.is_slice()), (1, scene.0.plan.may_slice()));
+    (header, fare)
 }
 
-async fn comes_to_hold(scene: &Scene, node: usize, header: &Header) -> bool {
+async fn comes_to_hold(scene: &Scene, node: usize, header: &Header, fare: SignedTransfer) -> bool {
+    let has_proof = || {
+        let open = scene.0.machines[node].gateway().and_then(|it| it.node.open_slice().get());
+        open.is_some_and(|open| open.finality.header == *header && open.slice.is_some())
+    };
     let is_stored = || {
         let kept = scene.0.machines[node].gateway().and_then(|it| it.node.store.history());
         kept.is_some_and(|kept| kept.contains(&header.height))
     };
-    scene.within(PATIENCE, is_stored).await
-        && scene.gateway(node).node.store.block_at(header.height).await.unwrap().header() == header
+    if !scene.within(PATIENCE, || is_stored() || has_proof()).await {
+        return false;
+    }
+    let Some(block) = scene.gateway(node).node.store.block_at(header.height).await else {
+        return has_proof();
+    };
+    match header.is_slice() {
+        true => block.header().time == header.time && block.transfers().next() == Some(&fare),
+        false => block.header() == header,
+    }
 }
 
 #[test]
 fn a_block_that_three_finalized_unsaved_outlives_a_power_cut_and_f_of_its_holders() {
-    for seed in 0..3 {
-        let turns @ [_, holder, also_holder, _, stuck @ ..] = by_turn(&seven(seed));
-        Scene::play(seven(seed), async |scene @ Scene(world)| {
-            let header = certify_unsaved(scene, turns).await;
+    for plan in (0..3).flat_map(cut_twice_a_second) {
+        let (seed, turns @ [_, holder, also_holder, _, stuck @ ..]) = (plan.seed, by_turn(&plan));
+        Scene::play(plan, async |scene @ Scene(world)| {
+            world.sleep(world.plan.rules.batch_lifetime()).await;
+            let (header, fare) = certify_unsaved(scene, turns).await;
             let disks = scene.cut_power();
             let lacking =
                 (0..VALIDATORS).filter(|&it| !disks[it].contains("blocks", &encode(&header)));
@@ -149,7 +169,7 @@ fn a_block_that_three_finalized_unsaved_outlives_a_power_cut_and_f_of_its_holder
                 world.machines[node].start(world, disks[node].clone());
             }
             assert!(scene.pays_within(PATIENCE, stuck[0]).await, "seed {seed}");
-            assert!(comes_to_hold(scene, stuck[0], &header).await, "seed {seed}");
+            assert!(comes_to_hold(scene, stuck[0], &header, fare).await, "seed {seed}");
         });
     }
 }
@@ -158,8 +178,13 @@ fn a_block_that_three_finalized_unsaved_outlives_a_power_cut_and_f_of_its_holder
 #[test]
 fn beside_f_liars_and_a_lost_disk_the_last_holder_of_a_block_gets_its_proof_from_one_that_followed()
 {
-    let turns @ [_, holder, .., stuck] = by_turn(&seven(0));
-    Scene::play(seven(0), async |scene @ Scene(world)| {
+    cut_twice_a_second(0).into_iter().for_each(last_holder_gets_its_proof);
+}
+
+fn last_holder_gets_its_proof(plan: Plan) {
+    let turns @ [_, holder, .., stuck] = by_turn(&plan);
+    Scene::play(plan, async |scene @ Scene(world)| {
+        world.sleep(world.plan.rules.batch_lifetime()).await;
         let everyone = Group::from_iter(0..VALIDATORS);
         let deafen_holder = async {
             scene.next_commit(turns[0]).await;
@@ -169,10 +194,10 @@ fn beside_f_liars_and_a_lost_disk_the_last_holder_of_a_block_gets_its_proof_from
                 scene.lose(0, everyone.clone(), [holder], traffic);
             }
         };
-        let (header, ()) = futures::join!(certify_unsaved(scene, turns), deafen_holder);
+        let ((header, fare), ()) = futures::join!(certify_unsaved(scene, turns), deafen_holder);
         // The journal keeps a finalization from its next sync on.
         world.sleep(STUCK / 2).await;
-        assert!(scene.height(holder).max(scene.height(stuck)) < header.height.0);
+        assert!([holder, stuck].iter().all(|&node| scene.last_final(node).view < header.view));
         let disks = scene.cut_power();
 
         world.wires.clear(0);
@@ -181,7 +206,7 @@ fn beside_f_liars_and_a_lost_disk_the_last_holder_of_a_block_gets_its_proof_from
             world.machines[node].start(world, disks[node].clone());
         }
         for node in [holder, stuck] {
-            assert!(comes_to_hold(scene, node, &header).await);
+            assert!(comes_to_hold(scene, node, &header, fare).await);
         }
     });
 }

@@ -5,17 +5,27 @@ mod exports;
 
 use std::{num::NonZeroU8, time::Duration};
 
+use tollway_gateway::Privacy;
 use tollway_node::Choice;
+use tollway_p2p::Channel;
 use tollway_protocol::{
     Certificate, Code, Header, Nonce, Position, ProofError, Rules, SecretKey, SignedTransfer,
-    Transfer, api::FreshnessQuery, stream::Event,
+    Transfer,
+    api::{AccountQuery, FreshnessQuery, Stage},
+    stream::Event,
 };
 
 use super::{
     Plan, calm_network,
     scene::{CALLER, Said, Scene},
 };
-use crate::{check::Heard, simulate::disk::Image};
+use crate::{
+    check::Heard,
+    simulate::{
+        disk::Image,
+        wires::{Group, Traffic},
+    },
+};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const FOLLOWER: usize = 4;
@@ -177,6 +187,84 @@ fn an_open_block_is_waited_for_and_its_slice_shown_only_to_those_who_ask() {
         assert_eq!(asked.verify_prefix(&world.spec, nonce), Ok(&header));
         assert_eq!(asked.verify(&world.spec, nonce), Err(ProofError::Slice));
     });
+}
+
+#[test]
+fn a_payments_status_and_a_proved_balance_do_not_wait_for_the_close() {
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        let Paid { signed, header, position } = scene.open_a_block().await;
+        let Transfer { from, id, expires_at, .. } = signed.transfer;
+        let check = async |node| {
+            let gateway = scene.gateway(node);
+            let proved = AccountQuery { min_height: None, proof: true };
+            let (any, meant, other, account) = futures::join!(
+                gateway.transfer(from, id, None),
+                gateway.transfer(from, id, Some(expires_at)),
+                gateway.transfer(from, id, Some(expires_at.plus(Duration::from_millis(1)))),
+                gateway.account(from, proved),
+            );
+            for report in [any.unwrap(), meant.unwrap()] {
+                assert_eq!((report.status, report.position), (Stage::Ordered, Some(position)));
+                assert_eq!(report.certificate.unwrap().0.verify(&world.spec), Ok(vec![position]));
+            }
+            assert_eq!(other.unwrap().status, Stage::Unknown);
+            let account = account.unwrap();
+            let proven = account.proof.unwrap().0.verify(&world.spec, from);
+            assert_eq!(proven, Ok((account.balance, header.carried.height)));
+            assert!(account.settled && scene.height(node) < header.height.0, "node {node}");
+        };
+        futures::future::join_all([0, 2, FOLLOWER].map(check)).await;
+    });
+}
+
+#[test]
+fn a_private_node_shows_an_open_blocks_transfer_only_to_whoever_has_its_bytes() {
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        let Paid { signed, header, position } = scene.open_a_block().await;
+        let gateway = scene.gateway(2).with_privacy(Privacy::Private);
+        let look_up = async |signed| gateway.look_up(vec![signed], Duration::ZERO).await;
+        let found = scene.certificate_in(signed, look_up(signed).await.unwrap()).await;
+        assert_eq!(found.map(|it| it.position), Some(position));
+        assert_eq!(gateway.shown_transfer(signed).await.unwrap().position, Some(position));
+
+        let stranger = SecretKey::from_seed([9; 32]);
+        let guess_at = async |transfer: Transfer| {
+            let guess = transfer.sign(&world.spec, &stranger);
+            let submitted = gateway.submit(CALLER, vec![guess], Duration::ZERO).await;
+            let shown = gateway.shown_transfer(guess).await.map(|it| it.status);
+            let said = [Said::last_of(submitted).await, Said::last_of(look_up(guess).await).await];
+            (said, shown.map_err(|rejection| rejection.code))
+        };
+        let (paid, unpaid) =
+            futures::join!(guess_at(signed.transfer), guess_at(scene.fare().transfer));
+        assert_eq!(paid, unpaid);
+        assert!(scene.height(2) < header.height.0, "the block was closed meanwhile");
+    });
+}
+
+/// The payment cannot leave its gateway, so the cancel or the decline is sure to come first.
+#[test]
+fn a_payment_that_waits_hears_of_its_cancel_from_the_slice_that_has_it() {
+    for is_by_payee in [false, true] {
+        Scene::play(sliced(0), async |scene @ Scene(world)| {
+            let open = scene.open_a_block().await.header.height;
+            scene.lose(
+                0,
+                [FOLLOWER],
+                Group::from_iter(0..FOLLOWER),
+                Traffic::On(Channel::Forwards),
+            );
+            let (fare, spec) = (scene.fare(), &world.spec);
+            let cancel =
+                if is_by_payee { fare.decline(spec) } else { Some(fare.transfer.cancel(spec)) };
+            let cancel = cancel.map(|it| it.sign(spec, &world.seed.account_key(it.signer())));
+            let waiting = scene.gateway(FOLLOWER).submit(CALLER, vec![fare], world.wait()).await;
+            let (said, cancelled) =
+                futures::join!(Said::last_of(waiting), scene.pay(0, cancel.unwrap()));
+            assert_eq!(said, Said::Refused(Code::Duplicate));
+            assert!(cancelled.unwrap().header.is_slice() && scene.height(FOLLOWER) < open.0);
+        });
+    }
 }
 
 /// The block log is all that a backup has of it.

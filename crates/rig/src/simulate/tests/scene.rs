@@ -6,7 +6,7 @@ use commonware_runtime::{Runner, deterministic};
 use tollway_gateway::{Caller, Events, Gateway, Rejection, Source};
 use tollway_node::Leaders;
 use tollway_protocol::{
-    AccountId, Code, Payee, SignedTransfer, api,
+    AccountId, Code, Header, Payee, SignedTransfer, api,
     stream::{Event, Row},
 };
 
@@ -62,6 +62,11 @@ impl Scene {
 
     pub fn height(&self, node: usize) -> u64 {
         self.0.machines[node].gateway().map_or(0, |gateway| gateway.status().ordered_height.0)
+    }
+
+    /// The header of its last block, or of a slice after that.
+    pub fn last_final(&self, node: usize) -> Header {
+        self.gateway(node).node.blocks().last_final().expect("it has a block").clone()
     }
 
     /// Every validator, beginning with the one that leads.

@@ -37,10 +37,6 @@ fn slicing(seed: u64) -> Plan {
 }
 
 impl Scene {
-    fn last_final(&self, node: usize) -> Header {
-        self.gateway(node).node.blocks().last_final().expect("it has a block").clone()
-    }
-
     /// How long a fare takes to be certified.
     async fn time_fare(&self, node: usize) -> Duration {
         let began = self.0.elapsed();
