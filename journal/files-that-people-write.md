@@ -14,6 +14,7 @@ it misread the file in the same way. A header in another case, semicolons, a tit
 | `1,000`, `5.00`, `1E+11` | Refused, with the line | Amounts are in minor units, so `5.00` may mean 5 or 500, and a spreadsheet's exponent has lost digits |
 | More cells than the header has | Refused, unless they are empty and every column is read | `1,000` without quotes would be a balance of 1 |
 | `1,000` as the last number that is read, before a column that is not | Refused | A row that leaves out its note has as many cells as the header, and gave a balance of 1 |
+| Which digits may be the rest of such a number | Any, with or without spaces around the comma | Three rounds of guessing at how people write money each left a gap: `12, 50`, `12,5000` from a database, `1234,567`. The price is that a column of invoice numbers straight after the amount needs quotes, or another place |
 | An export's rows | Numbered, in a last column | A sorted export made a genesis with other numbers in silence. Its proof could catch that only where balances differ |
 | A line break in a quoted cell | Allowed, unless a separator follows it | One unclosed quote in a note swallows all later accounts |
 

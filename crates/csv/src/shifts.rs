@@ -46,16 +46,17 @@ impl<'a> Shifts<'a> {
         }
         let cell = |index| row.cells.get(index).unwrap_or_default().trim_ascii();
         let (start, end) = (cell(self.money.index), cell(self.money.index + 1));
-        if !is_number(start) || !could_follow_comma(start, end) {
+        if !is_number(start) || !could_follow_comma(end) {
             return Ok(());
         }
         // The amount may have further commas, as 1,234,567.89 has.
-        let further = (self.money.index + 2..).take_while(|&it| could_follow_comma(b"1", cell(it)));
+        let further = (self.money.index + 2..).take_while(|&it| could_follow_comma(cell(it)));
         let could_shift = |by: usize| {
             self.after_money.iter().all(|place| could_hold(place, cell(place.index + by)))
         };
-        // They are not joined by another separator, nor with a quote or a space between them.
-        let are_joined = || row.has(&[start, end].join(&b',')) && !row.is_quoted(self.money.index);
+        // They are not joined by another separator, nor with a quote between them.
+        let written = [&row.cells[self.money.index], &row.cells[self.money.index + 1]].join(&b',');
+        let are_joined = || row.has(&written) && !row.is_quoted(self.money.index);
         if (1..=1 + further.count()).any(could_shift) && are_joined() {
             let (column, start, end) = (self.money.name, shown(start), shown(end));
             bail!(
@@ -95,20 +96,15 @@ fn could_hold(place: &Place, value: &[u8]) -> bool {
     }
 }
 
-/// Whether `start,end` is money as people write it: 12,5 or 12,50 €, and 1,020 or 1,020.50 EUR.
-fn could_follow_comma(start: &[u8], end: &[u8]) -> bool {
-    let count = |is_part: fn(&u8) -> bool| end.iter().take_while(|it| is_part(it)).count();
-    let group = &end[..count(u8::is_ascii_digit)];
-    let (number, unit) = end.split_at(count(|it| it.is_ascii_digit() || *it == b'.'));
-    let is_money = match group.len() {
-        1 | 2 => number == group,
-        3 => matches!(start, [b'1'..=b'9', ..]) && (start.len() <= 3 || group == b"000"),
-        _ => false,
+/// Whether it could be the rest of an amount: any digits, as in 12,5 and 1234,567, then perhaps decimals or an
+/// exponent, and any words or signs, such as € or Swedish kronor. The rest of a date, a time or an id has digits.
+fn could_follow_comma(end: &[u8]) -> bool {
+    fn after_digits(text: &[u8]) -> &[u8] {
+        &text[text.iter().take_while(|it| it.is_ascii_digit()).count()..]
+    }
+    let unit = match after_digits(end) {
+        [b'.', rest @ ..] | [b'E' | b'e', b'+', rest @ ..] => after_digits(rest),
+        unit => unit,
     };
-    is_money && could_be_currency(unit.trim_ascii())
-}
-
-/// Nothing, or any words or signs, such as EUR, € or Swedish kronor. The rest of a date or a time has digits.
-fn could_be_currency(unit: &[u8]) -> bool {
-    !unit.iter().any(u8::is_ascii_digit)
+    end.first().is_some_and(u8::is_ascii_digit) && !unit.iter().any(u8::is_ascii_digit)
 }

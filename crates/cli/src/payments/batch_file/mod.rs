@@ -155,14 +155,7 @@ fn payee(to: Cell, controller: Cell) -> Result<Payee> {
              account's number, and use `set-controller` for an account that exists"
         )
     };
-    let account = AccountId(controller.number()?);
-    let written: String = controller.parse("text")?;
-    ensure!(
-        written == "0" || !written.starts_with('0'),
-        "`controller` is {written:?}, which may be the end of an amount with a comma. Write amounts \
-         without separators, and accounts without leading zeros"
-    );
-    Ok(Action::Open { owner, controller: Some(account) }.into())
+    Ok(Action::Open { owner, controller: Some(AccountId(controller.number()?)) }.into())
 }
 
 /// To ignore such a column would pay on other terms than its writer meant.

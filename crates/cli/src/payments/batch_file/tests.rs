@@ -59,7 +59,7 @@ fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
         let file = format!("placed_at,{columns},note\n1800000000001,{row}\n");
         let with_amount = |amount| orders_in(&file.replace("AMOUNT", amount));
         with_amount("1020").unwrap();
-        for amount in ["1,020", "12,50", "12,5"] {
+        for amount in ["1,020", "12,50", "12,5", "12, 50", "12 ,50", "12,5000", "1234,567", "0,125"] {
             assert_refused(with_amount(amount), "line 2: `amount` may be");
         }
     }
@@ -72,7 +72,7 @@ fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
     with_end("25,10:30 to the zoo").unwrap();
     assert_refused(with_end("12,50 Swedish kronor"), "line 2: `amount` may be");
     let words = ["12,50 kr", "12,50 kr.", "12,50Ft", "12,50 eur", "1,500 pounds", "12,50 рублей"];
-    for end in ["25,000 EUR", "12,50 €", "1250,000"].into_iter().chain(words) {
+    for end in ["25,000 EUR", "12,50 €", "1250,000", "12,500000 €", "1,5E+3"].into_iter().chain(words) {
         assert_refused(with_end(end), "line 2: `amount` may be");
     }
 }
@@ -146,7 +146,7 @@ fn a_mandate_in_a_column_is_not_dropped_in_silence() {
 #[test]
 fn a_controller_that_may_be_cut_or_shifted_is_refused() {
     let owner = SecretKey::from_seed([1; 32]).public();
-    for (from, end) in [(1, "1,[500]"), (500, "\"1\",500"), (1, "1000,500")] {
+    for (from, end) in [(1, "1,[500]"), (500, "\"1\",500"), (1, "\"1000\",500")] {
         orders_in(&format!("{HEADER},controller\na,1800000000001,{from},{owner},{end}\n")).unwrap();
     }
     for (end, expected) in [
@@ -157,9 +157,11 @@ fn a_controller_that_may_be_cut_or_shifted_is_refused() {
         (format!("{owner},12,50,\n"), "more values than the header"),
         (format!("{owner},1,500\n"), "`amount` may be 1 or 1,500"),
         (format!("{owner},1,020\n"), "`amount` may be 1 or 1,020"),
-        (format!("{owner},1000,020\n"), "the end of an amount"),
+        (format!("{owner},1000,020\n"), "`amount` may be 1000 or 1000,020"),
+        (format!("{owner},1000,500\n"), "`amount` may be 1000 or 1000,500"),
         ("2,12,50\n".into(), "`amount` may be 12 or 12,50"),
-        ("2,12,5000\n".into(), "opens no account"),
+        ("2,12,5000\n".into(), "`amount` may be 12 or 12,5000"),
+        ("2,\"12\",5000\n".into(), "opens no account"),
     ] {
         assert_refused(
             orders_in(&format!("{HEADER},controller\na,1800000000001,1,{end}")),
@@ -185,7 +187,7 @@ fn an_amount_with_a_comma_is_refused_in_every_order_of_columns_however_the_row_i
         }
         layouts.extend(longer);
     }
-    let amounts = ["12,50", "12,5", "1,500", "1,234,567.89", "1,020.50 EUR", "12,50 zł"];
+    let amounts = ["12,50", "12,5", "12, 50", "12,5000", "1234,567", "1,500", "1,234,567.89", "1,020.50 EUR", "12,50 zł"];
     let others = [["50", "2", "", ""], ["50", &owner, "", ""], ["500", &owner, "7", "tea"]];
     for layout in layouts {
         let header = Vec::from_iter(layout.iter().map(|it| it.0)).join(",");
