@@ -13,6 +13,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
 | [unpaid-in-the-client.md](unpaid-in-the-client.md) | Every interface proves a transfer unpaid by the same code, and nodes are asked in two ways |
 | [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
+| [gates.md](gates.md) | A call with a deadline, a quick no, and leaving a silent gateway |
+| [outside-keys.md](outside-keys.md) | Signing through a callback or a command |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
 | [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
 | [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |

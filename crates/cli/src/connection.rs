@@ -2,7 +2,7 @@
 
 use std::{
     env,
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Arc, Mutex},
 };
 
@@ -16,6 +16,7 @@ use crate::{
     credentials::{self, CredentialOption},
     exit::Exit,
     json_file::replace_json,
+    key_options::KeyOptions,
     output::note,
 };
 
@@ -121,12 +122,13 @@ impl Drop for Connection {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
-        self.client_as(None)
+        self.client_as(&KeyOptions::default())
     }
 
-    /// `key` is the file of an owner's key, which is used in place of any credential.
-    pub fn client_as(&self, key: Option<&Path>) -> Result<Client> {
-        let signer = self.credential.signer(key, self.trust.folder().as_ref())?;
+    /// An owner's key is used in place of any credential.
+    pub fn client_as(&self, key: &KeyOptions) -> Result<Client> {
+        let signer =
+            self.credential.signer_with(key, self.trust.folder().as_ref(), *self.timeout)?;
         let spec = Arc::new(self.trust.spec()?);
         let known = (spec.clone(), spec.begun_epoch().committee());
         *self.known.lock().expect("nothing panics under it") = Some(known);

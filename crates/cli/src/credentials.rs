@@ -20,7 +20,10 @@ use tollway_protocol::{
     },
 };
 
-use crate::output::Output;
+use crate::{
+    key_options::{KeyOptions, SIGNER_TIMEOUT},
+    output::Output,
+};
 
 /// In the folder of a private test network. Every node trusts it.
 const TEST_ISSUER_FILE: &str = "issuer.key";
@@ -83,16 +86,33 @@ pub struct CredentialOption {
 }
 
 impl CredentialOption {
-    /// The first that there is of: the owner's key, the credential that was named, and a test network's.
-    pub fn signer(&self, key: Option<&Path>, folder: Option<&Folder>) -> Result<Option<Signer>> {
-        if let Some(key) = key {
-            return Ok(Some(Signer::owner(read_key(key)?)));
-        }
+    /// That of the credential that was named, or else of a test network's.
+    pub fn signer(&self, folder: Option<&Folder>) -> Result<Option<Signer>> {
         let path = self.credential.clone().or_else(|| folder?.test_credential());
         let Some(path) = path else { return Ok(None) };
         let (credential, key) = credential_file::read(&path)?;
         let key_path = credential_file::key_path(&path);
         Ok(Some(Signer::holder(credential, key).with_context(|| key_path.display().to_string())?))
+    }
+
+    /// An owner's key comes first. A command that signs is the credential's holder, unless its public key is given.
+    pub fn signer_with(
+        &self,
+        key: &KeyOptions,
+        folder: Option<&Folder>,
+        timeout: Duration,
+    ) -> Result<Option<Signer>> {
+        if let Some(key) = key.key(timeout)? {
+            return Ok(Some(Signer::owner(key)));
+        }
+        if !key.is_given() {
+            return self.signer(folder);
+        }
+        let path = self.credential.as_ref();
+        let credential: Credential =
+            read_json(path.context("give --public-key or --credential with --sign-with")?)?;
+        let holder = key.command_for(credential.grant.holder, timeout);
+        Ok(holder.map(|holder| Signer::holder(credential, holder)).transpose()?)
     }
 }
 
@@ -110,9 +130,8 @@ pub struct TokenOptions {
     /// The address at which the token will be used. It serves at no other.
     #[arg(long, value_name = "URL")]
     node: String,
-    /// An account's secret key, in place of a credential.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     #[command(flatten)]
     credential: CredentialOption,
     /// A private test network's folder, whose credential is used unless another is given.
@@ -235,11 +254,11 @@ pub async fn token(options: TokenOptions) -> Result<Signed> {
     let lifetime = *options.lifetime;
     ensure!(!lifetime.is_zero() && lifetime <= TOKEN_LIFETIME_MAX, "--for must be up to an hour");
     let folder = options.dir.map(Folder::new);
-    let signer = options.credential.signer(options.key.as_deref(), folder.as_ref())?;
+    let signer = options.credential.signer_with(&options.key, folder.as_ref(), SIGNER_TIMEOUT)?;
     let signer = signer.context("give --key or --credential")?;
     let node = Node::trusted(&options.node).await?;
     let expires_at = Timestamp::from(SystemTime::now()).plus(lifetime);
-    let token = signer.token(node.spec(), node.origin(), expires_at).to_text();
+    let token = signer.token(node.spec(), node.origin(), expires_at).await?.to_text();
     Ok(Signed { token, origin: node.origin().into(), expires_at })
 }
 

@@ -100,7 +100,7 @@ async fn supervise(nodes: &mut Nodes, options: &Options, output: Output) -> Resu
     let folder = Folder::new(dir);
     let cluster = folder.cluster()?;
     let client = Client::new(folder.spec()?.into(), cluster.nodes.iter().map(|node| &node.api))?;
-    let client = client.with_signer(CredentialOption::default().signer(None, Some(&folder))?);
+    let client = client.with_signer(CredentialOption::default().signer(Some(&folder))?);
     let demo = options.demo.then(|| Demo::new(client.clone(), folder.test_seed()?)).transpose()?;
     let program = std::env::args().next().unwrap_or("tollway".into());
     let mut running = Running { program, dir: dir.into(), nodes: Vec::new() };

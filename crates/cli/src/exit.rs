@@ -9,7 +9,8 @@ Exit codes:
   4  the outcome is not known: ask again before signing anew
   5  a proof does not hold
   6  another payment has this one's order or id: do not sign it anew
-  7  some orders of a batch will never be paid, and the others are";
+  7  some orders of a batch will never be paid, and the others are
+  8  with --deadline: the order is declined, and may yet be paid";
 
 /// Attach one to an error with [`anyhow::Context::context`] to choose the exit code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +27,8 @@ pub enum Exit {
     Duplicate = 6,
     #[error("not every order was paid")]
     Partial = 7,
+    #[error("declined for now")]
+    Declined = 8,
 }
 
 impl Exit {

@@ -86,7 +86,7 @@ pub async fn run(options: Options) -> Result<Exported> {
         let path = options.out.join(name);
         ensure!(!path.try_exists()?, "{} exists: give another --out", path.display());
     }
-    let signer = options.credential.signer(None, None)?;
+    let signer = options.credential.signer(None)?;
     let node = with_retries(|| Node::trusted(&options.node)).await?.with_signer(signer);
     ensure!(
         !with_retries(|| node.status()).await?.conflicting_chain,

@@ -15,11 +15,13 @@ mod exit;
 mod export;
 mod export_state;
 mod json_file;
+mod key_options;
 mod migrate;
 mod not_ready;
 mod output;
 mod payments;
 mod setup;
+mod sign_with;
 mod state_proof;
 mod verify;
 

@@ -9,13 +9,13 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use tollway_protocol::{
     AccountId, Action, Amount, Certificate, Height, Mandate, Order, OrderError, Position,
-    PublicKey, Receipt, SecretKey, SignedTransfer, Timestamp,
+    PublicKey, Receipt, SignedTransfer, Timestamp,
     api::{BALANCES_MAX, Balance},
     limits::LEAF_BALANCES,
 };
 
 use crate::{
-    Client, Error, Node, OrderOutcome, Outcome,
+    Client, Error, Key, Node, OrderOutcome, Outcome,
     limits::{BULK_READS_MAX, STEADY_ROWS_MAX},
     updates::outcomes_among,
 };
@@ -54,7 +54,7 @@ impl Client {
     pub async fn open_accounts(
         &self,
         (batch_id, placed_at): (&str, Timestamp),
-        (sponsor, key): (AccountId, &SecretKey),
+        (sponsor, key): (AccountId, impl Into<Key>),
         accounts: &[impl Into<NewAccount> + Copy],
         timeout: Duration,
     ) -> Result<Vec<Opening>, OrderError> {
@@ -65,7 +65,7 @@ impl Client {
                 return Err(OrderError::RepeatedKey(earlier, row));
             }
         }
-        let (began_at, key) = (Instant::now(), Arc::new(key.clone()));
+        let (began_at, key) = (Instant::now(), key.into());
         let order = |&NewAccount { owner, amount, controller, mandate }: &NewAccount| {
             let (id, to) =
                 (format!("{batch_id}/{owner}"), Action::open(owner, controller, mandate));
@@ -77,7 +77,7 @@ impl Client {
         }
         let left = timeout.saturating_sub(began_at.elapsed());
         // An order that cannot be paid takes all of the time, so the others' numbers are read meanwhile.
-        let updates = stream::unfold(self.pay_each(orders, left), |mut updates| async {
+        let updates = stream::unfold(self.pay_each_with(orders, None, left), |mut updates| async {
             Some((updates.next().await?, updates))
         });
         let with_numbers = |updates| async move {

@@ -14,7 +14,7 @@ use tollway_protocol::{
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
-    declines::SignedBy,
+    declines::{Belief, SignedBy},
     feed::PageSize,
     learning::NamedKeys,
     order::Absences,
@@ -328,7 +328,7 @@ impl Client {
         timeout: Duration,
     ) -> Updates<Outcome> {
         let (intake, mut outcomes) = self.open(kind, timeout);
-        let intake = intake.with_declines(self, SignedBy::Caller);
+        let intake = intake.with_declines(self, SignedBy::Caller, Belief::FirstRefusal);
         let (sender, updates) = Updates::channel(transfers.len());
         tokio::spawn(async move {
             let send = async move { intake.send((0..).zip(transfers)).await };

@@ -21,9 +21,18 @@ pub(crate) enum SignedBy {
     Caller,
 }
 
+/// Which refusal is taken for a decline.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Belief {
+    FirstRefusal,
+    /// Retries go round the nodes, so one liar is not enough. The other node's certificate then exposes it.
+    SecondRefusal,
+}
+
 /// Waits for one transfer's first decline.
 pub(crate) struct DeclineWatch {
     signed_by: SignedBy,
+    belief: Belief,
     is_declined: bool,
     grant: Option<Arc<AwaitedGrant>>,
 }
@@ -39,7 +48,7 @@ struct AwaitedGrant {
 }
 
 impl DeclineWatch {
-    pub fn new(client: &Client, transfer: &Transfer, signed_by: SignedBy) -> Self {
+    pub fn new(client: &Client, transfer: &Transfer, signed_by: SignedBy, belief: Belief) -> Self {
         let awaited = |refusal, made_by| {
             let (client, is_declined) = (client.clone(), false.into());
             Some(Arc::new(AwaitedGrant { client, refusal, made_by, is_declined }))
@@ -49,7 +58,7 @@ impl DeclineWatch {
             Some(Claim::Tap { .. }) => awaited(Code::TapTooEarly, OnceLock::new()),
             _ => None,
         };
-        Self { signed_by, is_declined: false, grant }
+        Self { signed_by, belief, is_declined: false, grant }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -68,10 +77,17 @@ impl DeclineWatch {
                     decline();
                 }
             });
-        } else if is_decline(code) || (code, self.signed_by) == (Code::FeeRaised, SignedBy::Caller)
-        {
-            self.is_declined = true;
-            decline();
+            return;
+        }
+        let is_about_payment =
+            is_decline(code) || (code, self.signed_by) == (Code::FeeRaised, SignedBy::Caller);
+        match self.belief {
+            _ if !is_about_payment => {}
+            Belief::SecondRefusal => self.belief = Belief::FirstRefusal,
+            Belief::FirstRefusal => {
+                self.is_declined = true;
+                decline();
+            }
         }
     }
 }

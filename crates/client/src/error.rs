@@ -2,6 +2,8 @@
 
 use tollway_protocol::{BoundaryError, Code, Malformed, ProofError, api::Problem};
 
+use crate::SigningError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("a client needs the address of at least one node")]
@@ -16,6 +18,8 @@ pub enum Error {
         "a private balance needs the word of {0} validators, and fewer agreed in time: list more"
     )]
     TooFewValidators(usize),
+    #[error("no token was signed")]
+    Signing(#[from] SigningError),
     /// Nothing was sent.
     #[error("the node cannot be reached")]
     Unreachable(#[source] reqwest::Error),

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use quick_cache::sync::Cache;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tollway_protocol::{
-    AccountId, Code, Finality, Header, Height, PerProcess, ProofError, PublicKey, SecretKey,
-    Version, api,
+    AccountId, Code, Finality, Header, Height, PerProcess, ProofError, PublicKey, Version, api,
 };
 
 use crate::{
-    Client, Error, Node, Policy, Signer,
+    Client, Error, Key, Node, Policy,
     limits::{BULK_READS_MAX, WITNESS_PATIENCE, WITNESS_PATIENCE_AMONG_FEW},
     node::Latest,
 };
@@ -28,7 +27,7 @@ impl NamedKeys {
         Self(PerProcess::new(|| Cache::new(Policy::default().capacity)))
     }
 
-    pub fn get(&self, account: AccountId, key: &SecretKey) -> Option<PublicKey> {
+    pub fn get(&self, account: AccountId, key: &Key) -> Option<PublicKey> {
         self.0.get(&account).filter(|named| *named == key.public())
     }
 
@@ -80,10 +79,10 @@ impl Client {
     pub async fn key_to_name(
         &self,
         account: AccountId,
-        key: &SecretKey,
+        key: impl Into<Key>,
         timeout: Duration,
     ) -> Result<Option<PublicKey>, Error> {
-        let began_at = Instant::now();
+        let (key, began_at) = (&key.into(), Instant::now());
         let left = || timeout.saturating_sub(began_at.elapsed());
         let mut latest = self.catch_up_with(Latest::OrSlice, timeout).await?;
         if latest.is_slice() {
@@ -95,16 +94,32 @@ impl Client {
         Ok(self.key_to_name_at(latest.height, account, key, left()).await)
     }
 
+    /// The account's present key, on the word of f + 1 nodes. If so many do not soon agree, it is one node's word.
+    pub async fn key_of(&self, account: AccountId, limit: Duration) -> Result<PublicKey, Error> {
+        let read = |node: Node| async move { node.account(account, Default::default()).await };
+        let (began_at, mut answers, mut keys) = (Instant::now(), self.ask_several(read), vec![]);
+        let deadline = began_at + WITNESS_PATIENCE_AMONG_FEW.min(limit);
+        while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
+            let Ok(api::Account { key, .. }) = answer else { continue };
+            keys.push(key);
+            if keys.iter().filter(|&&other| other == key).count() > self.spec().faults() {
+                return Ok(key);
+            }
+        }
+        Ok(self.account(account, limit.saturating_sub(began_at.elapsed())).await?.key)
+    }
+
     /// Spares these payers' orders a first try in the wrong form, as far as the time allows.
-    pub async fn learn_keys(&self, payers: &[(AccountId, &SecretKey)], limit: Duration) {
+    pub async fn learn_keys(&self, payers: &[(AccountId, impl Into<Key> + Copy)], limit: Duration) {
+        let payers = &Vec::from_iter(payers.iter().map(|&(account, key)| (account, key.into())));
         let learn = async {
-            if let [(account, key)] = *payers {
-                return drop(self.key_to_name(account, key, limit).await);
+            if let [(account, key)] = &payers[..] {
+                return drop(self.key_to_name(*account, key, limit).await);
             }
             let Ok(Header { height, .. }) = self.catch_up(limit).await else { return };
             let ask = |index: usize| async move {
-                let (account, key) = payers[index];
-                self.key_to_name_at(height, account, key, limit).await;
+                let (account, key) = &payers[index];
+                self.key_to_name_at(height, *account, key, limit).await;
             };
             stream::iter(0..payers.len()).for_each_concurrent(BULK_READS_MAX, ask).await;
         };
@@ -112,10 +127,10 @@ impl Client {
     }
 
     /// It waits for no open block. Whatever that does to the account, a first key never has to be named.
-    async fn is_first_key(&self, account: AccountId, key: &SecretKey, timeout: Duration) -> bool {
+    async fn is_first_key(&self, account: AccountId, key: &Key, timeout: Duration) -> bool {
         let is_other = |node: Node| async move {
-            let node = node.with_signer(Signer::owner(key.clone()));
-            let found = node.account(account, Default::default()).await?;
+            let read = |node: Node| async move { node.account(account, Default::default()).await };
+            let found = node.or_as_owner(key.clone(), read).await?;
             Ok(found.key != key.public() || found.profile.is_some_and(|it| it.key_replaced))
         };
         self.do_all_deny(timeout.min(WITNESS_PATIENCE), is_other).await
@@ -125,7 +140,7 @@ impl Client {
         &self,
         height: Height,
         account: AccountId,
-        key: &SecretKey,
+        key: &Key,
         timeout: Duration,
     ) -> Option<PublicKey> {
         if self.spec().version_at(height) < Version::FARES {
@@ -134,7 +149,8 @@ impl Client {
         let (public, query) =
             (key.public(), api::AccountQuery { min_height: Some(height), proof: false });
         let must_name = |node: Node| async move {
-            match node.with_signer(Signer::owner(key.clone())).account(account, query).await {
+            let read = |node: Node| async move { node.account(account, query).await };
+            match node.or_as_owner(key.clone(), read).await {
                 Ok(found) => {
                     let is_replaced = found.profile.is_some_and(|it| it.key_replaced);
                     Ok(found.key == public && is_replaced)

@@ -2,6 +2,8 @@
 //!
 //! - [`Client::pay`] pays an order at most once, with nothing to save. [`Client::pay_each`] pays many, and
 //!   reports each decline and outcome as it happens.
+//! - [`Client::pay_within`] is for a gate, which must have an answer by a deadline.
+//! - [`Key::outside`] takes the place of a secret key that is kept elsewhere, such as in an HSM.
 //! - [`Client::deliver`] takes signed transfers to an [`Outcome`] each, through whichever nodes
 //!   work. [`Client::pipeline`] does the same for an endless flow.
 //! - [`Client::open_accounts`], [`Client::balances`], [`Client::receipts`] and [`Client::entries`] work in bulk.
@@ -34,8 +36,7 @@
 //! ```
 //!
 //! If someone else signs, save the signed bytes before you deliver them. The same bytes are ordered at
-//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`]. For an order,
-//! have each of its [attempts](tollway_protocol::Order::attempts) signed and delivered in turn, until one does not expire.
+//! most once. Have the payment signed anew only after [`Outcome::Expired`] or [`Outcome::Refused`].
 
 mod asking;
 mod attempt;
@@ -47,6 +48,7 @@ mod declines;
 mod error;
 mod fares;
 mod feed;
+mod key;
 mod learning;
 mod limits;
 mod node;
@@ -67,6 +69,7 @@ pub use attempt::{Answer, AnswerChecker, Attempt};
 pub use bulk::{NewAccount, Opening};
 pub use client::Client;
 pub use error::Error;
+pub use key::{Key, SigningError};
 pub use limits::SLACK_INTERVALS;
 pub use node::Node;
 pub use order::{Canceller, OrderOutcome, Payment};

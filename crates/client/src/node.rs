@@ -2,34 +2,31 @@
 
 mod bulk;
 mod epochs;
+mod http;
+mod reports;
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
-use bytes::Bytes;
-use reqwest::{RequestBuilder, Response, Url, header};
-use serde::{Serialize, de::DeserializeOwned};
+use reqwest::Url;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
     AccountId, Amount, ChainSpec, Code, Header, Height, Malformed, Nonce, PerProcess, Position,
-    Question, SignedTransfer, StateSummary, Timestamp, TransferId,
-    access::SHOWN_TRANSFER_HEADER,
+    Question, SignedTransfer, StateSummary,
     api::{self, Hex},
     decode, encode,
     limits::TRANSFER_BYTES_MAX,
-    stream::{self, Submission},
 };
 
+use self::http::{NO_QUERY, Read, SUBMISSIONS, accepted, parse};
 use crate::{
-    AnswerChecker, Attempt, Error, Signer,
+    Attempt, Error, Key, Signer, SigningError,
     attempt::Verifier,
     connections::{Pools, Reuse, Route},
     limits,
+    signer::Tokens,
 };
 
 /// A connection to one node, with no retries and no failing over. Cheap to clone.
@@ -41,7 +38,7 @@ pub struct Node {
     /// The client lists no other address.
     is_alone: bool,
     route: Arc<Route>,
-    signer: Option<Arc<Signer>>,
+    tokens: Option<Arc<Tokens>>,
     verifier: Arc<Verifier>,
     /// Counts the bytes of the answer to a read.
     received: Option<Arc<AtomicUsize>>,
@@ -50,28 +47,6 @@ pub struct Node {
     single_use_permits: Arc<PerProcess<Arc<Semaphore>>>,
     /// While it has one, it asks over a connection that ends with the request.
     single_use: Option<Arc<OwnedSemaphorePermit>>,
-}
-
-/// A `GET` under `/v1`.
-struct Read<'a, Q> {
-    path: &'a str,
-    query: Q,
-    /// For all of the answer.
-    timeout: Duration,
-    header: Option<(&'static str, String)>,
-}
-
-const NO_QUERY: [(); 0] = [];
-
-impl<'a, Q: Serialize> Read<'a, Q> {
-    fn short(path: &'a str, query: Q) -> Self {
-        Self { path, query, timeout: limits::READ_TIMEOUT, header: None }
-    }
-
-    /// Its answer can be megabytes long.
-    fn long(path: &'a str, query: Q) -> Self {
-        Self { timeout: limits::DOWNLOAD_TIMEOUT, ..Self::short(path, query) }
-    }
 }
 
 /// What will do as the latest block.
@@ -99,7 +74,7 @@ impl Node {
             has_password: url.authority().contains('@'),
             is_alone: false,
             route,
-            signer: None,
+            tokens: None,
             verifier,
             received: None,
             learning: Arc::default(),
@@ -148,11 +123,27 @@ impl Node {
 
     /// The same node, to which every request carries a token of `signer`.
     pub fn with_signer(&self, signer: impl Into<Option<Signer>>) -> Self {
-        Self { signer: signer.into().map(Arc::new), ..self.clone() }
+        let tokens = |signer| Tokens::new(signer, self.verifier.spec.clone(), self.origin.clone());
+        Self { tokens: signer.into().map(tokens).map(Arc::new), ..self.clone() }
     }
 
     pub fn signer(&self) -> Option<&Signer> {
-        self.signer.as_deref()
+        self.tokens.as_ref().map(|tokens| &tokens.signer)
+    }
+
+    /// Reads as this node's signer, and if that may not, as the owner of `key`. A network that is not private
+    /// then costs that key no signature.
+    pub(crate) async fn or_as_owner<T, Reading: Future<Output = Result<T, Error>>>(
+        self,
+        key: Key,
+        read: impl Fn(Self) -> Reading,
+    ) -> Result<T, Error> {
+        match read(self.clone()).await {
+            Err(error) if error.code().is_some_and(Code::denies_access) => {
+                read(self.with_signer(Signer::owner(key))).await
+            }
+            answer => answer,
+        }
     }
 
     /// The same node, which counts the bytes of its answers to reads.
@@ -195,8 +186,9 @@ impl Node {
     }
 
     /// What a request now carries after `Bearer`, if there is a signer. It lasts about five minutes.
-    pub fn token(&self) -> Option<String> {
-        Some(self.signer()?.current_token(self.spec(), &self.origin).to_text())
+    pub async fn token(&self) -> Result<Option<String>, SigningError> {
+        let Some(tokens) = &self.tokens else { return Ok(None) };
+        tokens.current().await.map(Some)
     }
 
     /// Submits `transfers` as they are, valid or not, and listens for at most about `wait`.
@@ -205,7 +197,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        self.post("transfers", Question::Absence, transfers, wait).await
+        self.post(SUBMISSIONS, Question::Absence, transfers, wait).await
     }
 
     /// Asks what became of `transfers`, without submitting them.
@@ -304,86 +296,6 @@ impl Node {
         Ok(header)
     }
 
-    /// From `ordered` on, `transfer` and `position` are verified. Once `settled`, so is `receipt`.
-    /// Until then the receipt is the node's word.
-    pub async fn transfer(
-        &self,
-        from: AccountId,
-        id: TransferId,
-        expires_at: Option<Timestamp>,
-    ) -> Result<api::TransferReport, Error> {
-        self.report((from, id), expires_at, None).await
-    }
-
-    /// As [`Self::transfer`], but it shows the signed transfer, and so needs no signer.
-    pub async fn shown_transfer(
-        &self,
-        signed: &SignedTransfer,
-    ) -> Result<api::TransferReport, Error> {
-        let header = (SHOWN_TRANSFER_HEADER, hex::encode(encode(signed)));
-        let transfer = signed.transfer;
-        self.report((transfer.from, transfer.id), Some(transfer.expires_at), Some(header)).await
-    }
-
-    async fn report(
-        &self,
-        (from, id): (AccountId, TransferId),
-        expires_at: Option<Timestamp>,
-        header: Option<(&'static str, String)>,
-    ) -> Result<api::TransferReport, Error> {
-        let path = format!("transfers/{from}/{id}");
-        let request = Read { header, ..Read::short(&path, api::TransferQuery { expires_at }) };
-        let report: api::TransferReport = self.json(request).await?;
-        let signed = report.transfer.map(SignedTransfer::from);
-        let is_it = |SignedTransfer { transfer, .. }| {
-            (transfer.from, transfer.id) == (from, id)
-                && expires_at.is_none_or(|meant| meant == transfer.expires_at)
-        };
-        require(signed.is_none_or(is_it), "it is about another transfer")?;
-        self.verify_report(report).await
-    }
-
-    /// The transfer behind a line of the account's statement, verified as in [`Self::transfer`].
-    pub async fn statement_line(
-        &self,
-        account: AccountId,
-        position: Position,
-    ) -> Result<api::TransferReport, Error> {
-        let path = format!("accounts/{account}/statement/{}/{}", position.height, position.index);
-        let report: api::TransferReport = self.json(Read::short(&path, NO_QUERY)).await?;
-        require(report.position == Some(position), "it is about another position")?;
-        self.verify_report(report).await
-    }
-
-    async fn verify_report(
-        &self,
-        mut report: api::TransferReport,
-    ) -> Result<api::TransferReport, Error> {
-        let signed = report.transfer.map(SignedTransfer::from);
-        let find = |transfers: &[SignedTransfer]| transfers.iter().position(|t| Some(*t) == signed);
-        let mut position = None;
-        if let Some(Hex(certificate)) = &mut report.certificate {
-            self.verifier.prepare(&mut certificate.inclusion.finality).await?;
-            let positions = certificate.verify(self.spec())?;
-            position = find(&certificate.transfers).map(|index| positions[index]);
-        }
-        let mut receipt = None;
-        if let Some(Hex(proof)) = &mut report.receipt_proof {
-            self.verifier.prepare(&mut proof.certificate.inclusion.finality).await?;
-            self.verifier.prepare(&mut proof.settlement).await?;
-            let receipts = proof.verify(self.spec())?;
-            receipt = find(&proof.certificate.transfers).map(|index| receipts[index]);
-        }
-
-        use api::Stage::{Executed, Ordered, Settled};
-        let is_ordered = matches!(report.status, Ordered | Executed | Settled);
-        let is_proven = report.position == position
-            && is_ordered == position.is_some()
-            && report.receipt.is_none_or(|receipt| Some(receipt.position) == position)
-            && (report.status != Settled || (receipt.is_some() && report.receipt == receipt));
-        require(is_proven, "it claims more than it proves").map(|()| report)
-    }
-
     /// All but `state_root` and `settled` is verified.
     pub async fn block(&self, height: Height) -> Result<api::Block, Error> {
         let mut block: api::Block =
@@ -467,88 +379,10 @@ impl Node {
         require(is_proven, "its proof is of another block")
     }
 
-    async fn post(
-        &self,
-        path: &str,
-        question: Question,
-        transfers: Vec<SignedTransfer>,
-        wait: Duration,
-    ) -> Result<Attempt, Error> {
-        let submission = Submission { network: self.spec().id(), transfers };
-        let body = Bytes::from(encode(&submission));
-        let vacancy = if question == Question::Vacancy { "&vacancy=true" } else { "" };
-        let request = |http: &reqwest::Client| {
-            http.post(format!("{}/v1/{path}?wait_ms={}{vacancy}", self.url, wait.as_millis()))
-                .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
-                .timeout(wait.saturating_add(limits::ANSWER_GRACE))
-                .body(body.clone())
-        };
-        Ok(Attempt::new(
-            self.verifier.clone(),
-            // A second new connection would make a balancer pass over every other validator.
-            Self { single_use: None, ..self.clone() },
-            AnswerChecker::new(self.verifier.spec.clone(), submission.transfers).asking(question),
-            self.send(request).await?,
-        ))
-    }
-
     async fn status_at(&self, path: &str) -> Result<api::Status, Error> {
         let status: api::Status = self.json(Read::short(path, NO_QUERY)).await?;
         let is_ours = status.network == self.spec().id();
         require(is_ours, "it is of another network").map(|()| status)
-    }
-
-    /// Whatever change the answer announces is known by the time that it is returned.
-    async fn send(
-        &self,
-        request: impl Fn(&reqwest::Client) -> RequestBuilder,
-    ) -> Result<Response, Error> {
-        let response = self.exchange(request).await?;
-        self.follow_epochs(response.headers()).await;
-        let response = accepted(response).await;
-        if let Err(Error::Refused(problem)) = &response {
-            self.note_refusal(problem.code);
-        }
-        response
-    }
-
-    async fn exchange(
-        &self,
-        request: impl Fn(&reqwest::Client) -> RequestBuilder,
-    ) -> Result<Response, Error> {
-        // A password in the address is for a proxy, and takes the same header.
-        let token = self.token().filter(|_| !self.has_password);
-        let request = |http: &reqwest::Client| match &token {
-            Some(token) => request(http).bearer_auth(token),
-            None => request(http),
-        };
-        let reuse = if self.single_use.is_some() { Reuse::SingleUse } else { Reuse::Shared };
-        self.route.send(reuse, request).await
-    }
-
-    async fn get(&self, read: Read<'_, impl Serialize>) -> Result<Response, Error> {
-        self.send(move |http| {
-            let request = http.get(format!("{}/v1/{}", self.url, read.path)).query(&read.query);
-            match &read.header {
-                Some((name, value)) => request.header(*name, value).timeout(read.timeout),
-                None => request.timeout(read.timeout),
-            }
-        })
-        .await
-    }
-
-    /// Even a long answer must begin as soon as any.
-    async fn json<T: DeserializeOwned>(&self, read: Read<'_, impl Serialize>) -> Result<T, Error> {
-        let response = tokio::time::timeout(limits::READ_TIMEOUT, self.get(read)).await;
-        let response = response.map_err(|_| Error::TimedOut)??;
-        let bytes =
-            counted_body(response, limits::JSON_BYTES_MAX, self.received.as_deref()).await?;
-        Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
-    }
-
-    async fn download(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>, Error> {
-        let header = Some(("accept", stream::CONTENT_TYPE.into()));
-        body(self.get(Read { header, ..Read::long(path, NO_QUERY) }).await?, bytes_max).await
     }
 }
 
@@ -563,41 +397,4 @@ fn parse_url(address: &str) -> Result<Url, Error> {
 
 fn base(url: &Url) -> &str {
     url.as_str().trim_end_matches('/')
-}
-
-async fn accepted(response: Response) -> Result<Response, Error> {
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    let problem = serde_json::from_slice(&body(response, limits::JSON_BYTES_MAX).await?);
-    Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
-}
-
-async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
-    let bytes = body(response, limits::JSON_BYTES_MAX).await?;
-    Ok(serde_json::from_slice(&bytes).map_err(|_| Malformed("JSON"))?)
-}
-
-async fn body(response: Response, bytes_max: usize) -> Result<Vec<u8>, Error> {
-    counted_body(response, bytes_max, None).await
-}
-
-/// The node may be hostile, so no answer is read without a bound.
-async fn counted_body(
-    mut response: Response,
-    bytes_max: usize,
-    received: Option<&AtomicUsize>,
-) -> Result<Vec<u8>, Error> {
-    let mut bytes = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if bytes.len() + chunk.len() > bytes_max {
-            return Err(Malformed("length").into());
-        }
-        bytes.extend_from_slice(&chunk);
-        if let Some(received) = received {
-            received.fetch_add(chunk.len(), Ordering::Relaxed);
-        }
-    }
-    Ok(bytes)
 }

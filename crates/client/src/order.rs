@@ -4,6 +4,7 @@ mod attempts;
 mod grants;
 mod key_forms;
 mod payer;
+mod signing;
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use tollway_protocol::{
 };
 
 use self::payer::Goal;
-use crate::{Client, Updates};
+use crate::{Client, Key, Update, Updates, timing::Timing};
 
 /// What became of an order, claiming no more than is known.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,7 +76,7 @@ pub enum Canceller {
     Payer,
     /// With this key. It works even if the payer cannot afford a fee. An order that is neither a payment
     /// nor a hold has no one payee, and is cancelled by its payer.
-    Payee(Arc<SecretKey>),
+    Payee(Key),
 }
 
 impl Client {
@@ -83,9 +84,45 @@ impl Client {
     ///
     /// Any number of programs may call this for one order, at once or days apart, whatever their clocks
     /// say. None has to save anything. Concurrent calls share requests.
-    pub async fn pay(&self, order: &Order, key: &SecretKey, timeout: Duration) -> OrderOutcome {
-        let outcomes = self.pay_each(vec![(*order, key.clone().into())], timeout).outcomes();
-        outcomes.await.remove(0)
+    pub async fn pay(&self, order: &Order, key: impl Into<Key>, timeout: Duration) -> OrderOutcome {
+        self.pay_each_with(vec![(*order, key.into())], None, timeout).outcomes().await.remove(0)
+    }
+
+    /// As [`Self::pay`], for a gate: it returns within `deadline`, whatever the nodes and the signer do.
+    ///
+    /// It returns [`Update::Declined`] as soon as two nodes have turned the order away. With `or_cancel` it first
+    /// tries for the rest of the time to make that final, and waits for no top-up that does not count yet.
+    ///
+    /// After a decline or [`OrderOutcome::Unknown`] the order may yet be paid. Finish it later, with [`Self::pay`]
+    /// if the rider was let through and with [`Self::cancel`] if not.
+    pub async fn pay_within(
+        &self,
+        order: &Order,
+        key: impl Into<Key>,
+        or_cancel: Option<Canceller>,
+        deadline: Duration,
+    ) -> Update<OrderOutcome> {
+        let (is_cancelling, orders) = (or_cancel.is_some(), vec![(*order, key.into())]);
+        // Only a certificate from another gateway shows which one was slow, so the retries outlast the call.
+        let afterwards = Timing::new(self.spec().newest_epoch().rules()).hedge_delay;
+        let mut updates = self.start(
+            orders,
+            Goal::PayAtGate(or_cancel, deadline),
+            deadline.saturating_add(afterwards),
+        );
+        let mut answer = Update::Done(OrderOutcome::Unknown { last_refusal: None });
+        let listen = async {
+            while let Some((_, update)) = updates.next().await.and_then(|mut all| all.pop()) {
+                answer = update;
+                if !is_cancelling {
+                    break;
+                }
+            }
+        };
+        if tokio::time::timeout(deadline, listen).await.is_err() {
+            tokio::spawn(updates.outcomes());
+        }
+        answer
     }
 
     /// As [`Self::pay`], for any number of orders, each with its payer's key. It signs on all cores, and
@@ -98,7 +135,7 @@ impl Client {
         orders: Vec<(Order, Arc<SecretKey>)>,
         timeout: Duration,
     ) -> Updates<OrderOutcome> {
-        self.start(orders, Goal::Pay, timeout)
+        self.pay_each_with(with_keys(orders), None, timeout)
     }
 
     /// As [`Self::pay_each`], but it cancels each order that is declined, for a final no within two blocks.
@@ -111,7 +148,18 @@ impl Client {
         canceller: Canceller,
         timeout: Duration,
     ) -> Updates<OrderOutcome> {
-        self.start(orders, Goal::PayOrCancel(canceller), timeout)
+        self.pay_each_with(with_keys(orders), Some(canceller), timeout)
+    }
+
+    /// As those two, with keys that may be [kept outside](Key::outside) the program. If a signer fails, the orders
+    /// that it was asked for end as [`OrderOutcome::Unknown`], and [`Key::last_failure`] says why.
+    pub fn pay_each_with(
+        &self,
+        orders: Vec<(Order, Key)>,
+        or_cancel: Option<Canceller>,
+        timeout: Duration,
+    ) -> Updates<OrderOutcome> {
+        self.start(orders, or_cancel.map_or(Goal::Pay, Goal::PayOrCancel), timeout)
     }
 
     /// Ends the order, unless it is paid or has expired already. `key` is its payer's.
@@ -120,18 +168,17 @@ impl Client {
     pub async fn cancel(
         &self,
         order: &Order,
-        key: &SecretKey,
+        key: impl Into<Key>,
         canceller: Canceller,
         timeout: Duration,
     ) -> OrderOutcome {
-        let updates =
-            self.start(vec![(*order, key.clone().into())], Goal::Cancel(canceller), timeout);
+        let updates = self.start(vec![(*order, key.into())], Goal::Cancel(canceller), timeout);
         updates.outcomes().await.remove(0)
     }
 
     fn start(
         &self,
-        orders: Vec<(Order, Arc<SecretKey>)>,
+        orders: Vec<(Order, Key)>,
         goal: Goal,
         timeout: Duration,
     ) -> Updates<OrderOutcome> {
@@ -139,6 +186,10 @@ impl Client {
         tokio::spawn(payer::run(self.clone(), orders, goal, timeout, sender));
         updates
     }
+}
+
+fn with_keys(orders: Vec<(Order, Arc<SecretKey>)>) -> Vec<(Order, Key)> {
+    orders.into_iter().map(|(order, secret)| (order, secret.into())).collect()
 }
 
 /// How many attempts of recent orders are proved absent. An absence is final, so a later call starts

@@ -18,7 +18,7 @@ use tollway_protocol::{Code, Question, SignedTransfer, Transfer};
 
 use crate::{
     Answer, Client, Error, Node, Outcome,
-    declines::{DeclineWatch, SignedBy},
+    declines::{Belief, DeclineWatch, SignedBy},
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
     submitter::{
         Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
@@ -74,7 +74,7 @@ pub struct Intake {
     reports: Reports,
     timeout: Timeout,
     /// Only if declines are to be reported.
-    declines: Option<(Client, SignedBy)>,
+    declines: Option<(Client, SignedBy, Belief)>,
 }
 
 /// What a timeout is counted from.
@@ -124,8 +124,9 @@ impl Intake {
     }
 
     fn caller(&self, tag: Tag, transfer: &Transfer) -> Caller {
-        let watch =
-            |(client, signed_by): &(Client, _)| DeclineWatch::new(client, transfer, *signed_by);
+        let watch = |&(ref client, signed_by, belief)| {
+            DeclineWatch::new(client, transfer, signed_by, belief)
+        };
         Caller { tag, reports: self.reports.clone(), declines: self.declines.as_ref().map(watch) }
     }
 
@@ -136,8 +137,13 @@ impl Intake {
         _ = self.driver.commands.send(Command::Abandon).await;
     }
 
-    pub(crate) fn with_declines(self, client: &Client, signed_by: SignedBy) -> Self {
-        Self { declines: Some((client.clone(), signed_by)), ..self }
+    pub(crate) fn with_declines(
+        self,
+        client: &Client,
+        signed_by: SignedBy,
+        belief: Belief,
+    ) -> Self {
+        Self { declines: Some((client.clone(), signed_by, belief)), ..self }
     }
 
     pub(crate) fn with_timeout(&self, timeout: Timeout) -> Self {

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ChainSpec, Hash, Malformed, PublicKey, SecretKey, Signature, Timestamp, decode,
-    encode,
+    AccountId, ChainSpec, Hash, Malformed, PublicKey, SecretKey, Signable, Signature, Timestamp,
+    decode, encode,
 };
 
 /// The header in which a request shows a signed transfer, as the hexadecimal of its encoding.
@@ -173,6 +173,12 @@ pub struct Token {
     pub signature: Signature,
 }
 
+impl Signable for Claim {
+    fn namespace(spec: &ChainSpec) -> Vec<u8> {
+        spec.namespace("token")
+    }
+}
+
 impl Token {
     pub fn sign(
         spec: &ChainSpec,
@@ -182,12 +188,12 @@ impl Token {
         expires_at: Timestamp,
     ) -> Self {
         let claim = Claim { key: key.public(), origin, expires_at, credential };
-        Self { signature: key.sign(&spec.namespace("token"), &encode(&claim)), claim }
+        Self { signature: key.sign(&Claim::namespace(spec), &encode(&claim)), claim }
     }
 
     /// Whether its key signed it for this network. That says nothing of its credential.
     pub fn is_signed(&self, spec: &ChainSpec) -> bool {
-        self.claim.key.verify(&spec.namespace("token"), &encode(&self.claim), &self.signature)
+        self.claim.key.verify(&Claim::namespace(spec), &encode(&self.claim), &self.signature)
     }
 
     /// Not `Display`, so that none gets into a log by chance.

@@ -27,6 +27,7 @@ mod needs;
 mod order;
 mod per_process;
 mod rules;
+mod signable;
 mod slice;
 mod state;
 pub mod stream;
@@ -61,6 +62,7 @@ pub use order::{Order, OrderError};
 #[doc(hidden)]
 pub use per_process::PerProcess;
 pub use rules::{Fees, Rules};
+pub use signable::Signable;
 pub use slice::{Proposed, Slice};
 pub use state::{BalanceProof, Receipt, ReceiptProof, StateSummary};
 pub use terms::{Action, ActionKind, HoldId, Leg, Legs, Mandate, Reference, SignedTap, Tap, Terms};

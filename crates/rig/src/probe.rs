@@ -3,7 +3,9 @@
 use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result};
+use futures::executor::block_on;
 use serde::{Deserialize, de::DeserializeOwned};
+use tokio::task::unconstrained;
 use tollway_client::{Client, Node, Signer};
 use tollway_protocol::{ChainSpec, Hash, Height, api};
 
@@ -49,7 +51,9 @@ impl Probe {
 
     pub fn request(&self, path: &str) -> reqwest::RequestBuilder {
         let request = self.http.get(format!("{}{path}", self.api));
-        match self.signed.as_ref().and_then(Node::token) {
+        // The rig's keys are in memory, so nothing is waited for but another thread's signature.
+        let token = |node: &Node| block_on(unconstrained(node.token())).ok().flatten();
+        match self.signed.as_ref().and_then(token) {
             Some(token) => request.bearer_auth(token),
             None => request,
         }

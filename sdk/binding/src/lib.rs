@@ -11,6 +11,7 @@
 
 mod csv_file;
 mod failure;
+mod keys;
 mod network;
 mod requests;
 mod session;

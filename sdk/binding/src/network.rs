@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollway_client::Client;
@@ -11,7 +12,9 @@ use tollway_protocol::{
 };
 
 use crate::{
-    Failure, answer, parse,
+    Failure, answer,
+    keys::{KeyFields, Keys},
+    parse,
     values::{Bytes, OrderFields, Seed, SignerFields, Unsigned, payee},
 };
 
@@ -130,16 +133,28 @@ impl Network {
             Operation::VerifyTap { tap, key } => {
                 answer(SignedTap::are_signed_by(spec, [(tap, key)]))
             }
-            Operation::CheckClient(options) => self.client(options).and_then(|_| answer(())),
+            Operation::CheckClient(options) => {
+                self.client(options, &Keys::without_loop()).and_then(|_| answer(()))
+            }
             Operation::Token { signer, url, expires_at } => {
-                let client = self.client(Options { urls: vec![url], signer: Some(signer) })?;
-                let node = &client.nodes()[0];
-                match expires_at.zip(node.signer()) {
-                    Some((expiry, signer)) => {
-                        answer(signer.token(spec, node.origin(), expiry).to_text())
-                    }
-                    None => answer(node.token()),
+                if !matches!(signer.key, KeyFields::Seed(_)) {
+                    return Err(Failure::value(
+                        "only a client can have a key outside sign a token",
+                    ));
                 }
+                let options = Options { urls: vec![url], signer: Some(signer) };
+                let client = self.client(options, &Keys::without_loop())?;
+                let node = &client.nodes()[0];
+                let token = async {
+                    match expires_at.zip(node.signer()) {
+                        Some((expiry, signer)) => {
+                            Ok(Some(signer.token(spec, node.origin(), expiry).await?.to_text()))
+                        }
+                        None => node.token().await,
+                    }
+                };
+                let token = token.now_or_never().expect("a secret key signs at once");
+                answer(token.map_err(Failure::value)?)
             }
             Operation::VerifyCertificate { bytes } => {
                 answer(decode::<Certificate>(&bytes.0)?.verify(spec)?)
@@ -159,8 +174,12 @@ impl Network {
         }
     }
 
-    pub(crate) fn client(&self, Options { urls, signer }: Options) -> Result<Client, Failure> {
-        let signer = signer.map(SignerFields::checked).transpose()?;
+    pub(crate) fn client(
+        &self,
+        Options { urls, signer }: Options,
+        keys: &Arc<Keys>,
+    ) -> Result<Client, Failure> {
+        let signer = signer.map(|signer| signer.checked(keys)).transpose()?;
         Ok(Client::new(self.0.clone(), urls)?.with_signer(signer))
     }
 }

@@ -1,27 +1,21 @@
 //! The operations that go to nodes. Each is one method of [`Client`].
 
 use std::{
-    collections::{HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures::future::join_all;
 use serde::Deserialize;
-use tollway_client::{Canceller, Client, NewAccount, off_thread};
-use tollway_protocol::{
-    AccountId, Amount, Height, Order, Position, PublicKey, SecretKey, Timestamp, api,
-};
+use tollway_client::{Canceller, Client, NewAccount};
+use tollway_protocol::{AccountId, Amount, Height, Position, PublicKey, Timestamp, api};
 
 use crate::{
     Failure, answer,
+    keys::{KeyFields, Keys},
     network::signed,
-    updates::{Batch, relay},
-    values::{MandateFields, OrderFields, Seed, header},
+    updates::{Batch, Causes, relay},
+    values::{MandateFields, OrderFields, header},
 };
-
-/// The keys that one thread derives from their seeds. Each costs as much as a signature.
-const KEYS_PER_THREAD: usize = 4096;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,12 +28,17 @@ pub struct Call {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 enum Request {
     Pay {
-        orders: Vec<(OrderFields, Seed)>,
+        orders: Vec<(OrderFields, KeyFields)>,
+        or_cancel: Option<CancelAs>,
+    },
+    PayWithin {
+        order: Box<OrderFields>,
+        key: KeyFields,
         or_cancel: Option<CancelAs>,
     },
     Cancel {
         order: Box<OrderFields>,
-        key: Seed,
+        key: KeyFields,
         by: CancelAs,
     },
     Deliver {
@@ -60,7 +59,7 @@ enum Request {
         batch_id: String,
         placed_at: Timestamp,
         sponsor: AccountId,
-        key: Seed,
+        key: KeyFields,
         accounts: Vec<(PublicKey, Amount)>,
         controller: Option<AccountId>,
         mandate: Option<MandateFields>,
@@ -106,34 +105,47 @@ enum Request {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct CancelAs {
-    payee_key: Option<Seed>,
+    payee_key: Option<KeyFields>,
 }
 
-impl From<CancelAs> for Canceller {
-    fn from(CancelAs { payee_key }: CancelAs) -> Self {
-        payee_key.map_or(Self::Payer, |key| Self::Payee(key.secret().into()))
+impl CancelAs {
+    fn canceller(&self, keys: &Arc<Keys>) -> Canceller {
+        self.payee_key.map_or(Canceller::Payer, |key| Canceller::Payee(keys.get(key)))
     }
 }
 
 impl Call {
     /// Payments' updates go to `post` as they happen, each time as a [`Batch`].
-    pub async fn answer(self, client: &Client, post: impl Fn(String)) -> Result<String, Failure> {
+    pub async fn answer(
+        self,
+        client: &Client,
+        keys: &Arc<Keys>,
+        post: impl Fn(String),
+    ) -> Result<String, Failure> {
         let (began_at, timeout) = (Instant::now(), Duration::from_millis(self.timeout_ms));
         match self.request {
             Request::Pay { orders, or_cancel } => {
-                let orders = with_keys(orders).await?;
-                let updates = match or_cancel {
-                    Some(by) => client.pay_each_or_cancel(orders, by.into(), timeout),
-                    None => client.pay_each(orders, timeout),
+                let by_fields = keys.get_all(orders.iter().map(|&(_, key)| key)).await;
+                let with_key = |(order, key): (OrderFields, _)| {
+                    order.checked().map(|order| (order, by_fields[&key].clone()))
                 };
-                relay(client, updates, post).await
+                let orders = orders.into_iter().map(with_key).collect::<Result<_, _>>()?;
+                let outside = by_fields.into_values().filter(|key| key.secret().is_none());
+                let causes = Causes { client, keys: outside.collect() };
+                let or_cancel = or_cancel.map(|by| by.canceller(keys));
+                relay(&causes, client.pay_each_with(orders, or_cancel, timeout), post).await
+            }
+            Request::PayWithin { order, key, or_cancel } => {
+                let (key, or_cancel) = (keys.get(key), or_cancel.map(|by| by.canceller(keys)));
+                let update = client.pay_within(&order.checked()?, &key, or_cancel, timeout).await;
+                answer(Batch::new(&Causes { client, keys: vec![key] }, [(0, update)]))
             }
             Request::Deliver { transfers, sole_signer } => {
                 let client = if sole_signer { &client.as_sole_signer() } else { client };
-                relay(client, client.deliver_each(signed(transfers), timeout), post).await
+                relay(&client.into(), client.deliver_each(signed(transfers), timeout), post).await
             }
             // Boxed, so that a payment that waits does not hold the room of the largest read.
-            other => match Box::pin(answer_whole(other, client, timeout)).await {
+            other => match Box::pin(answer_whole(other, client, keys, timeout)).await {
                 Err(failure) if began_at.elapsed() >= timeout => Err(failure.at_deadline()),
                 answer => answer,
             },
@@ -144,20 +156,28 @@ impl Call {
 async fn answer_whole(
     request: Request,
     client: &Client,
+    keys: &Arc<Keys>,
     timeout: Duration,
 ) -> Result<String, Failure> {
     match request {
-        Request::Pay { .. } | Request::Deliver { .. } => unreachable!("they are answered in parts"),
+        Request::Pay { .. } | Request::PayWithin { .. } | Request::Deliver { .. } => {
+            unreachable!("they are answered above")
+        }
         Request::Cancel { order, key, by } => {
-            let outcome = client.cancel(&order.checked()?, &key.secret(), by.into(), timeout).await;
-            answer(Batch::of_outcomes(client, vec![outcome]))
+            let (key, canceller) = (keys.get(key), by.canceller(keys));
+            let outcome = client.cancel(&order.checked()?, &key, canceller.clone(), timeout).await;
+            let mut keys = vec![key];
+            if let Canceller::Payee(key) = canceller {
+                keys.push(key);
+            }
+            answer(Batch::of_outcomes(&Causes { client, keys }, vec![outcome]))
         }
         Request::Account { account } => answer(client.account(account, timeout).await?),
         Request::Mandate { payer, payee } => answer(client.mandate(payer, payee, timeout).await?),
         Request::Resolve { transfers, sole_signer } => {
             let client = if sole_signer { &client.as_sole_signer() } else { client };
             let outcomes = client.resolve(&signed(transfers), timeout).await;
-            answer(Batch::of_outcomes(client, outcomes))
+            answer(Batch::of_outcomes(&client.into(), outcomes))
         }
         Request::ProveUnpaid { transfer, signer } => {
             answer(client.prove_unpaid(&(*transfer).into(), &signer, timeout).await?.is_some())
@@ -174,11 +194,11 @@ async fn answer_whole(
             let mandate = mandate.map(Into::into);
             let new_account = |(owner, amount)| NewAccount { owner, amount, controller, mandate };
             let accounts = Vec::from_iter(accounts.into_iter().map(new_account));
-            let (batch, key) = ((batch_id.as_str(), placed_at), key.secret());
+            let (batch, key) = ((batch_id.as_str(), placed_at), keys.get(key));
             let opened = client.open_accounts(batch, (sponsor, &key), &accounts, timeout).await?;
             let numbers = Vec::from_iter(opened.iter().map(|opening| opening.account));
             let outcomes = opened.into_iter().map(|opening| opening.outcome).collect();
-            answer((Batch::of_outcomes(client, outcomes), numbers))
+            answer((Batch::of_outcomes(&Causes { client, keys: vec![key] }, outcomes), numbers))
         }
         Request::LearnEpochs {} => {
             client.learn_epochs(timeout).await?;
@@ -206,20 +226,4 @@ async fn answer_whole(
             answer(client.statement(account, query, timeout).await?)
         }
     }
-}
-
-async fn with_keys(
-    orders: Vec<(OrderFields, Seed)>,
-) -> Result<Vec<(Order, Arc<SecretKey>)>, Failure> {
-    if let [(order, seed)] = &orders[..] {
-        return Ok(vec![(order.checked()?, seed.secret().into())]);
-    }
-    let seeds = Vec::from_iter(orders.iter().map(|(_, seed)| *seed).collect::<HashSet<_>>());
-    let mut threads = Vec::new();
-    for seeds in seeds.chunks(KEYS_PER_THREAD).map(<[Seed]>::to_vec) {
-        let derive = |seed: Seed| (seed, Arc::new(seed.secret()));
-        threads.push(off_thread(move || Vec::from_iter(seeds.into_iter().map(derive))));
-    }
-    let keys: HashMap<_, _> = join_all(threads).await.into_iter().flatten().collect();
-    orders.iter().map(|(order, seed)| Ok((order.checked()?, keys[seed].clone()))).collect()
 }

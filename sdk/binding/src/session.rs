@@ -12,15 +12,17 @@ use futures::FutureExt;
 use tokio::{runtime, sync::mpsc, task::JoinSet};
 use tollway_client::Client;
 
-use crate::{Failure, Network, parse, requests::Call};
+use crate::{Failure, Network, keys::Keys, parse, requests::Call};
 
 /// An event is `[id, "part", value]`, or a call's last: `[id, "done", value]` or `[id, "failed", failure]`.
+/// `[question, "sign", value]` asks for signatures, as `keys.rs` says.
 pub struct Session {
     /// A forked process has none of its parent's threads, and any lock may be held for good. There the
     /// session does nothing, and is never freed.
     process: u32,
     commands: mpsc::UnboundedSender<Command>,
     mailbox: Arc<Mailbox>,
+    keys: Arc<Keys>,
 }
 
 /// The caller's number for a call.
@@ -45,10 +47,12 @@ impl Session {
         options: &str,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Failure> {
-        let client = network.client(parse(options)?)?;
         let mailbox = Arc::new(Mailbox { events: Mutex::default(), wake: Box::new(wake) });
+        let asked = mailbox.clone();
+        let keys = Keys::new(move |question, value| asked.post(question, "sign", &value));
+        let client = network.client(parse(options)?, &keys)?;
         let (commands, inbox) = mpsc::unbounded_channel();
-        let serve = serve(client, inbox, mailbox.clone());
+        let serve = serve(client, keys.clone(), inbox, mailbox.clone());
         let cannot_start =
             |error| Failure::Node { message: format!("cannot start a thread: {error}") };
         // Idle threads would wait in a table that is global to the process, and corrupt it in a forked one.
@@ -60,7 +64,7 @@ impl Session {
             runtime.shutdown_background();
         };
         std::thread::Builder::new().name("tollway".into()).spawn(run).map_err(cannot_start)?;
-        Ok(Self { process: std::process::id(), commands, mailbox })
+        Ok(Self { process: std::process::id(), commands, mailbox, keys })
     }
 
     pub fn start(&self, id: Id, request: &str) -> Result<(), Failure> {
@@ -69,6 +73,11 @@ impl Session {
         } else {
             Err(Failure::value("the client is closed"))
         }
+    }
+
+    /// The answer to a request for signatures.
+    pub fn reply(&self, question: i64, reply: &str) -> Result<(), Failure> {
+        if self.is_inherited() { Ok(()) } else { self.keys.on_reply(question, reply) }
     }
 
     /// Ends the call's retries. What has been sent is not recalled.
@@ -102,7 +111,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         if self.is_inherited() {
-            forget((self.commands.clone(), self.mailbox.clone()));
+            forget((self.commands.clone(), self.mailbox.clone(), self.keys.clone()));
         }
     }
 }
@@ -119,13 +128,18 @@ impl Mailbox {
     }
 }
 
-async fn serve(client: Client, mut inbox: mpsc::UnboundedReceiver<Command>, mailbox: Arc<Mailbox>) {
+async fn serve(
+    client: Client,
+    keys: Arc<Keys>,
+    mut inbox: mpsc::UnboundedReceiver<Command>,
+    mailbox: Arc<Mailbox>,
+) {
     let (mut tasks, mut calls) = (JoinSet::new(), HashMap::new());
     loop {
         tokio::select! {
             command = inbox.recv() => match command {
                 Some(Command::Start(id, call)) => {
-                    calls.insert(id, tasks.spawn(run(id, *call, client.clone(), mailbox.clone())));
+                    calls.insert(id, tasks.spawn(run(id, *call, client.clone(), keys.clone(), mailbox.clone())));
                 }
                 Some(Command::Cancel(id)) => calls.remove(&id).iter().for_each(|task| task.abort()),
                 Some(Command::Close) | None => return,
@@ -135,8 +149,8 @@ async fn serve(client: Client, mut inbox: mpsc::UnboundedReceiver<Command>, mail
     }
 }
 
-async fn run(id: Id, call: Call, client: Client, mailbox: Arc<Mailbox>) -> Id {
-    let answer = call.answer(&client, |part| mailbox.post(id, "part", &part));
+async fn run(id: Id, call: Call, client: Client, keys: Arc<Keys>, mailbox: Arc<Mailbox>) -> Id {
+    let answer = call.answer(&client, &keys, |part| mailbox.post(id, "part", &part));
     let panicked = |_| Err(Failure::Node { message: "the client has a bug, and panicked".into() });
     match AssertUnwindSafe(answer).catch_unwind().await.unwrap_or_else(panicked) {
         Ok(value) => mailbox.post(id, "done", &value),

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::HashMap, sync::Arc};
 
 use serde::Serialize;
-use tollway_client::{Client, Holder, OrderOutcome, Outcome, Payment, Update, Updates};
+use tollway_client::{Client, Holder, Key, OrderOutcome, Outcome, Payment, Update, Updates};
 use tollway_protocol::{
     Certificate, Code, Position,
     api::{self, Hex},
@@ -25,7 +25,7 @@ pub struct Line {
     status: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<Code>,
-    /// Why no node can be reached.
+    /// Why no node can be reached, or the signer has failed.
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -39,24 +39,43 @@ pub struct Line {
     proof: Option<Arc<Certificate>>,
 }
 
+/// What may explain an outcome that is not known.
+pub struct Causes<'a> {
+    pub client: &'a Client,
+    pub keys: Vec<Key>,
+}
+
+impl<'a> From<&'a Client> for Causes<'a> {
+    fn from(client: &'a Client) -> Self {
+        Self { client, keys: Vec::new() }
+    }
+}
+
+impl Causes<'_> {
+    fn find(&self) -> Option<String> {
+        let failure = self.keys.iter().find_map(Key::last_failure);
+        failure.map(|failure| failure.to_string()).or_else(|| self.client.why_unreachable())
+    }
+}
+
 pub async fn relay<T: Into<Line>>(
-    client: &Client,
+    causes: &Causes<'_>,
     mut updates: Updates<T>,
     post: impl Fn(String),
 ) -> Result<String, Failure> {
     while let Some(updates) = updates.next().await {
-        post(answer(Batch::new(client, updates))?);
+        post(answer(Batch::new(causes, updates))?);
     }
     answer(())
 }
 
 impl Batch {
-    pub fn of_outcomes<T: Into<Line>>(client: &Client, outcomes: Vec<T>) -> Self {
-        Self::new(client, outcomes.into_iter().map(Update::Done).enumerate())
+    pub fn of_outcomes<T: Into<Line>>(causes: &Causes<'_>, outcomes: Vec<T>) -> Self {
+        Self::new(causes, outcomes.into_iter().map(Update::Done).enumerate())
     }
 
-    fn new<T: Into<Line>>(
-        client: &Client,
+    pub fn new<T: Into<Line>>(
+        causes: &Causes<'_>,
         updates: impl IntoIterator<Item = (usize, Update<T>)>,
     ) -> Self {
         let (mut certificates, mut places, cause) = (Vec::new(), HashMap::new(), OnceCell::new());
@@ -66,7 +85,7 @@ impl Batch {
                 Update::Done(outcome) => outcome.into(),
             };
             if line.status == UNKNOWN {
-                line.cause = cause.get_or_init(|| client.why_unreachable()).clone();
+                line.cause = cause.get_or_init(|| causes.find()).clone();
             }
             let certificate = line.proof.take().map(|proof| {
                 *places.entry(Arc::as_ptr(&proof)).or_insert_with(|| {

@@ -1,5 +1,7 @@
 //! The values that requests hold, and the operations that need no network.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tollway_client::Signer;
@@ -13,7 +15,11 @@ use tollway_protocol::{
     decode,
 };
 
-use crate::{Failure, answer, csv_file, parse};
+use crate::{
+    Failure, answer, csv_file,
+    keys::{KeyFields, Keys},
+    parse,
+};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -192,15 +198,15 @@ impl From<MandateFields> for Mandate {
 
 #[derive(Deserialize)]
 pub struct SignerFields {
-    key: Seed,
+    pub key: KeyFields,
     credential: Option<Credential>,
 }
 
 impl SignerFields {
-    pub fn checked(self) -> Result<Signer, Failure> {
+    pub fn checked(self, keys: &Arc<Keys>) -> Result<Signer, Failure> {
         Ok(match self.credential {
-            Some(credential) => Signer::holder(credential, self.key.secret())?,
-            None => Signer::owner(self.key.secret()),
+            Some(credential) => Signer::holder(credential, keys.get(self.key))?,
+            None => Signer::owner(keys.get(self.key)),
         })
     }
 }

@@ -55,6 +55,37 @@ def test_a_day_of_keyless_riders_balances_though_a_validator_is_killed(tmp_path:
             assert day.stdout.read() == "fares 97500, capped 100, left on cards 102500\n"
 
 
+async def test_a_gate_opens_refuses_and_falls_back_to_the_offline_tap(tmp_path: Path) -> None:
+    funding = f"first_account,count,balance\n0,30,{BALANCE}\n{PAUPER},1,0\n"
+    (tmp_path / "funding.csv").write_text(funding)
+    network, options = tmp_path / "network", ["--funding", str(tmp_path / "funding.csv")]
+    words = command("gate.py", "--dir", network, "--account", 1, "--database", tmp_path / "taps")
+
+    def gate(taps: str, *options: str) -> list[str]:
+        said = subprocess.check_output([*words, *options], input=taps, text=True, timeout=300)
+        return said.splitlines()
+
+    with running_nodes(network, *options, "--burn-us", "0") as nodes:
+        assert gate(f"2 1\n2 1\n{PAUPER} 1\n", "--deadline", "60") == [
+            "open",
+            "refuse: the tap was used before",
+            "refuse: declined",
+        ]
+        # A paused node finds the requests when it wakes, so it may order even the refused tap.
+        try:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGSTOP)
+            offline = gate("2 2\n2 3\n3 1\n")
+        finally:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+        assert offline == ["open: offline", "refuse: cannot be charged now", "open: offline"]
+        for _ in range(2):
+            assert gate("", "--settle") == ["0 left open"]
+        balances = [await final_balance(Folder(network), card) for card in (2, 3, PAUPER)]
+    assert balances == [BALANCE - 500, BALANCE - 250, 0]
+
+
 async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:
     taps, path, collector = tmp_path / "taps.csv", tmp_path / "fares.sqlite", 22
     rows = (f"gate-7/{tap},{4200 + tap % 100},25\n" for tap in range(1200))

@@ -1,6 +1,6 @@
 import { EventEmitter, on } from "node:events";
-import { type CallOptions, Session } from "./engine.js";
-import type { SecretKey } from "./keys.js";
+import { type CallOptions, keyField, Session } from "./engine.js";
+import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import type {
   Account,
@@ -22,7 +22,7 @@ import type {
 
 /** Who reads a private network: an account's key, or the holder of a parsed credential. */
 export interface Signer {
-  key: SecretKey;
+  key: Key;
   credential?: unknown;
 }
 
@@ -41,7 +41,7 @@ export interface DeliverOptions extends CallOptions {
 
 export interface PayEachOptions extends CallOptions {
   /** Cancel what is declined: as its payer, or given the payee's key, at the payee's expense. */
-  orCancel?: boolean | SecretKey;
+  orCancel?: boolean | Key;
 }
 
 export interface PayOptions extends PayEachOptions {
@@ -93,12 +93,12 @@ function updatesOf<T>({ updates, certificates }: Batch): Indexed<T>[] {
   return updates as Indexed<T>[];
 }
 
-const canceller = (who?: boolean | SecretKey) =>
-  who ? { payeeKey: who === true ? null : who.reveal() } : null;
+const canceller = (who?: boolean | Key) =>
+  who ? { payeeKey: who === true ? null : keyField(who) } : null;
 
-const row = ({ id, placedAt, from, to, amount }: Order, key: SecretKey) => [
+const row = ({ id, placedAt, from, to, amount }: Order, key: Key) => [
   { id, placedAt, from, to, amount },
-  key.reveal(),
+  keyField(key),
 ];
 
 /** Every outcome, balance and receipt is checked against genesis, whoever runs the nodes. */
@@ -111,7 +111,7 @@ export class Client {
     urls: string[],
     signer?: Signer,
   ) {
-    const revealed = signer && { key: signer.key.reveal(), credential: signer.credential };
+    const revealed = signer && { key: keyField(signer.key), credential: signer.credential };
     this.#session = new Session(network.native, { urls, signer: revealed });
   }
 
@@ -126,29 +126,52 @@ export class Client {
    * Any number of programs may call this for one order, at once or days apart, and none has to save
    * anything. After `unknown`, call again with the same order, and place no other in its stead.
    */
-  async pay(order: Order, key: SecretKey, options: PayOptions = {}): Promise<OrderOutcome> {
+  async pay(order: Order, key: Key, options: PayOptions = {}): Promise<OrderOutcome> {
     const pay = { orders: [row(order, key)], orCancel: canceller(options.orCancel) };
     const [outcome] = await this.#outcomes({ pay }, options);
     return outcome as OrderOutcome;
   }
 
+  /**
+   * As `pay`, for a gate: it returns within `deadlineMs`, whatever the nodes do. It says `declined` as
+   * soon as two nodes have turned the order away. With `orCancel` it first tries for the rest of the
+   * time to make that final, and waits for no recent top-up.
+   *
+   * After `declined` or `unknown` the order may yet be paid. Finish it later, with `pay` if the rider
+   * was let through and with `cancel` if not.
+   */
+  async payWithin(
+    order: Order,
+    key: Key,
+    deadlineMs: number,
+    options: Omit<PayEachOptions, "timeoutMs"> = {},
+  ): Promise<Declined | OrderOutcome> {
+    const [fields, field] = row(order, key);
+    const payWithin = { order: fields, key: field, orCancel: canceller(options.orCancel) };
+    const batch = await this.#session.ask<Batch>(
+      { payWithin },
+      { ...options, timeoutMs: deadlineMs },
+    );
+    return updatesOf<Declined | OrderOutcome>(batch)[0] as Declined | OrderOutcome;
+  }
+
   /** As `pay`, for any number of orders. Yields each decline and outcome as it happens. */
-  payEach(orders: Iterable<[Order, SecretKey]>, options: PayEachOptions = {}) {
+  payEach(orders: Iterable<[Order, Key]>, options: PayEachOptions = {}) {
     const rows = Array.from(orders, ([order, key]) => row(order, key));
     const pay = { orders: rows, orCancel: canceller(options.orCancel) };
     return this.#updates<Declined | OrderOutcome>({ pay }, options);
   }
 
   /** Ends the order, unless it is paid or has expired already. With `payeeKey` its payee pays the fee. */
-  async cancel(order: Order, key: SecretKey, options: CallOptions & { payeeKey?: SecretKey } = {}) {
-    const [fields, seed] = row(order, key);
-    const cancel = { order: fields, key: seed, by: canceller(options.payeeKey ?? true) };
+  async cancel(order: Order, key: Key, options: CallOptions & { payeeKey?: Key } = {}) {
+    const [fields, field] = row(order, key);
+    const cancel = { order: fields, key: field, by: canceller(options.payeeKey ?? true) };
     return updatesOf<OrderOutcome>(await this.#session.ask({ cancel }, options))[0] as OrderOutcome;
   }
 
   /** Each account is an order, so the same call can be made again, and opens none twice. */
-  async openAccounts(openings: Openings, key: SecretKey, options: CallOptions = {}) {
-    const request = { openAccounts: { ...openings, key: key.reveal() } };
+  async openAccounts(openings: Openings, key: Key, options: CallOptions = {}) {
+    const request = { openAccounts: { ...openings, key: keyField(key) } };
     const [batch, numbers] = await this.#session.ask<[Batch, (number | null)[]]>(request, options);
     const outcomes = updatesOf<OrderOutcome>(batch);
     return outcomes.map((outcome) => ({ outcome, account: numbers[outcome.index] ?? null }));

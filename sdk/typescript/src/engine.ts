@@ -2,6 +2,7 @@
 
 import { createRequire } from "node:module";
 import { fromJson, toJson } from "./json.js";
+import type { Key, OutsideKey } from "./keys.js";
 import { TollwayError } from "./types.js";
 
 export interface Callable {
@@ -10,6 +11,7 @@ export interface Callable {
 
 interface NativeSession {
   start(id: number, request: string): void;
+  reply(question: number, reply: string): void;
   cancel(id: number): void;
   take(): string;
   close(): void;
@@ -28,12 +30,32 @@ export interface CallOptions {
 }
 
 interface Listener {
+  /** It keeps its outside keys alive. */
+  request: object;
   part(value: unknown): void;
   done(value: unknown): void;
   failed(error: unknown): void;
 }
 
 type Failure = Pick<TollwayError, "kind" | "message" | "code">;
+
+type Question = { key: number; messages: string[] };
+
+const outsideKeys = new Map<number, WeakRef<OutsideKey>>();
+const forgetting = new FinalizationRegistry<number>((number) => outsideKeys.delete(number));
+
+/** A session's options keep its outside key alive. They may hold a seed, so they are no field of it. */
+const optionsOf = new WeakMap<Session, object>();
+
+/** The key as a request holds it. */
+export function keyField(key: Key): string | OutsideKey {
+  if ("reveal" in key) return key.reveal();
+  if (!outsideKeys.has(key.number)) {
+    outsideKeys.set(key.number, new WeakRef(key));
+    forgetting.register(key, key.number);
+  }
+  return key;
+}
 
 const TIMEOUT_MAX_MS = 2 ** 31 - 1;
 
@@ -65,6 +87,7 @@ export class Session {
   #keepAlive: NodeJS.Timeout | undefined;
 
   constructor(network: Callable, options: object) {
+    optionsOf.set(this, options);
     const wake = Session.#waker(new WeakRef(this));
     this.#native = checked(() => new native.Session(network, text(options), wake));
   }
@@ -89,7 +112,7 @@ export class Session {
     this.#keepAlive ??= setInterval(() => this.#dispatch(), TIMEOUT_MAX_MS);
     try {
       return await new Promise<T>((done, failed) => {
-        this.#calls.set(id, { part, done, failed } as Listener);
+        this.#calls.set(id, { request, part, done, failed } as Listener);
       });
     } finally {
       signal?.removeEventListener("abort", abort);
@@ -110,9 +133,27 @@ export class Session {
     }
   }
 
+  async #sign(id: number, { key, messages }: Question): Promise<void> {
+    let reply: object;
+    try {
+      const signer = outsideKeys.get(key)?.deref();
+      if (!signer) throw new Error("its call has ended");
+      reply = { signatures: await signer.sign(messages) };
+    } catch (error) {
+      reply = { failure: String(error) };
+    }
+    this.#native.reply(id, JSON.stringify(reply));
+  }
+
   #dispatch(): void {
-    const events: [number, keyof Listener, unknown][] = JSON.parse(this.#native.take());
+    const events: [number, "sign" | "part" | "done" | "failed", unknown][] = JSON.parse(
+      this.#native.take(),
+    );
     for (const [id, kind, value] of events) {
+      if (kind === "sign") {
+        void this.#sign(id, value as Question);
+        continue;
+      }
       const listener = this.#calls.get(id);
       try {
         listener?.[kind](kind === "failed" ? errorOf(value as Failure) : fromJson(value));

@@ -1,4 +1,4 @@
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
 import { type Hex, TollwayError } from "./types.js";
 
 export const randomHex = (bytes: number): Hex => bytesToHex(randomBytes(bytes));
@@ -23,3 +23,35 @@ export class SecretKey {
     return this.#seed;
   }
 }
+
+type Sign = (messages: Uint8Array[]) => Iterable<Uint8Array> | Promise<Iterable<Uint8Array>>;
+
+/**
+ * A key that is kept elsewhere, such as in an HSM. A client takes it in place of a `SecretKey`.
+ *
+ * `sign` returns a plain Ed25519 signature of each message, and must not block. It need not be
+ * deterministic, and every signature is checked. If it throws, or signs wrongly, the orders that it
+ * was asked for end as `unknown`, with that as their `cause`.
+ */
+export class OutsideKey {
+  static #made = 0;
+  /** The engine knows it by this. */
+  readonly number = ++OutsideKey.#made;
+  readonly #sign: Sign;
+
+  constructor(
+    readonly publicKey: Hex,
+    sign: Sign,
+  ) {
+    if (!/^[0-9a-f]{64}$/i.test(publicKey)) {
+      throw new TollwayError("value", "a public key must be 64 hexadecimal digits");
+    }
+    this.#sign = sign;
+  }
+
+  async sign(messages: Hex[]): Promise<Hex[]> {
+    return Array.from(await this.#sign(messages.map(hexToBytes)), (each) => bytesToHex(each));
+  }
+}
+
+export type Key = SecretKey | OutsideKey;

@@ -111,7 +111,7 @@ export type Declined = { status: "declined"; code: Code };
 
 export type Certified = { status: "certified" } & Proved;
 
-/** It may be paid, now or later. `cause` says why no node can be reached, if none can. */
+/** It may be paid, now or later. `cause` says why no node can be reached, or the signer failed. */
 export type Unknown = { status: "unknown"; code?: Code; cause?: string };
 
 /** `refused` terms are never valid. What has `expired` is not paid, and never will be. */

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { createPrivateKey, sign } from "node:crypto";
 import { test } from "node:test";
 import { inspect, promisify } from "node:util";
 import {
@@ -7,6 +8,7 @@ import {
   Folder,
   fromJson,
   type Order,
+  OutsideKey,
   presentTap,
   publicKey,
   SecretKey,
@@ -56,6 +58,31 @@ test("an order that is signed elsewhere is paid after it has missed attempts", a
   const again = await deliverInTurn(new Folder(folder.path).client(), true);
   assert(first?.status === "certified" && again?.status === "certified");
   assert.deepEqual(again.position, first.position);
+});
+
+test("a key that is kept outside pays, cancels and reads, and its failure is named", async () => {
+  const secret = folder.testKey(40);
+  const der = Buffer.from(`302e020100300506032b657004220420${secret.reveal()}`, "hex");
+  const held = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
+  let isLocked = true;
+  const key = new OutsideKey(publicKey(secret), async (messages) => {
+    if (isLocked) throw new Error("the HSM is locked");
+    return messages.map((message) => sign(null, message, held));
+  });
+  const [fare] = order("outside", 40, 41, 250n);
+  const failed = await client.pay(fare, key);
+  assert(failed.status === "unknown");
+  assert.match(failed.cause ?? "", /the HSM is locked/);
+
+  isLocked = false;
+  const owner = folder.client({ key });
+  assert.equal((await owner.payWithin(fare, key, 60_000)).status, "paid");
+  const dear = { ...fare, id: "dear", amount: BALANCE };
+  assert.equal((await owner.payWithin(dear, key, 60_000)).status, "declined");
+  const no = await owner.payWithin(dear, key, 60_000, { orCancel: true });
+  assert(no.status === "cancelled");
+  const { balance } = await owner.balance(40, { minHeight: no.position.height });
+  assert.equal(balance, BALANCE - 252n);
 });
 
 test("a decline comes at once, and holds up no other order", async () => {

@@ -4,10 +4,7 @@ pub mod period;
 mod proof;
 mod statement;
 
-use std::{
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use backon::Retryable;
@@ -19,6 +16,7 @@ use tollway_protocol::{AccountId, Code};
 pub use self::proof::{Unreachable, find, verify};
 use crate::{
     connection::{Connection, explain},
+    key_options::KeyOptions,
     not_ready::{RETRY_PAUSE, STEADILY},
     output::Output,
 };
@@ -35,14 +33,13 @@ pub enum Command {
 struct Audited {
     /// The account's number.
     account: AccountId,
-    /// The account's secret key, for a private network.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
 }
 
 impl Audited {
     fn client(&self, connection: &Connection) -> Result<Client> {
-        connection.client_as(self.key.as_deref())
+        connection.client_as(&self.key)
     }
 }
 

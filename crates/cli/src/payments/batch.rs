@@ -3,18 +3,15 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     fmt,
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use rayon::prelude::*;
 use serde::Serialize;
-use tollway_client::{Client, OrderOutcome, Update};
-use tollway_datadir::secret_file;
-use tollway_protocol::{
-    AccountId, Certificate, ChainSpec, Code, Order, Position, SecretKey, TransferId, api::Hex,
-};
+use tollway_client::{Client, Key, OrderOutcome, Update};
+use tollway_protocol::{AccountId, Certificate, Code, Order, Position, TransferId, api::Hex};
 
 use super::{
     batch_file::{self, Declared, Names},
@@ -24,6 +21,7 @@ use crate::{
     connection::Connection,
     csv_file,
     exit::Exit,
+    key_options::{self, KeyOptions},
     output::{Output, progress},
 };
 
@@ -70,15 +68,16 @@ enum Status {
 pub async fn pay(
     file: &Path,
     declared: Declared,
-    key: Option<&PathBuf>,
+    key: &KeyOptions,
     connection: &Connection,
     output: Output,
 ) -> Result<()> {
     let client = connection.client()?;
     let (names, orders) = csv_file::read(file, |file| batch_file::read(file, declared))?;
-    let keys = keys(&orders, key, connection, client.spec())?;
-    if key.is_some() {
-        let payers = busiest_payers(&orders).map(|payer| (payer, &*keys[&payer]));
+    let keys = keys(&orders, key, &client, connection).await?;
+    let first_key = keys[&orders[0].payer()].clone();
+    if key.is_given() {
+        let payers = busiest_payers(&orders).map(|payer| (payer, &keys[&payer]));
         client.learn_keys(&Vec::from_iter(payers), *connection.timeout / 10).await;
     }
     let orders = orders.into_iter().map(|order| (order, keys[&order.payer()].clone())).collect();
@@ -94,6 +93,7 @@ pub async fn pay(
     let worst = report.counts.keys().last().copied().unwrap_or(Status::Paid);
     if lacks_number || worst == Status::Unknown {
         let why = client.why_unreachable().map(|why| format!(" ({why})")).unwrap_or_default();
+        let why = why + &key_options::blame(&first_key);
         let advice = anyhow!("some orders are still open{why}. Run the same command again");
         return Err(advice.context(Exit::Unknown));
     }
@@ -108,24 +108,19 @@ pub async fn pay(
     }
 }
 
-fn keys(
+async fn keys(
     orders: &[Order],
-    file: Option<&PathBuf>,
+    given: &KeyOptions,
+    client: &Client,
     connection: &Connection,
-    spec: &ChainSpec,
-) -> Result<HashMap<AccountId, Arc<SecretKey>>> {
+) -> Result<HashMap<AccountId, Key>> {
     let payers: HashSet<_> = orders.iter().map(Order::payer).collect();
-    if let Some(file) = file {
-        let key = Arc::new(SecretKey::from_seed(secret_file::read(file)?));
+    if given.is_given() {
+        let key = given.of(orders[0].payer(), client, connection).await?;
         return Ok(payers.into_iter().map(|payer| (payer, key.clone())).collect());
     }
-    let seed = connection.trust.folder().and_then(|folder| folder.test_seed().ok());
-    let test_key = |payer: AccountId| {
-        let seed = seed.filter(|_| payer.0 < spec.genesis().state.accounts);
-        let seed = seed.with_context(|| format!("give --key for account {payer}"))?;
-        Ok((payer, seed.account_key(payer).into()))
-    };
-    payers.into_par_iter().map(test_key).collect()
+    let test_key = key_options::test_keys(&connection.trust, client.spec());
+    payers.into_par_iter().map(|payer| Ok((payer, test_key(payer)?))).collect()
 }
 
 fn busiest_payers(orders: &[Order]) -> impl Iterator<Item = AccountId> {
@@ -138,12 +133,12 @@ fn busiest_payers(orders: &[Order]) -> impl Iterator<Item = AccountId> {
 
 async fn pay_showing_progress(
     client: &Client,
-    orders: Vec<(Order, Arc<SecretKey>)>,
+    orders: Vec<(Order, Key)>,
     connection: &Connection,
 ) -> Vec<OrderOutcome> {
     let mut outcomes = vec![OrderOutcome::Unknown { last_refusal: None }; orders.len()];
     let (bar, mut declined) = (progress("paying", orders.len() as u64), HashSet::new());
-    let mut updates = client.pay_each(orders, *connection.timeout);
+    let mut updates = client.pay_each_with(orders, None, *connection.timeout);
     while let Some(updates) = updates.next().await {
         for (index, update) in updates {
             match update {

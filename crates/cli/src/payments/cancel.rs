@@ -11,12 +11,18 @@ use tollway_protocol::{Certificate, Position, SignedTransfer, api::Hex};
 use super::{
     pay::{Paid, SAVED_PAYMENT_TIMEOUT, explaining_delay, why_unknown},
     record::Record,
-    signing, used_names,
+    used_names,
 };
-use crate::{connection::Connection, exit::Exit, output::note};
+use crate::{
+    connection::Connection,
+    exit::Exit,
+    key_options::{self, KeyOptions},
+    output::note,
+};
 
 #[derive(Args)]
 #[group(skip)]
+#[command(mut_arg("key", key_options::signs))]
 #[command(mut_arg("timeout", |timeout| timeout.default_value(SAVED_PAYMENT_TIMEOUT)))]
 pub struct Options {
     /// A file that `pay` or `hold` saved.
@@ -24,9 +30,8 @@ pub struct Options {
     /// Sign as its payee, who then pays the fee [default: as its sender]
     #[arg(long)]
     as_payee: bool,
-    /// The file with the signing account's secret key. A test network's folder has every first account's.
-    #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -76,14 +81,15 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
         }
         false => payment.transfer.cancel(spec),
     };
-    let secret = signing::secret_key(key.as_deref(), cancel.signer(), &connection.trust, spec)?;
+    let secret = key.of(cancel.signer(), &client, &connection).await?;
     let began_at = Instant::now();
     let named = client.key_to_name(cancel.signer(), &secret, timeout).await;
     let advice = "no certificate came, since no node proved the fees. Run the same command again";
     cancel.to = cancel.to.with_key(named.context(advice).context(Exit::Unknown)?);
     cancel.fee_limit = spec.fee_limit(&cancel.to, cancel.amount);
+    let signature = secret.sign(spec, cancel).await.context(Exit::Unknown)?;
+    let cancel = [SignedTransfer { transfer: cancel, signature }];
     let timeout = timeout.saturating_sub(began_at.elapsed());
-    let cancel = [cancel.sign(spec, &secret)];
     match explaining_delay(client.deliver(&cancel, timeout), "the cancel").await.remove(0) {
         Outcome::Certified { position, certificate } => conclude(cancel[0], position, &certificate),
         Outcome::Duplicate(holder) => conclude(holder.signed, holder.position, &holder.certificate),

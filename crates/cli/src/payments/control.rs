@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::ready};
-use tollway_client::{Client, Error, Node, Signer};
+use tollway_client::{Client, Error, Key, Node, Signer};
 use tollway_protocol::{
-    Action, Code, Position, SecretKey, Timestamp, Transfer,
+    Action, Code, Position, Timestamp, Transfer,
     api::{Account, AccountQuery},
 };
 
@@ -23,7 +23,7 @@ const READ_TIME: Duration = Duration::from_secs(5);
 pub async fn may_be_undone(
     client: &Client,
     (transfer, position): (&Transfer, Position),
-    key: SecretKey,
+    key: Key,
     timeout: Duration,
 ) -> Result<bool> {
     let Some(action) = transfer.action() else { return Ok(false) };

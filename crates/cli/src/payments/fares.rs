@@ -192,7 +192,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             common.terms(to, Action::Draw { payer, legs, lasts_ms }, amount.unwrap_or(total))
         }
         Command::Cancel(options) => return output.print_done(&cancel::run(options).await?),
-        Command::Tap(options) => return output.print_done(&tap::sign(options)?),
+        Command::Tap(options) => return output.print_done(&tap::sign(options).await?),
     };
     pay::pay(to, amount, options, output).await
 }

@@ -1,6 +1,6 @@
 //! Looking up a balance or a transfer.
 
-use std::{fmt, path::PathBuf, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -17,6 +17,7 @@ use crate::{
     audit,
     connection::{Connection, explain},
     exit::Exit,
+    key_options::KeyOptions,
 };
 
 #[derive(Args)]
@@ -35,9 +36,8 @@ pub struct OneBalance {
     /// Take in every block up to this one, waiting for it to settle [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     min_height: Option<Height>,
-    /// The account's secret key, for a private network. It takes the word of f + 1 validators.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -51,9 +51,8 @@ pub struct TransferOptions {
     /// Its expiry in milliseconds since 1970, without which only a follower finds an old transfer.
     #[arg(long, value_name = "MS")]
     expires_at: Option<Timestamp>,
-    /// The sender's secret key, for a private network.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -86,7 +85,7 @@ impl Balance {
 
 impl OneBalance {
     async fn client_and_height(&self) -> Result<(Client, Height)> {
-        let client = self.connection.client_as(self.key.as_deref())?;
+        let client = self.connection.client_as(&self.key)?;
         let min_height = match self.min_height {
             Some(height) => height,
             None => client.latest_block(*self.connection.timeout).await.map_err(explain)?.height,
@@ -132,7 +131,7 @@ pub async fn balance(options: OneBalance) -> Result<Balance> {
 
 pub async fn transfer(options: TransferOptions) -> Result<Report> {
     let TransferOptions { from, id, expires_at, key, connection } = options;
-    let client = connection.client_as(key.as_deref())?;
+    let client = connection.client_as(&key)?;
     let report = client.transfer(from, id, expires_at, *connection.timeout).await;
     let report = report.map_err(explain)?;
     if (report.status, expires_at) == (Stage::Unknown, None)

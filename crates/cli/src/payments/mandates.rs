@@ -86,7 +86,7 @@ impl fmt::Display for Standing {
 pub struct Shown(api::MandateReport);
 
 pub async fn show(payer: AccountId, payee: AccountId, options: &Options) -> Result<Shown> {
-    let client = options.connection.client_as(options.key.as_deref())?;
+    let client = options.connection.client_as(&options.key)?;
     let report = client.mandate(payer, payee, *options.connection.timeout).await;
     report.map(Shown).map_err(explain)
 }
@@ -109,13 +109,13 @@ impl fmt::Display for Shown {
 }
 
 /// A payee with no credential reads a private network's mandates with its own key.
-pub fn as_reader(client: &Client, transfer: &Transfer, options: &Options) -> Client {
+pub async fn as_reader(client: &Client, transfer: &Transfer, options: &Options) -> Client {
     let needs_key = transfer.drawn_from().is_some()
         && client.nodes().iter().all(|node| node.signer().is_none());
-    match needs_key.then(|| options.secret_key(client.spec())) {
-        Some(Ok(key)) => client.with_signer(Signer::owner(key)),
-        _ => client.clone(),
+    if needs_key && let Ok(key) = options.key(client).await {
+        return client.with_signer(Signer::owner(key));
     }
+    client.clone()
 }
 
 /// The end of the message about a draw that was refused for its cap. Otherwise it is empty.

@@ -13,7 +13,6 @@ mod order;
 pub mod pay;
 pub mod record;
 mod resume;
-mod signing;
 mod state_folders;
 mod tap;
 mod unfinished;
@@ -52,7 +51,7 @@ pub enum Command {
         /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
         /// can be run again. A public key in `to` opens an account, whose controller a column `controller`
         /// may name.
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save", "resume"])]
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save", "resume", "deadline", "or_cancel"])]
         batch: Option<PathBuf>,
         #[command(flatten)]
         declared: batch_file::Declared,
@@ -113,7 +112,7 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Pay { batch: Some(file), declared, options, .. } => {
-            batch::pay(&file, declared, options.key.as_ref(), &options.connection, output).await
+            batch::pay(&file, declared, &options.key, &options.connection, output).await
         }
         Command::Pay { from, to, amount, legs, reference, options, .. } => {
             let from = from.context("give --from")?;

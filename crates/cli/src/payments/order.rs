@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tollway_client::{Client, OrderOutcome, Payment, Sought};
+use tollway_client::{Canceller, Client, OrderOutcome, Payment, Sought, Update};
 use tollway_datadir::read_json;
 use tollway_protocol::{ChainSpec, Order};
 
@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     exit::Exit,
+    key_options::blame,
     output::note,
     state_proof::{Proof, absence},
 };
@@ -34,24 +35,21 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     let expiry = UNIX_EPOCH + Duration::from_millis(order.expires_at(spec).0);
     let expiry = humantime::format_rfc3339_seconds(expiry);
     let timeout = *options.connection.timeout;
-    let outcome = match &options.in_export {
-        Some(proof) => find_in_export(&client, order, proof, timeout).await?,
-        None => {
-            let key = options.secret_key(spec)?;
-            let pay = async {
-                let began_at = Instant::now();
-                if options.key.is_some() {
-                    client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
-                }
-                let left = timeout.saturating_sub(began_at.elapsed());
-                telling_of_decline(client.pay_each(vec![(*order, key.into())], left)).await
-            };
-            explaining_delay(pay, format!("transfer {id}")).await
-        }
+    let answer = match &options.in_export {
+        Some(proof) => Update::Done(find_in_export(&client, order, proof, timeout).await?),
+        None => offer(&client, order, options).await?,
     };
     let left = async |refusal| {
         let attempt = order.attempts(spec).next().expect("an order has attempts");
-        what_is_left(&as_reader(&client, &attempt, options), &attempt, refusal).await
+        what_is_left(&as_reader(&client, &attempt, options).await, &attempt, refusal).await
+    };
+    let outcome = match answer {
+        Update::Done(outcome) => outcome,
+        Update::Declined(code) => {
+            let why = because(Some(code));
+            let advice = anyhow!("two nodes decline the order{why}. It can be paid until {expiry}");
+            return Err(advice.context(Exit::Declined));
+        }
     };
     match outcome {
         OrderOutcome::Paid(payment) => conclude(&client, payment, options).await,
@@ -71,7 +69,12 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
             Err(anyhow!("the order expired unpaid at {expiry}{why}").context(Exit::Refused))
         }
         OrderOutcome::Unknown { last_refusal } => {
-            let why = why_unknown(&client, last_refusal).await + &left(last_refusal).await;
+            let why = match options.key(&client).await.map(|key| blame(&key)) {
+                Ok(why) if !why.is_empty() => why,
+                // To find out more would take time.
+                _ if options.deadline.is_some() => because(last_refusal),
+                _ => why_unknown(&client, last_refusal).await + &left(last_refusal).await,
+            };
             let advice = anyhow!(
                 "no certificate came for transfer {id}{why}. Run the same command again. \
                  The order can be paid until {expiry}"
@@ -79,6 +82,27 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
             Err(advice.context(Exit::Unknown))
         }
     }
+}
+
+async fn offer(client: &Client, order: &Order, options: &Options) -> Result<Update<OrderOutcome>> {
+    let (began_at, timeout) = (Instant::now(), *options.connection.timeout);
+    let or_cancel = options.or_cancel.then_some(Canceller::Payer);
+    if let Some(deadline) = options.deadline {
+        let key = tokio::time::timeout(*deadline, options.key(client)).await;
+        let key =
+            key.context("no node gave the account's key in time").context(Exit::Unknown)??;
+        let left = deadline.saturating_sub(began_at.elapsed());
+        return Ok(client.pay_within(order, key, or_cancel, left).await);
+    }
+    let key = options.key(client).await?;
+    let pay = async {
+        if options.key.is_given() {
+            client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
+        }
+        let left = timeout.saturating_sub(began_at.elapsed());
+        telling_of_decline(client.pay_each_with(vec![(*order, key)], or_cancel, left)).await
+    };
+    Ok(Update::Done(explaining_delay(pay, format!("transfer {}", order.transfer_id())).await))
 }
 
 async fn find_in_export(

@@ -1,7 +1,6 @@
 //! Paying exactly once: sign, save, send, and save the certificate.
 
 use std::{
-    cell::OnceCell,
     fmt,
     io::IsTerminal,
     path::{Path, PathBuf},
@@ -11,12 +10,13 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Holder, Node, Outcome, Payment, Sought, Unpaid};
+use tokio::sync::OnceCell;
+use tollway_client::{Client, Holder, Key, Node, Outcome, Payment, Sought, Unpaid};
 use tollway_datadir::read_json;
 use tollway_host::durable;
 use tollway_protocol::{
     AccountId, Action, Amount, Certificate, ChainSpec, Code, Height, Order, Payee, Position,
-    PublicKey, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId, Version, api,
+    PublicKey, SignedTransfer, Timestamp, Transfer, TransferId, Version, api,
 };
 
 use super::{
@@ -27,7 +27,7 @@ use super::{
     order,
     record::{self, Record},
     resume::ResumeCode,
-    signing, state_folders,
+    state_folders,
     unfinished::{Claim, Turn},
     used_names,
 };
@@ -35,6 +35,7 @@ use crate::{
     connection::Connection,
     dated::Dated,
     exit::Exit,
+    key_options::{self, KeyOptions},
     output::{Output, note},
     setup::accounts::Accounts,
     state_proof::{ACCOUNTS_FILE, Proof, absence},
@@ -77,16 +78,16 @@ const DIAGNOSIS_TIME: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 #[group(skip)]
+#[command(mut_arg("key", key_options::signs))]
 pub struct Options {
     /// Each command has its own way to name the account that signs.
     #[arg(skip)]
     from: AccountId,
-    /// The file with the signing account's secret key. A test network's folder has every first account's.
-    #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
-    pub(super) key: Option<PathBuf>,
-    /// That file may be a pipe, so it is read once.
+    #[command(flatten)]
+    pub(super) key: KeyOptions,
+    /// Its file may be a pipe, so it is read once.
     #[arg(skip)]
-    secret: OnceCell<SecretKey>,
+    found_key: OnceCell<Key>,
     /// Your own name for this payment. With the payer and --placed-at, it says which order this is.
     #[arg(long, value_name = "ID", requires = "placed_at")]
     order: Option<String>,
@@ -94,6 +95,13 @@ pub struct Options {
     /// time is another order.
     #[arg(long, value_name = "UNIX_MS", requires = "order")]
     placed_at: Option<Timestamp>,
+    /// For a gate: stop waiting for the order after so long, such as 300ms, or with exit code 8 as soon as two
+    /// nodes decline it. It may yet be paid, so finish it later.
+    #[arg(long, value_name = "DURATION", requires = "order", conflicts_with = "in_export")]
+    pub(super) deadline: Option<humantime::Duration>,
+    /// Cancel the order if it is declined, for a final no. The signer pays the fee.
+    #[arg(long, requires = "order", conflicts_with = "in_export")]
+    pub(super) or_cancel: bool,
     /// For a network that has ended: pay nothing, and ask whether the order is in the export from which
     /// the new genesis was made, given that export's proof.json.
     #[arg(long, value_name = "PROOF", requires = "order")]
@@ -115,13 +123,9 @@ impl Options {
         Self { from, ..self }
     }
 
-    pub fn secret_key(&self, spec: &ChainSpec) -> Result<SecretKey> {
-        if let Some(secret) = self.secret.get() {
-            return Ok(secret.clone());
-        }
-        let secret =
-            signing::secret_key(self.key.as_deref(), self.from, &self.connection.trust, spec)?;
-        Ok(self.secret.get_or_init(|| secret).clone())
+    pub async fn key(&self, client: &Client) -> Result<Key> {
+        let find = || self.key.of(self.from, client, &self.connection);
+        self.found_key.get_or_try_init(find).await.cloned()
     }
 
     /// Learns the fees, and returns `to` with the signer's key in it if the account needs that.
@@ -129,11 +133,11 @@ impl Options {
         &self,
         client: &Client,
         to: Payee,
-        key: &SecretKey,
+        key: &Key,
         timeout: Duration,
     ) -> Result<Payee, tollway_client::Error> {
         // A test network's seed gives only first keys.
-        if self.key.is_none() {
+        if !self.key.is_given() {
             return client.learn_epochs(timeout).await.map(|()| to);
         }
         Ok(to.with_key(client.key_to_name(self.from, key, timeout).await?))
@@ -141,7 +145,7 @@ impl Options {
 
     /// `None` if the network does not answer soon. The payment is then saved as provisional.
     async fn learn_soon(&self, client: &Client, to: Payee) -> Result<Option<Payee>> {
-        let key = self.secret_key(client.spec())?;
+        let key = self.key(client).await?;
         Ok(self.learn(client, to, &key, *self.connection.timeout / 10).await.ok())
     }
 
@@ -163,9 +167,8 @@ pub struct ResolveOptions {
     /// made, given that export's proof.json. One of the old network's nodes is enough.
     #[arg(long, value_name = "PROOF")]
     in_export: Option<PathBuf>,
-    /// The sender's present secret key, for a private network, if the key that signed has been replaced.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     #[command(flatten)]
     connection: Connection,
 }
@@ -257,7 +260,7 @@ async fn send(
         Record::read_to_send(file, client.spec())?
     } else {
         // Invalid terms leave nothing behind.
-        let terms = sign(&client, (to, amount), None, options)?;
+        let terms = draw_up(&client, (to, amount), None, options).await?;
         // Another run that finishes this file from now on removes the draft, which stops this one.
         // One that finished it earlier has marked the name.
         let draft = record::first_draft(file);
@@ -267,7 +270,7 @@ async fn send(
             read_used(file, client.spec()).context(Exit::Unknown)?
         } else {
             let learnt = options.learn_soon(&client, to).await?;
-            let new = sign(&client, (to, amount), learnt, options)?;
+            let new = sign(&client, (to, amount), learnt, options).await?;
             new.finish_or_read(draft, file, client.spec())?
         }
     };
@@ -299,10 +302,12 @@ async fn resume(
     let client = options.connection.client()?.as_sole_signer();
     let (spec, trust) = (client.spec(), &options.connection.trust);
     // Exit code 3 would call the earlier payment unpaid.
-    let new = sign(&client, (to, amount), None, options).map_err(|error| anyhow!("{error:#}"))?;
+    let new = draw_up(&client, (to, amount), None, options).await;
+    let new = new.map_err(|error| anyhow!("{error:#}"))?;
     let transfer = code.transfer(&new)?;
     let file = options.default_file(transfer.id);
-    let record = Record::sign(spec, transfer, &options.secret_key(spec)?).provisional();
+    let key = options.key(&client).await?;
+    let record = Record::unsigned(spec, transfer, &key).sign(spec, &key).await?.provisional();
     state_folders::keep_owner(trust);
     let record = record.create_or_read(&file, spec)?;
     *claim = Claim::on(trust, spec, &record);
@@ -320,7 +325,7 @@ async fn send_unnamed(
 ) -> Result<Paid> {
     let (client, trust) =
         (options.connection.client()?.as_sole_signer(), &options.connection.trust);
-    let terms = sign(&client, (to, amount), None, options)?;
+    let terms = draw_up(&client, (to, amount), None, options).await?;
     *turn = Some(Turn::take(trust, client.spec(), &terms)?);
     // During a wait `resolve` could finish the earlier run's payment, and this run would then make another.
     let mut learnt = match Claim::is_left(trust, client.spec(), &terms) {
@@ -329,7 +334,9 @@ async fn send_unnamed(
     };
     // It comes round again only after it has removed a claim that another run left.
     loop {
-        let new = sign(&client, (to, amount), learnt, options)?;
+        let new = sign(&client, (to, amount), learnt, options).await.map_err(|error| {
+            if Claim::is_left(trust, client.spec(), &terms) { in_doubt(error) } else { error }
+        })?;
         let new_id = new.signed().transfer.id;
         let (taken, record) = Claim::take(trust, client.spec(), new)?;
         let (id, claim_file) = (record.signed().transfer.id, taken.path().to_owned());
@@ -374,7 +381,7 @@ async fn why_sign_anew(
     match earlier {
         Ok(paid) => {
             let transfer = SignedTransfer::from(paid.transfer).transfer;
-            let (key, timeout) = (options.secret_key(client.spec())?, *options.connection.timeout);
+            let (key, timeout) = (options.key(client).await?, *options.connection.timeout);
             let done = format!("That was done in block {}", paid.position.height);
             let may_be_undone =
                 control::may_be_undone(client, (&transfer, paid.position), key, timeout).await;
@@ -430,7 +437,7 @@ async fn deliver(
         }
         outcomes
     };
-    finish(&as_reader(client, &signed.transfer, options), file, record, timeout, errand).await
+    finish(&as_reader(client, &signed.transfer, options).await, file, record, timeout, errand).await
 }
 
 /// The version of `transfer` that names its key, if that has become the account's since it was signed.
@@ -442,13 +449,11 @@ async fn name_key(
     timeout: Duration,
 ) -> Option<SignedTransfer> {
     let spec = client.spec();
-    let key = options.secret_key(spec).ok().filter(|key| Some(key.public()) == signer)?;
+    let key = options.key(client).await.ok().filter(|key| Some(key.public()) == signer)?;
     let to = options.learn(client, transfer.to, &key, timeout).await.ok();
     let to = to.filter(|&to| to != transfer.to)?;
-    Some(
-        Transfer { to, fee_limit: spec.fee_limit(&to, transfer.amount), ..transfer }
-            .sign(spec, &key),
-    )
+    let transfer = Transfer { to, fee_limit: spec.fee_limit(&to, transfer.amount), ..transfer };
+    Some(SignedTransfer { transfer, signature: key.sign(spec, transfer).await.ok()? })
 }
 
 /// Gives a provisional payment the fee limit and the form of key that the network asks for. It keeps its id and
@@ -460,7 +465,7 @@ async fn confirm(
     options: &Options,
 ) -> Result<Record> {
     let (spec, saved) = (client.spec(), record.signed().transfer);
-    let key = options.secret_key(spec).ok().filter(|key| Some(key.public()) == record.signer());
+    let key = options.key(client).await.ok().filter(|key| Some(key.public()) == record.signer());
     let Some(key) = key else { return Ok(record) };
     let to = match options.learn(client, saved.to, &key, *options.connection.timeout).await {
         Ok(to) => to,
@@ -471,12 +476,12 @@ async fn confirm(
         }
     };
     let transfer = Transfer { to, fee_limit: spec.fee_limit(&to, saved.amount), ..saved };
-    record.confirm(transfer.sign(spec, &key), file)
+    record.confirm(SignedTransfer { transfer, signature: key.sign(spec, transfer).await? }, file)
 }
 
 async fn look_up(options: ResolveOptions, claim: &mut Option<Claim>) -> Result<Paid> {
     let ResolveOptions { file, in_export, key, connection } = options;
-    let (client, timeout) = (connection.client_as(key.as_deref())?, *connection.timeout);
+    let (client, timeout) = (connection.client_as(&key)?, *connection.timeout);
     let mut record = Record::read(&file, client.spec())?;
     // Its run may have died before it marked the name. A file in an archive must resolve all the same.
     _ = used_names::mark(&connection.trust, &file, &record);
@@ -543,17 +548,27 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Paid> {
     })
 }
 
-/// `learnt` is `to` in the form that the network asks for, if that is known.
-fn sign(
+async fn sign(
+    client: &Client,
+    terms: (Payee, Amount),
+    learnt: Option<Payee>,
+    options: &Options,
+) -> Result<Record> {
+    let unsigned = draw_up(client, terms, learnt, options).await?;
+    unsigned.sign(client.spec(), &options.key(client).await?).await
+}
+
+/// A new payment, not yet signed. `learnt` is `to` in the form that the network asks for, if that is known.
+async fn draw_up(
     client: &Client,
     (to, amount): (Payee, Amount),
     learnt: Option<Payee>,
     options: &Options,
 ) -> Result<Record> {
-    let key = options.secret_key(client.spec())?;
+    let key = options.key(client).await?;
     // A named key is valid whether or not it is the first, so `resolve` and `cancel` can use these bytes.
     let may_name =
-        options.key.is_some() && client.spec().begun_epoch().rules().version >= Version::FARES;
+        options.key.is_given() && client.spec().begun_epoch().rules().version >= Version::FARES;
     let guessed = if may_name { to.with_key(key.public()) } else { to };
     let unsigned = client.new_transfer(options.from, learnt.unwrap_or(guessed), amount);
     let intervals_ms =
@@ -561,7 +576,7 @@ fn sign(
     let lifetime = LIFETIME.max(Duration::from_millis(intervals_ms));
     let expires_at = unsigned.expires_at.min(Timestamp::from(SystemTime::now()).plus(lifetime));
     unsigned.worst_case_debit(client.spec().newest_epoch().rules()).context(Exit::Refused)?;
-    let record = Record::sign(client.spec(), Transfer { expires_at, ..unsigned }, &key);
+    let record = Record::unsigned(client.spec(), Transfer { expires_at, ..unsigned }, &key);
     Ok(if learnt.is_some() { record } else { record.provisional() })
 }
 

@@ -11,11 +11,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tollway_client::Client;
+use tollway_client::{Client, Key};
 use tollway_datadir::read_json;
 use tollway_host::durable::{self, NewFile, Readers};
 use tollway_protocol::{
-    AccountId, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SecretKey,
+    AccountId, Boundary, Certificate, ChainSpec, Hash, Position, PublicKey, SecretKey, Signature,
     SignedTransfer, Transfer,
     api::{self, Hex},
 };
@@ -36,7 +36,7 @@ pub struct Record {
     /// The key that signed it. Where the sender does not exist, nothing else shows the file undamaged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signer: Option<PublicKey>,
-    /// The same for equal payments, and only the key's holder can derive it. It names the marks of a used file.
+    /// The same for equal payments, and it takes the key that this program was given to derive it. It names the marks of a used file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     seal: Option<Hash>,
     /// It was signed while no node could tell the fees or the key's form. It is confirmed before it is sent.
@@ -70,11 +70,20 @@ impl Record {
         }
     }
 
-    pub fn sign(spec: &ChainSpec, transfer: Transfer, key: &SecretKey) -> Self {
+    /// It has no signature yet, and serves to look for earlier runs with the same terms.
+    pub fn unsigned(spec: &ChainSpec, transfer: Transfer, key: &Key) -> Self {
         let Transfer { from, to, amount, .. } = transfer;
-        let sealed = (key.seed(), spec.id(), from, to.with_key(None), amount);
+        // A signer's signature cannot stand in for the secret, since it may differ each time.
+        let secret = key.secret().map_or(key.public().0, SecretKey::seed);
+        let sealed = (secret, spec.id(), from, to.with_key(None), amount);
         let seal = Some(Hash::tagged("tollway/seal", &sealed));
-        Self { seal, ..Self::new(spec, transfer.sign(spec, key), Some(key.public())) }
+        let blank = SignedTransfer { transfer, signature: Signature([0; 64]) };
+        Self { seal, ..Self::new(spec, blank, Some(key.public())) }
+    }
+
+    pub async fn sign(mut self, spec: &ChainSpec, key: &Key) -> Result<Self> {
+        self.transfer.signature = key.sign(spec, self.signed().transfer).await?;
+        Ok(self)
     }
 
     /// `None` in a file that 0.3.0 or an earlier release saved.
@@ -329,7 +338,7 @@ pub fn lock(path: &Path, patience: Duration) -> Result<Option<File>> {
 
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::{Amount, Payee, Signature, Timestamp, TransferId};
+    use tollway_protocol::{Amount, Payee, Timestamp, TransferId};
 
     use super::*;
 

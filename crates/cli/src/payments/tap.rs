@@ -10,11 +10,15 @@ use tollway_protocol::{
     AccountId, Amount, Code, SignedTap, Tap, Timestamp, limits::TAP_LIFETIME_MAX,
 };
 
-use super::{fares::ReferenceOption, signing};
-use crate::connection::Trust;
+use super::fares::ReferenceOption;
+use crate::{
+    connection::Trust,
+    key_options::{self, KeyOptions},
+};
 
 #[derive(Args)]
 #[group(skip)]
+#[command(mut_arg("key", key_options::signs))]
 pub struct Options {
     /// The card's account.
     #[arg(long, value_name = "ACCOUNT")]
@@ -33,9 +37,8 @@ pub struct Options {
     valid_for: humantime::Duration,
     #[command(flatten)]
     reference: ReferenceOption,
-    /// The file with the card's secret key. A test network's folder has every first account's.
-    #[arg(long, env = "TOLLWAY_KEY", value_name = "FILE")]
-    key: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyOptions,
     /// The file to write. It is never overwritten.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -50,14 +53,14 @@ pub struct Tapped {
     file: PathBuf,
 }
 
-pub fn sign(options: Options) -> Result<Tapped> {
+pub async fn sign(options: Options) -> Result<Tapped> {
     let Options { from: card, to, amount, counter, valid_for, reference, key, out, trust } =
         options;
     ensure!(*valid_for <= TAP_LIFETIME_MAX, "a tap is valid for 7 days at most");
     ensure!(card != to, Code::SelfTransfer);
     ensure!(amount > Amount::ZERO, Code::ZeroAmount);
     let spec = trust.spec()?;
-    let secret = signing::secret_key(key.as_deref(), card, &trust, &spec)?;
+    let secret = key.offline(card, &trust, &spec)?;
     let tap = Tap {
         card,
         to,
@@ -65,10 +68,10 @@ pub fn sign(options: Options) -> Result<Tapped> {
         counter,
         valid_until: Timestamp::from(SystemTime::now()).plus(*valid_for),
         // No node can be asked whether it is the first, and naming that does no harm.
-        key: key.map(|_| secret.public()),
+        key: key.is_given().then(|| secret.public()),
         reference: reference.get(),
     };
-    let signed = tap.sign(&spec, &secret);
+    let signed = SignedTap { tap, signature: secret.sign(&spec, tap).await? };
     let save = || {
         let mut file = NewFile::begin(&out, Readers::Owner)?;
         writeln!(file, "{}", serde_json::to_string_pretty(&signed)?)?;

@@ -33,7 +33,7 @@ impl Node {
                 http.get(format!("{}/v1/epochs?from={from}", self.url)).timeout(READ_TIMEOUT)
             };
             let mut page: api::Epochs =
-                parse(accepted(self.exchange(request).await?).await?).await?;
+                parse(accepted(self.exchange(None, request).await?).await?).await?;
             let header = page.latest.as_ref().map(|Hex(latest)| latest.header.clone());
             let path = page.mark_path.take();
             let spec = self.verifier.spec.clone();

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use tollway_protocol::{
-    AccountId, Amount, Code, Debit, Header, Height, SecretKey, Transfer, api, limits::HOLDS_MAX,
+    AccountId, Amount, Code, Debit, Header, Height, Transfer, api, limits::HOLDS_MAX,
 };
 
-use crate::{Client, Error, Node, Signer, limits::READ_TIMEOUT};
+use crate::{Client, Error, Key, Node, limits::READ_TIMEOUT};
 
 pub enum Finding {
     /// No such grant is on its way.
@@ -37,7 +37,7 @@ pub fn may_lift(code: Code) -> bool {
 /// Takes k blocks, unless the accounts can be read, and show the same reason after the latest block.
 pub async fn examine(
     client: Client,
-    (transfer, key): (Transfer, Arc<SecretKey>),
+    (transfer, key): (Transfer, Key),
     code: Code,
     reads: Arc<Semaphore>,
 ) -> Finding {
@@ -75,7 +75,7 @@ async fn block_where(client: &Client, is_wanted: impl Fn(&Header) -> bool) -> He
 struct Accounts<'a> {
     client: &'a Client,
     /// The payer's, with which a till that has no credential reads a private network.
-    key: Arc<SecretKey>,
+    key: Key,
     height: Height,
 }
 
@@ -141,13 +141,7 @@ impl Accounts<'_> {
         let read = |node: Node| {
             let key = self.key.clone();
             async move {
-                let mut found = question(node.clone()).await;
-                if found.as_ref().is_err_and(|error| error.code().is_some_and(Code::denies_access))
-                {
-                    let owner = Signer::owner(SecretKey::clone(&key));
-                    found = question(node.with_signer(owner)).await;
-                }
-                match found {
+                match node.or_as_owner(key, question).await {
                     Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),
                     found => found.map(Some),
                 }

@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use tokio::{sync::Semaphore, time::sleep};
 use tollway_protocol::{AccountId, Code, PublicKey, Timestamp, Version};
 
-use super::payer::Unsigned;
+use super::signing::Unsigned;
 use crate::{
     Answer, Client, Error, Node, Outcome, Tag, Update,
     limits::{KEY_INQUIRIES_MAX, READ_TIMEOUT},
@@ -112,7 +112,8 @@ async fn inquire(client: &Client, mut attempt: Unsigned) -> Form {
     }
     // The key may have paid this order, and been replaced since. No read shows that, so the other form is tried.
     attempt.transfer.to = attempt.transfer.to.with_key(key.public());
-    let (named, timeout) = (vec![attempt.sign(client.spec())], crate::Policy::default().timeout);
+    let Ok(named) = attempt.sign(client.spec()).await else { return Form::Unnamed };
+    let (named, timeout) = (vec![named], crate::Policy::default().timeout);
     let updates = client.as_sole_signer().deliver_each(named, timeout).next().await;
     match updates.as_deref() {
         // A node says `unknown_account` before it looks at the key.
@@ -135,7 +136,7 @@ async fn inquire(client: &Client, mut attempt: Unsigned) -> Form {
 async fn was_accounts_key(client: &Client, mut named: Unsigned) -> bool {
     // No block can hold it, whatever this machine's clock says.
     named.transfer.expires_at = Timestamp(0);
-    let probe = named.sign(client.spec());
+    let Ok(probe) = named.sign(client.spec()).await else { return false };
     let ask = |node: Node| async move {
         let mut attempt = node.look_up(vec![probe], Duration::ZERO).await?;
         while let Some(answer) = attempt.next().await? {

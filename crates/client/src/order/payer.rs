@@ -2,8 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    num::NonZero,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -16,28 +15,23 @@ use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, interval_at, sleep},
 };
-use tollway_protocol::{
-    ChainSpec, Code, Order, SecretKey, SignedTransfer, Timestamp, Transfer, limits::ORDER_ATTEMPTS,
-};
+use tollway_protocol::{Code, Order, Timestamp, limits::ORDER_ATTEMPTS};
 
 use super::{
     Canceller, OrderOutcome,
     attempts::{Attempts, Step},
     grants::{self, Finding},
     key_forms::{Form, KeyForms, News, blames_key},
+    signing::{Unsigned, sign_and_send},
 };
 use crate::{
-    Client, Intake, Outcome, Outcomes, Policy, Tag, Update,
-    declines::SignedBy,
-    limits::{BULK_READS_MAX, REQUEST_ROWS_MAX},
-    off_thread,
-    pipeline::{Report, Timeout},
+    Client, Key, Outcome, Outcomes, Tag, Update,
+    declines::{Belief, SignedBy},
+    limits::BULK_READS_MAX,
+    pipeline::Report,
     submitter::Kind,
-    updates,
+    updates::{self, Uncertain},
 };
-
-static CORES: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, NonZero::get));
 
 /// Set in the tag of a version that names its payer's key.
 const NAMES_KEY: Tag = 1 << (Tag::BITS - 1);
@@ -49,12 +43,15 @@ const CATCHING_UP_PER_MS: u64 = 6;
 pub enum Goal {
     Pay,
     PayOrCancel(Canceller),
+    /// A decline takes two nodes' word. It is cancelled with no further look, but only within so long: later the
+    /// gate may have let the rider through.
+    PayAtGate(Option<Canceller>, Duration),
     Cancel(Canceller),
 }
 
 struct Open {
     attempts: Attempts,
-    key: Arc<SecretKey>,
+    key: Key,
     phase: Phase,
     /// The caller has heard of a decline.
     is_declined: bool,
@@ -89,30 +86,6 @@ enum Cancelling {
     Yes,
 }
 
-pub struct Unsigned {
-    tag: Tag,
-    pub transfer: Transfer,
-    pub key: Arc<SecretKey>,
-    phase: Phase,
-    canceller: Option<Canceller>,
-}
-
-impl Unsigned {
-    pub fn sign(&self, spec: &ChainSpec) -> SignedTransfer {
-        let payment = || self.transfer.sign(spec, &self.key);
-        let cancel = || self.transfer.cancel(spec).sign(spec, &self.key);
-        match &self.canceller {
-            None => payment(),
-            Some(Canceller::Payer) => cancel(),
-            Some(Canceller::Payee(key)) => {
-                let Some(decline) = payment().decline(spec) else { return cancel() };
-                // A decline has terms anyway, and may name a first key too.
-                Transfer { to: decline.to.with_key(key.public()), ..decline }.sign(spec, key)
-            }
-        }
-    }
-}
-
 struct Payer {
     client: Client,
     goal: Goal,
@@ -139,15 +112,21 @@ struct Payer {
 
 pub async fn run(
     client: Client,
-    orders: Vec<(Order, Arc<SecretKey>)>,
+    orders: Vec<(Order, Key)>,
     goal: Goal,
     timeout: Duration,
     updates: updates::Sender<OrderOutcome>,
 ) {
     // Every replica signs the same attempts, and each only after the absence of the one before.
     let (intake, outcomes) = client.as_sole_signer().open(Kind::Submit, timeout);
+    let belief = match goal {
+        Goal::PayAtGate(..) => Belief::SecondRefusal,
+        _ => Belief::FirstRefusal,
+    };
+    let intake = intake.with_declines(&client, SignedBy::Client, belief);
     let (to_sign, unsigned) = mpsc::unbounded_channel();
-    let in_known_form = |(order, key): (Order, Arc<SecretKey>)| {
+    let (failures, not_signed) = mpsc::unbounded_channel();
+    let in_known_form = |(order, key): (Order, Key)| {
         let named = client.named_keys.get(order.payer(), &key);
         (named.map_or(order, |named| order.with_key(named)), key)
     };
@@ -187,13 +166,13 @@ pub async fn run(
     };
     // Sending may wait for outcomes to be read, so the two run side by side.
     tokio::select! {
-        () = payer.run(outcomes) => {}
-        () = sign_and_send(client.spec(), unsigned, intake.with_declines(&client, SignedBy::Client)) => {}
+        () = payer.run(outcomes, not_signed) => {}
+        () = sign_and_send(client.spec(), unsigned, intake, failures, timeout) => {}
     }
 }
 
 impl Payer {
-    async fn run(mut self, mut outcomes: Outcomes) {
+    async fn run(mut self, mut outcomes: Outcomes, mut not_signed: mpsc::UnboundedReceiver<Tag>) {
         let spec = self.client.spec().clone();
         let epochs = || (spec.begun_epoch().number(), spec.newest_epoch().number());
         let (mut signed_for, period) = (epochs(), spec.newest_epoch().rules().block_interval());
@@ -215,6 +194,7 @@ impl Payer {
                 Some((index, finding)) = self.examinations.next() => self.on_finding(index, finding),
                 Some(all) = self.key_forms.next() => all.into_iter().for_each(|news| self.hear(news)),
                 Some(report) = outcomes.next_report() => self.on_report(report),
+                Some(tag) = not_signed.recv() => self.hear((tag, Update::Done(Outcome::unknown()))),
             }
             while self.free_turns > 0
                 && let Some(index) = self.waiting.pop_front()
@@ -278,11 +258,13 @@ impl Payer {
         if !std::mem::replace(&mut open.is_declined, true) {
             _ = updates.send((index, Update::Declined(code)));
         }
-        if !matches!(self.goal, Goal::PayOrCancel(_)) {
-            return;
-        }
+        let awaits_grants = match self.goal {
+            Goal::PayOrCancel(_) => true,
+            Goal::PayAtGate(Some(_), deadline) if self.began_at.elapsed() < deadline => false,
+            Goal::Pay | Goal::PayAtGate(..) | Goal::Cancel(_) => return,
+        };
         match open.cancelling {
-            Cancelling::No if grants::may_lift(code) => {
+            Cancelling::No if awaits_grants && grants::may_lift(code) => {
                 open.cancelling = Cancelling::Examining;
                 let transfer = open.attempts.order.attempt(self.client.spec(), 0);
                 let finding = grants::examine(
@@ -383,7 +365,9 @@ impl Payer {
         let Open { attempts, key, phase, cancelling, .. } = &self.orders[index];
         let canceller = match &self.goal {
             Goal::Cancel(canceller) => Some(canceller),
-            Goal::PayOrCancel(canceller) if *cancelling == Cancelling::Yes => Some(canceller),
+            Goal::PayOrCancel(canceller) | Goal::PayAtGate(Some(canceller), _) => {
+                Some(canceller).filter(|_| *cancelling == Cancelling::Yes)
+            }
             _ => None,
         };
         let transfer = attempts.order.attempt(self.client.spec(), attempt.into());
@@ -392,7 +376,7 @@ impl Payer {
             tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),
             transfer,
             key: key.clone(),
-            phase: *phase,
+            is_live: *phase == Phase::Live,
             canceller: canceller.cloned(),
         }
     }
@@ -457,32 +441,4 @@ fn untag(tag: Tag) -> (usize, u32) {
 async fn block_time(client: Client) -> Timestamp {
     let block = client.latest_block(crate::limits::READ_TIMEOUT).await;
     block.map(|block| block.time).unwrap_or_default()
-}
-
-/// Signs on all cores, only as fast as the pipeline takes the transfers, and keeps their order.
-async fn sign_and_send(
-    spec: &Arc<ChainSpec>,
-    mut unsigned: mpsc::UnboundedReceiver<Unsigned>,
-    live: Intake,
-) {
-    let past = live.with_timeout(Timeout::PerTransfer(Policy::default().timeout));
-    let unsigned = futures::stream::poll_fn(|context| {
-        let mut rows = Vec::new();
-        let count = unsigned.poll_recv_many(context, &mut rows, REQUEST_ROWS_MAX);
-        count.map(|count| (count > 0).then_some(rows))
-    });
-    let mut signed = unsigned.map(|rows| sign(spec.clone(), rows)).buffered(*CORES);
-    while let Some(rows) = signed.next().await {
-        let (live_rows, past_rows): (Vec<_>, Vec<_>) =
-            rows.into_iter().partition(|(phase, _)| *phase == Phase::Live);
-        live.send(live_rows.into_iter().map(|(_, row)| row)).await;
-        past.send(past_rows.into_iter().map(|(_, row)| row)).await;
-    }
-}
-
-async fn sign(spec: Arc<ChainSpec>, rows: Vec<Unsigned>) -> Vec<(Phase, (Tag, SignedTransfer))> {
-    let is_single = rows.len() == 1;
-    let sign = move |row: Unsigned| (row.phase, (row.tag, row.sign(&spec)));
-    let sign_all = move || rows.into_iter().map(sign).collect();
-    if is_single { sign_all() } else { off_thread(sign_all).await }
 }

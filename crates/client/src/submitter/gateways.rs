@@ -315,9 +315,11 @@ impl Gateways {
     }
 
     /// How long a submission that nothing has overtaken waits for its first copy, apart from any queue.
-    pub fn scout_delay(&self) -> Duration {
+    /// `expected` stands in for the usual wait until a slice has been seen.
+    pub fn scout_delay(&self, expected: Option<Duration>) -> Duration {
         let Timing { slice, hedge_delay, .. } = self.timing;
-        self.waits.longest_usual().map_or(hedge_delay, |wait| hedge_delay.min(wait + slice))
+        let usual = self.waits.longest_usual().or(expected);
+        usual.map_or(hedge_delay, |wait| hedge_delay.min(wait + slice))
     }
 
     /// The gateway says that what it accepts now waits so long in its queue.

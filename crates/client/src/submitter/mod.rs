@@ -48,6 +48,7 @@ use self::{
 };
 use crate::{
     Answer, Outcome, Policy,
+    declines::is_decline,
     limits::{
         BACKLOG_LIFE_MIN_INTERVALS, GATHERED_ROWS_MAX, REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK,
     },
@@ -540,6 +541,7 @@ impl<T: Ticket> Submitter<T> {
                 held_back.extend(transfer.sent_for.take().map(|newer| (newer, code)));
             }
             transfer.note_failure(id, request);
+            let awaits_second_opinion = is_decline(code) && transfer.ticket.awaits_decline();
             // These rest on what one node has seen of the sender, so no other is likely to agree.
             let is_local = matches!(code, Code::SenderThrottled | Code::IdPending);
             let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
@@ -555,7 +557,8 @@ impl<T: Ticket> Submitter<T> {
             } else if refers || fails_over {
                 transfer.is_referred = refers;
                 self.retry_now(now, key);
-            } else if (is_local || !follows_hint) && transfer.failures == 0 {
+            } else if (is_local || awaits_second_opinion || !follows_hint) && transfer.failures == 0
+            {
                 // A second opinion comes before the first pause.
                 transfer.failures = 1;
                 self.pause(now, key, now.elapsed);

@@ -114,10 +114,14 @@ impl Overtaking {
         scout.queue_patience = scout.queue_patience.max(queue_patience);
 
         let has_met_honest_node = pending[scout.key].submissions as usize > self.faults;
-        // Only the first copy goes sooner with slices. In a stall, more would multiply the load of lone payers.
+        // Only two rounds go sooner with slices. With a third of the gateways silent, their five copies reach another
+        // for 99 payments in 100. In a stall, more would multiply the load of lone payers.
         let due_at = match scout.copied_at {
             None => scout.waiting_since + first_delay + scout.queue_patience,
             Some(at) if has_met_honest_node => at + self.timing.hedge_delay,
+            Some(at) if pending[scout.key].submissions <= 2 => {
+                at + first_delay.min(self.timing.hedge_delay / 2)
+            }
             Some(at) => at + self.timing.hedge_delay / 2,
         };
         if now.elapsed < due_at {

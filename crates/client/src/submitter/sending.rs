@@ -15,7 +15,8 @@ use super::{
 use crate::{
     declines::is_decline,
     limits::{
-        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, REQUEST_ROWS_MAX, STEADY_ROWS_MAX, SUBMISSION_WAIT,
+        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, PROBE_ROWS, REQUEST_ROWS_MAX, STEADY_ROWS_MAX,
+        SUBMISSION_WAIT,
     },
 };
 
@@ -278,7 +279,12 @@ impl<T: Ticket> Submitter<T> {
 
     /// A scout is one row, and waits for no window.
     pub(super) fn send_scout(&mut self, now: Now) {
-        let patience = (self.gateways.scout_delay(), self.gateways.queue_patience());
+        // A command's only payment has no earlier waits to go by. It needs a slice each to be cut, committed and
+        // shown. A large first load takes longer, and its scout would make all of it late.
+        let is_quick =
+            self.spec.begun_epoch().rules().slices() > 1 && self.pending.len() <= PROBE_ROWS;
+        let expected = is_quick.then_some(3 * self.timing.slice);
+        let patience = (self.gateways.scout_delay(expected), self.gateways.queue_patience());
         let requests = self.requests.values();
         let Some(key) = self.overtaking.scout_due(requests, &self.pending, patience, now) else {
             return;

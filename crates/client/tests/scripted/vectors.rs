@@ -2,6 +2,7 @@
 //!
 //! After a deliberate change of format, run this test with `TOLLWAY_WRITE_VECTORS=1`.
 
+use futures::FutureExt;
 use serde_json::{Value, json};
 use tollway_client::{Client, Signer};
 use tollway_protocol::{
@@ -571,7 +572,7 @@ fn tokens(chain: &Chain) -> Value {
             "credential": credential,
             "credential_id": credential.map(|credential| credential.id()),
             "expires_at": TIME,
-            "encoding": signer.token(&chain.spec, origin, TIME).to_text(),
+            "encoding": signer.token(&chain.spec, origin, TIME).now_or_never().unwrap().unwrap().to_text(),
         })
     };
     let cases = [

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Action, Reference, Terms};
 use crate::{
-    AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey, Signature, Timestamp, Transfer,
-    encode, verifier,
+    AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey, Signable, Signature, Timestamp,
+    Transfer, encode, verifier,
 };
 
 const PURPOSE: &str = "tap";
@@ -35,6 +35,12 @@ pub struct SignedTap {
     #[serde(flatten)]
     pub tap: Tap,
     pub signature: Signature,
+}
+
+impl Signable for Tap {
+    fn namespace(spec: &ChainSpec) -> Vec<u8> {
+        spec.namespace(PURPOSE)
+    }
 }
 
 impl Tap {

@@ -94,6 +94,9 @@ pub struct Bench {
     /// Keep at most so many funded payments under way, as `load --under-way` does.
     #[arg(long, value_name = "ROWS", conflicts_with = "search")]
     pub under_way: Option<usize>,
+    /// Send one in 100 of the riders' payments as a gate does, as `load --singly` does.
+    #[arg(long)]
+    pub singly: bool,
     /// Let `expiring` junk live long enough for so many blocks, to aim past a gateway's margin.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
@@ -285,6 +288,7 @@ impl Bench {
             other_senders: lies::accounts(&folder.opening_balances()?, cast.liars.len()),
             sign_ahead: self.sign_ahead,
             under_way: self.under_way,
+            singly: self.singly,
             expiring_blocks: self.expiring_blocks,
             process_ids: process_ids.collect::<Result<_>>()?,
             ..Options::new(out)

@@ -5,6 +5,7 @@
 //! keeps a few bytes a row. The trace is then read once more, to write the outcomes and the record.
 
 mod expiring;
+mod gates;
 mod junk;
 mod monitor;
 mod payments;
@@ -37,6 +38,7 @@ use tollway_protocol::{AccountId, Height};
 
 use self::{
     expiring::Expiring,
+    gates::Gates,
     monitor::{Monitor, SCRAPE_SECONDS},
     payments::Payments,
     script::{Part, Prospect, Script},
@@ -81,6 +83,13 @@ pub struct Options {
     // Use it to compare with a system whose load is bounded. See `journal/quick-client.md`.
     #[arg(long, value_name = "ROWS")]
     pub under_way: Option<usize>,
+    /// Send one in 100 of the riders' rows in a request of its own, as a gate does, and time the declines of
+    /// empty cards. Both are reported apart.
+    //
+    // It is off because at the highest rates those requests cost capacity. Turn it on to measure waits.
+    // See `journal/gates.md`.
+    #[arg(long)]
+    pub singly: bool,
     /// Let `expiring` rows live long enough for so many blocks, to aim past a gateway's margin.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub expiring_blocks: u32,
@@ -121,6 +130,7 @@ impl Options {
             start_at: None,
             sign_ahead: SIGN_AHEAD_ROWS,
             under_way: None,
+            singly: false,
             expiring_blocks: 0,
             scrape_seconds: SCRAPE_SECONDS,
             zero: watch::Sender::default(),
@@ -160,6 +170,10 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
         .await??
     };
     let height_before = greet(&client).await;
+    let mut gates_client = None;
+    if options.singly {
+        gates_client = Some(Gates::connect(folder, &client).await?);
+    }
 
     let wall_zero = match options.start_at {
         Some(seconds) => UNIX_EPOCH + Duration::try_from_secs_f64(seconds)?,
@@ -177,6 +191,11 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let tally = Arc::new(Mutex::new(Tally::new(zero, fates)));
     let payments = [Prospect::Funded, Prospect::Hopeful, Prospect::Hopeless]
         .map(|prospect| Payments::open(&client, (prospect, options.under_way), &signer, &tally));
+    let intakes = payments.each_ref().map(|payments| payments.intake.clone());
+    let mut payments = Vec::from(payments);
+    let gates = gates_client.map(|client| {
+        Gates::open(client, script.hot_senders.clone(), &signer, &tally, &mut payments)
+    });
     let expiring = Expiring {
         client: client.clone(),
         signer: signer.clone(),
@@ -186,7 +205,8 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     let sender = Sender {
         expiring: expiring.start(),
         first_node: options.shard.index as usize,
-        intakes: payments.each_ref().map(|payments| payments.intake.clone()),
+        intakes,
+        gates: gates.clone(),
         tally: tally.clone(),
         client: client.clone(),
         zero,
@@ -218,7 +238,8 @@ pub async fn load(folder: &Folder, trace: &Trace, options: &Options) -> Result<R
     record.load_cores = cpu_seconds / busy_seconds;
     refusals::confirm(&client, &payments, &signer, &tally).await?;
     let out = options.out.clone();
-    let write = move || write_outcomes(&script, &signer, &tally.lock(), record, &out);
+    let write =
+        move || write_outcomes(&script, &signer, gates.as_ref(), &tally.lock(), record, &out);
     let record = spawn_blocking(write).await??;
     let height_after = record.last_height().unwrap_or(height_before);
     let (shard, other_senders) = (options.shard, options.other_senders.clone());
@@ -279,6 +300,7 @@ async fn wind_down(payments: &[Payments], tally: &Mutex<Tally>) {
 fn write_outcomes(
     script: &Script,
     signer: &Signer,
+    gates: Option<&Gates>,
     tally: &Tally,
     mut record: Record,
     out: &Path,
@@ -286,13 +308,17 @@ fn write_outcomes(
     let mut file = outcomes::Writer::create(out)?;
     let mut senders = vec!["riders".to_owned()];
     senders.extend(script.hot_senders.iter().map(|account| format!("account {account}")));
+    let gates_group = senders.len();
+    senders.extend(gates.map(|_| "gates".to_owned()));
     record.name_groups(senders);
+    tally.declines.iter().for_each(|&(due_us, wait)| record.add_decline(due_us, wait));
     for line in script.lines()? {
         let line = line?;
         let outcome = tally.outcome(&line);
         file.write(Answer { row: line.number, id: signer.id(line.id_of), outcome })?;
         let hot = script.hot_senders.iter().position(|&account| account == line.row.terms.from);
-        let group = hot.map_or(0, |index| index + 1);
+        let is_gates = gates.is_some_and(|it| it.takes(line.slot, line.part, line.row.terms.from));
+        let group = if is_gates { gates_group } else { hot.map_or(0, |index| index + 1) };
         let class = match line.part {
             Part::Payment { prospect: Prospect::Funded, .. } => report::Class::Funded { group },
             Part::Payment { .. } => report::Class::Unfunded,

@@ -16,6 +16,7 @@ use tokio::{
 use tollway_client::{Client, Intake, Tag};
 
 use super::{
+    gates::Gates,
     junk::{self, Route},
     script::Part,
     signer::Signed,
@@ -27,6 +28,7 @@ pub struct Sender {
     pub client: Client,
     /// By prospect.
     pub intakes: [Intake; 3],
+    pub gates: Option<Gates>,
     pub expiring: mpsc::UnboundedSender<Signed>,
     pub tally: Arc<Mutex<Tally>>,
     pub zero: Instant,
@@ -57,6 +59,13 @@ impl Sender {
         let mut junk = BTreeMap::<_, Vec<_>>::new();
         let any_node = Route::From(rand::random_range(0..self.client.nodes().len()));
         for row in tick {
+            if let Some(gates) = &self.gates
+                && gates.takes(row.slot, row.part, row.transfer.transfer.from)
+            {
+                let due = self.zero + Duration::from_micros(row.at_us);
+                gates.send(row, due).await;
+                continue;
+            }
             match row.part {
                 Part::Payment { prospect, is_repeated } => {
                     let avoided = is_repeated.then(|| self.node_for_repeats(row.at_us));

@@ -8,7 +8,8 @@ use std::{
 use anyhow::Result;
 use rayon::prelude::*;
 use tollway_protocol::{
-    ChainSpec, Hash, Payee, SignedTransfer, Timestamp, Transfer, TransferId, test_seed::TestSeed,
+    AccountId, ChainSpec, Hash, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, TransferId,
+    test_seed::TestSeed,
 };
 
 use super::script::{Line, Lines, Part, Slot};
@@ -56,7 +57,11 @@ impl Signer {
     }
 
     pub fn sign_until(&self, transfer: Transfer, expires_at: Timestamp) -> SignedTransfer {
-        Transfer { expires_at, ..transfer }.sign(&self.spec, &self.seed.account_key(transfer.from))
+        Transfer { expires_at, ..transfer }.sign(&self.spec, &self.key(transfer.from))
+    }
+
+    pub fn key(&self, account: AccountId) -> SecretKey {
+        self.seed.account_key(account)
     }
 
     pub fn lifetime(&self) -> Duration {

@@ -1,6 +1,6 @@
 //! What is known so far of each row of a run.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use tollway_protocol::{Code, Height, Position, Transfer};
@@ -44,6 +44,8 @@ pub struct Tally {
     pub unconfirmed: Vec<Unconfirmed>,
     /// By prospect: the payments that a block could hold, and that had no outcome when the run wound down.
     pub given_up: [Vec<(Slot, Transfer)>; 3],
+    /// When each empty card was due at a gate, and how long its decline took, if one came.
+    pub declines: Vec<(u64, Option<Duration>)>,
     pub sent: u64,
     pub concluded: u64,
     pub certified: u64,
@@ -71,6 +73,7 @@ impl Tally {
             signed_again: HashSet::default(),
             unconfirmed: Vec::new(),
             given_up: Default::default(),
+            declines: Vec::new(),
             sent: 0,
             concluded: 0,
             certified: 0,

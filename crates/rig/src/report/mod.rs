@@ -48,6 +48,9 @@ pub struct Report {
     #[serde(default)]
     pub fifo_worst_ms: u64,
     pub groups: Vec<GroupWaits>,
+    /// Of empty cards at the gates. They are no part of the other figures.
+    #[serde(default)]
+    pub declines: Option<GroupWaits>,
     pub longest_gap_ms: u64,
     pub lag_max: u64,
     /// Of the whole run: rows by class, and then by outcome.
@@ -111,7 +114,9 @@ impl Report {
         let seconds = window.from_second.min(end)..end;
         let timeline = timeline(record);
         let within = &timeline[seconds.clone()];
-        let groups: Vec<_> = record.groups.iter().map(|group| waits(group, &seconds)).collect();
+        let of_group = |it: &Group| waits(&it.name, it.waits[seconds.clone()].iter().sum());
+        let groups: Vec<_> = record.groups.iter().map(of_group).collect();
+        let declines: Waits = record.declines.range(seconds.clone()).map(|(_, it)| it).sum();
         let offered: u64 = within.iter().map(|second| second.offered).sum();
         let commits_ms: Vec<_> = record.commits.values().copied().collect();
         let rate = rate(record, &seconds);
@@ -121,6 +126,7 @@ impl Report {
             p99_ms: groups.iter().map(|group| group.p99_ms).max().unwrap_or(Wait::Ms(0)),
             fifo_worst_ms: fifo_worst_ms(&timeline, &commits_ms, &seconds),
             longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
+            declines: (declines.count() > 0).then(|| waits("declines", declines)),
             lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
             outcomes: record.outcomes.clone(),
             expired: record.expired,
@@ -145,10 +151,9 @@ impl Report {
     }
 }
 
-fn waits(group: &Group, seconds: &Range<usize>) -> GroupWaits {
-    let waits: Waits = group.waits[seconds.clone()].iter().sum();
+fn waits(name: &str, waits: Waits) -> GroupWaits {
     GroupWaits {
-        name: group.name.clone(),
+        name: name.into(),
         funded: waits.count(),
         never_committed: waits.endless(),
         p50_ms: waits.percentile(50),

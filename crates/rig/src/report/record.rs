@@ -14,6 +14,9 @@ pub struct Record {
     /// The length of the trace, rounded up.
     pub seconds: usize,
     pub groups: Vec<Group>,
+    /// By the second in which each fell due: how long the gates waited to hear that a card is empty.
+    #[serde(default)]
+    pub declines: BTreeMap<usize, Waits>,
     /// Payments certified in each second, whenever they were due.
     pub certified: Vec<u64>,
     /// When the first certificate from each block was verified, in milliseconds.
@@ -32,7 +35,7 @@ pub struct Record {
     pub load_cores: f64,
 }
 
-/// The riders, or one hot sender.
+/// The riders, the gates, or one hot sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
     pub name: String,
@@ -118,6 +121,14 @@ impl Record {
         }
     }
 
+    pub fn add_decline(&mut self, due_us: u64, wait: Option<Duration>) {
+        let waits = self.declines.entry(second(due_us)).or_default();
+        match wait {
+            Some(wait) => waits.record(wait),
+            None => waits.record_endless(),
+        }
+    }
+
     pub fn last_height(&self) -> Option<Height> {
         self.commits.keys().next_back().copied()
     }
@@ -133,6 +144,9 @@ impl Record {
         anyhow::ensure!(shape(self) == shape(&other), "the records are of different traces");
         for (ours, theirs) in self.groups.iter_mut().zip(&other.groups) {
             ours.waits.iter_mut().zip(&theirs.waits).for_each(|(ours, theirs)| ours.merge(theirs));
+        }
+        for (second, waits) in &other.declines {
+            self.declines.entry(*second).or_default().merge(waits);
         }
         for (second, count) in other.certified.into_iter().enumerate() {
             self.count_certified(second, count);

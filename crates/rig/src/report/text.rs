@@ -69,7 +69,7 @@ impl Report {
         self.write_nodes(out)?;
 
         writeln!(out, "\nsender               funded     never   p50 ms   p99 ms  worst ms")?;
-        for group in &self.groups {
+        for group in self.groups.iter().chain(&self.declines) {
             let GroupWaits { name, funded, never_committed, p50_ms, p99_ms, worst_ms } = group;
             write!(out, "{name:17} {funded:9} {never_committed:9}")?;
             writeln!(out, " {p50_ms:>8} {p99_ms:>8} {worst_ms:>9}")?;

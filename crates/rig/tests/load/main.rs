@@ -4,6 +4,7 @@ mod answers;
 mod expiry;
 mod fairness;
 mod forwarding;
+mod gates;
 mod overload;
 mod races;
 mod repeats;

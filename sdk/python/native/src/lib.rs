@@ -64,6 +64,10 @@ impl Session {
         self.inner.start(id, request).map_err(raised)
     }
 
+    fn reply(&self, question: i64, reply: &str) -> PyResult<()> {
+        self.inner.reply(question, reply).map_err(raised)
+    }
+
     fn cancel(&self, id: i64) {
         self.inner.cancel(id);
     }

@@ -8,7 +8,7 @@ from .csv_file import read_csv
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
 from .history import FeedPage, Statement, StatementLine
-from .keys import SecretKey
+from .keys import Key, OutsideKey, SecretKey
 from .order import Order
 from .outcome import (
     Cancelled,
@@ -47,6 +47,7 @@ __all__ = [
     "FeedPage",
     "Folder",
     "ForkProof",
+    "Key",
     "MalformedError",
     "ChainSpec",
     "Mandate",
@@ -57,6 +58,7 @@ __all__ = [
     "Order",
     "OrderOutcome",
     "Outcome",
+    "OutsideKey",
     "Paid",
     "Position",
     "ProofError",

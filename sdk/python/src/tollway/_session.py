@@ -13,6 +13,7 @@ from weakref import WeakValueDictionary, finalize
 from . import _native
 from ._engine import checked, dumps, error_of
 from .errors import NodeError
+from .keys import reply_to_engine
 
 OnPart = Callable[[Any], None]
 
@@ -29,6 +30,7 @@ class Session:
         self.users = 0
         self._ids = itertools.count()
         self._calls: dict[int, tuple[asyncio.Future[Any], OnPart | None]] = {}
+        self._signing: set[asyncio.Task[None]] = set()
         self._unparsed: list[str] = []
         self._events: deque[tuple[int, str, Any]] = deque()
         self._loop.add_reader(self._native.fileno(), self._dispatch)
@@ -39,7 +41,7 @@ class Session:
         timeout_ms = round(1000 * min(max(timeout, 0), _TIMEOUT_MAX))
         checked(self._native.start, number, dumps({"request": request, "timeout_ms": timeout_ms}))
         self._calls[number] = future, on_part
-        future.add_done_callback(lambda _: self._cancel(number))
+        future.add_done_callback(lambda _: self._cancel(number, request))
         return future
 
     def close(self) -> None:
@@ -53,11 +55,14 @@ class Session:
 
     def _end_calls(self) -> None:
         self._loop.remove_reader(self._native.fileno())
+        for task in self._signing:
+            task.cancel()
         for future, _ in self._calls.values():
             if not future.done():
                 future.set_exception(NodeError("the client was closed before the call had ended"))
 
-    def _cancel(self, number: int) -> None:
+    def _cancel(self, number: int, _request: object) -> None:
+        """The request is held until now, since it keeps its outside keys alive."""
         if self._calls.pop(number, None):
             self._native.cancel(number)
 
@@ -80,7 +85,11 @@ class Session:
     def _deliver_first(self) -> None:
         number, kind, value = self._events[0]
         future, on_part = self._calls.get(number, (None, None))
-        if future is None or future.done():
+        if kind == "sign":
+            task = self._loop.create_task(self._sign(number, value))
+            self._signing.add(task)
+            task.add_done_callback(self._signing.discard)
+        elif future is None or future.done():
             pass
         elif kind == "done":
             future.set_result(value)
@@ -99,6 +108,9 @@ class Session:
                 raise
             return
         self._events.popleft()
+
+    async def _sign(self, number: int, question: object) -> None:
+        self._native.reply(number, dumps(await reply_to_engine(question)))
 
 
 class Sessions:

@@ -6,7 +6,7 @@ from typing import Any, Self
 
 from ._engine import call
 from .chain_spec import ChainSpec
-from .keys import SecretKey
+from .keys import Key, SecretKey
 
 
 class Credential:
@@ -35,7 +35,7 @@ class Signer:
     It may read the accounts that have this key, and what the credential's scopes name.
     """
 
-    def __init__(self, key: SecretKey, credential: Credential | None = None) -> None:
+    def __init__(self, key: Key, credential: Credential | None = None) -> None:
         if credential and credential.holder != key.public:
             raise ValueError("the key is not that of the credential's holder")
         self._key = key
@@ -55,4 +55,4 @@ class Signer:
 
     def _with_secret(self) -> object:
         credential = self._credential and self._credential.to_json()
-        return {"key": self._key._seed, "credential": credential}
+        return {"key": self._key._field, "credential": credential}

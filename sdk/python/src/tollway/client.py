@@ -13,7 +13,7 @@ from .chain_spec import ChainSpec
 from .errors import TollwayError
 from .header import Header
 from .history import FeedPage, Statement
-from .keys import SecretKey
+from .keys import Key
 from .order import Order
 from .outcome import Declined, OrderOutcome, Outcome, read_updates
 from .proofs import Position, Receipt
@@ -84,10 +84,10 @@ class Client:
         sender: int,
         payee: Payee,
         amount: int,
-        key: SecretKey,
+        key: Key,
         timeout: float = 60,
         on_decline: Callable[[Declined], object] | None = None,
-        or_cancel: bool | SecretKey = False,
+        or_cancel: bool | Key = False,
     ) -> OrderOutcome:
         """Pays the order unless it is paid already, and returns that one payment.
 
@@ -102,33 +102,49 @@ class Client:
         """
         order = Order(order_id, placed_at, sender, payee, amount)
         request = {
-            "pay": {"orders": [(order.to_json(), key._seed)], "or_cancel": _canceller(or_cancel)}
+            "pay": {"orders": [(order.to_json(), key._field)], "or_cancel": _canceller(or_cancel)}
         }
         outcomes: list[OrderOutcome] = await self._outcomes(request, 1, timeout, on_decline)
         return outcomes[0]
 
+    async def pay_within(
+        self, order: Order, key: Key, deadline: float, or_cancel: bool | Key = False
+    ) -> Declined | OrderOutcome:
+        """As `pay`, for a gate: it returns within `deadline` seconds, whatever the nodes do.
+
+        It returns `Declined` as soon as two nodes have turned the order away. With `or_cancel` it
+        first tries for the rest of the time to make that final, and waits for no recent top-up.
+
+        After `Declined` or `Unknown` the order may yet be paid. Finish it later, with `pay` if the
+        rider was let through and with `cancel` if not.
+        """
+        fields = {"order": order.to_json(), "key": key._field, "or_cancel": _canceller(or_cancel)}
+        updates = await self._ask("pay_within", deadline, **fields)
+        answer: Declined | OrderOutcome = next(read_updates(updates))[1]
+        return answer
+
     def pay_each(
         self,
-        orders: Iterable[tuple[Order, SecretKey]],
+        orders: Iterable[tuple[Order, Key]],
         timeout: float = 60,
-        or_cancel: bool | SecretKey = False,
+        or_cancel: bool | Key = False,
     ) -> AsyncGenerator[tuple[int, Declined | OrderOutcome], None]:
         """As `pay`, for any number of orders, each with its payer's key.
 
         Yields each decline and outcome as it happens, with its order's index.
         """
-        rows = [(order.to_json(), key._seed) for order, key in orders]
+        rows = [(order.to_json(), key._field) for order, key in orders]
         return self._updates({"pay": {"orders": rows, "or_cancel": _canceller(or_cancel)}}, timeout)
 
     async def cancel(
-        self, order: Order, key: SecretKey, timeout: float = 60, payee_key: SecretKey | None = None
+        self, order: Order, key: Key, timeout: float = 60, payee_key: Key | None = None
     ) -> OrderOutcome:
         """Ends the order, unless it is paid or has expired already.
 
         Its payer pays the fee, or with `payee_key` its payee does.
         """
         by = _canceller(payee_key or True)
-        updates = await self._ask("cancel", timeout, order=order.to_json(), key=key._seed, by=by)
+        updates = await self._ask("cancel", timeout, order=order.to_json(), key=key._field, by=by)
         outcome: OrderOutcome = next(read_updates(updates))[1]
         return outcome
 
@@ -138,7 +154,7 @@ class Client:
         placed_at: int,
         sponsor: int,
         accounts: Iterable[tuple[bytes, int]],
-        key: SecretKey,
+        key: Key,
         timeout: float = 120,
         controller: int | None = None,
         mandate: Mandate | None = None,
@@ -153,7 +169,7 @@ class Client:
         batch = {"batch_id": batch_id, "placed_at": placed_at, "sponsor": sponsor}
         batch |= {"controller": controller, "mandate": mandate and mandate.to_json()}
         updates, numbers = await self._ask(
-            "open_accounts", timeout, **batch, key=key._seed, accounts=rows
+            "open_accounts", timeout, **batch, key=key._field, accounts=rows
         )
         return [Opening(outcome, numbers[index]) for index, outcome in read_updates(updates)]
 
@@ -362,7 +378,7 @@ def _cursor(position: Position) -> dict[str, int]:
     return {"height": height, "index": index}
 
 
-def _canceller(who: bool | SecretKey) -> object:
-    if isinstance(who, SecretKey):
-        return {"payee_key": who._seed}
+def _canceller(who: bool | Key) -> object:
+    if isinstance(who, Key):
+        return {"payee_key": who._field}
     return {"payee_key": None} if who else None

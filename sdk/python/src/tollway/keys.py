@@ -1,9 +1,15 @@
 """Ed25519 keys."""
 
+import asyncio
+import inspect
+import itertools
 import os
+from collections.abc import Awaitable, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
+from weakref import WeakValueDictionary
 
 from ._engine import call
 
@@ -13,6 +19,10 @@ class SecretKey:
         if len(seed) != 32:
             raise ValueError(f"a seed must be 32 bytes, and is {len(seed)}")
         self._seed = seed.hex()
+
+    @property
+    def _field(self) -> object:
+        return self._seed
 
     @cached_property
     def public(self) -> bytes:
@@ -44,3 +54,65 @@ class SecretKey:
 
     def __repr__(self) -> str:
         return f"SecretKey(for {self.public.hex()})"
+
+
+class OutsideKey:
+    """A key that is kept elsewhere, such as in an HSM. A client takes it in place of a `SecretKey`.
+
+    `sign` is given a list of messages, and returns a plain Ed25519 signature of each. It need not
+    be deterministic, and every signature is checked. If it raises, or signs wrongly, the orders
+    that it was asked for end as `Unknown`, with that as their `cause`.
+
+    A plain function runs on one thread of this key's own, so it may block. An `async` one runs in
+    the caller's loop. Each call takes all the messages that have come during the one before.
+    """
+
+    _numbers = itertools.count()
+    _by_number: "WeakValueDictionary[int, OutsideKey]" = WeakValueDictionary()
+
+    def __init__(
+        self,
+        public: bytes,
+        sign: Callable[[list[bytes]], Iterable[bytes] | Awaitable[Iterable[bytes]]],
+    ) -> None:
+        if len(public) != 32:
+            raise ValueError(f"a public key must be 32 bytes, and is {len(public)}")
+        self.public, self._sign = bytes(public), sign
+        number = next(self._numbers)
+        self._by_number[number] = self
+        self._field: object = _OutsideField(self, public_key=self.public.hex(), number=number)
+        # A forked process has none of its parent's threads.
+        self._thread_by_process: dict[int, ThreadPoolExecutor] = {}
+
+    async def _signatures(self, messages: list[bytes]) -> list[bytes]:
+        def begin() -> list[bytes] | Awaitable[Iterable[bytes]]:
+            signed = self._sign(messages)
+            return signed if inspect.isawaitable(signed) else list(signed)
+
+        thread = self._thread_by_process.setdefault(os.getpid(), ThreadPoolExecutor(1))
+        signed = await asyncio.get_running_loop().run_in_executor(thread, begin)
+        return signed if isinstance(signed, list) else list(await signed)
+
+    def __repr__(self) -> str:
+        return f"OutsideKey(for {self.public.hex()})"
+
+
+class _OutsideField(dict[str, object]):
+    """The key as the engine knows it. It keeps the key alive for as long as a request holds it."""
+
+    def __init__(self, key: OutsideKey, **fields: object) -> None:
+        super().__init__(fields)
+        self.key = key
+
+
+Key = SecretKey | OutsideKey
+
+
+async def reply_to_engine(question: Any) -> object:
+    """Has the messages of a `sign` event signed."""
+    try:
+        key = OutsideKey._by_number[question["key"]]
+        signatures = await key._signatures(list(map(bytes.fromhex, question["messages"])))
+        return {"signatures": [memoryview(each).hex() for each in signatures]}
+    except Exception as error:
+        return {"failure": repr(error)}

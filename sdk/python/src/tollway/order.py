@@ -39,8 +39,8 @@ class Order:
     def attempts(self, spec: ChainSpec) -> Iterator[Transfer]:
         """What may be signed for it, each only once all before it are proved absent.
 
-        For a key that is kept elsewhere: sign and `deliver` each in turn, until one does not end as
-        `Expired`. Give the spec that the client has.
+        To have them signed by hand, `deliver` each in turn, until one does not end as `Expired`.
+        Give the spec that the client has. An `OutsideKey` does all that by itself.
         """
         for index in range(len(self._listed(spec))):
             # The fee may have risen since the one before.

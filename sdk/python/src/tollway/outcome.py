@@ -60,7 +60,7 @@ class Unknown:
     """
 
     last_refusal: Code | None
-    #: Why no node can be reached, if none can.
+    #: Why no node can be reached, or an `OutsideKey` gave no signature.
     cause: str | None = field(default=None, compare=False)
 
 

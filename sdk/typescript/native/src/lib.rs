@@ -50,6 +50,11 @@ impl Session {
     }
 
     #[napi]
+    pub fn reply(&self, question: i64, reply: String) -> Result<()> {
+        self.0.reply(question, &reply).map_err(thrown)
+    }
+
+    #[napi]
     pub fn cancel(&self, id: i64) {
         self.0.cancel(id);
     }

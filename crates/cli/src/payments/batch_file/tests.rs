@@ -59,7 +59,8 @@ fn a_comma_in_an_amount_is_refused_in_whichever_column_that_is() {
         let file = format!("placed_at,{columns},note\n1800000000001,{row}\n");
         let with_amount = |amount| orders_in(&file.replace("AMOUNT", amount));
         with_amount("1020").unwrap();
-        for amount in ["1,020", "12,50", "12,5", "12, 50", "12 ,50", "12,5000", "1234,567", "0,125"] {
+        for amount in ["1,020", "12,50", "12,5", "12, 50", "12 ,50", "12,5000", "1234,567", "0,125"]
+        {
             assert_refused(with_amount(amount), "line 2: `amount` may be");
         }
     }
@@ -72,7 +73,9 @@ fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
     with_end("25,10:30 to the zoo").unwrap();
     assert_refused(with_end("12,50 Swedish kronor"), "line 2: `amount` may be");
     let words = ["12,50 kr", "12,50 kr.", "12,50Ft", "12,50 eur", "1,500 pounds", "12,50 рублей"];
-    for end in ["25,000 EUR", "12,50 €", "1250,000", "12,500000 €", "1,5E+3"].into_iter().chain(words) {
+    for end in
+        ["25,000 EUR", "12,50 €", "1250,000", "12,500000 €", "1,5E+3"].into_iter().chain(words)
+    {
         assert_refused(with_end(end), "line 2: `amount` may be");
     }
 }
@@ -150,7 +153,7 @@ fn a_controller_that_may_be_cut_or_shifted_is_refused() {
         orders_in(&format!("{HEADER},controller\na,1800000000001,{from},{owner},{end}\n")).unwrap();
     }
     for (end, expected) in [
-        (format!("{owner},5,1000"), "may have been cut short"),
+        (format!("{owner},\"5\",1000"), "may have been cut short"),
         (format!("{owner},5,"), "may have been cut short"),
         (format!("{owner},5\n"), "Give every row all the columns"),
         (format!("{owner},1,500,\n"), "more values than the header"),
@@ -187,7 +190,17 @@ fn an_amount_with_a_comma_is_refused_in_every_order_of_columns_however_the_row_i
         }
         layouts.extend(longer);
     }
-    let amounts = ["12,50", "12,5", "12, 50", "12,5000", "1234,567", "1,500", "1,234,567.89", "1,020.50 EUR", "12,50 zł"];
+    let amounts = [
+        "12,50",
+        "12,5",
+        "12, 50",
+        "12,5000",
+        "1234,567",
+        "1,500",
+        "1,234,567.89",
+        "1,020.50 EUR",
+        "12,50 zł",
+    ];
     let others = [["50", "2", "", ""], ["50", &owner, "", ""], ["500", &owner, "7", "tea"]];
     for layout in layouts {
         let header = Vec::from_iter(layout.iter().map(|it| it.0)).join(",");

@@ -1,0 +1,106 @@
+//! The calls to a signer outside the program: one at a time, each with all that has waited, and all checked.
+//!
+//! An HSM's session serves one caller, and a call to a remote signer costs far more than another message in it.
+
+use std::{
+    error,
+    mem::take,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use futures::future::{BoxFuture, join_all};
+use tokio::sync::oneshot;
+use tollway_protocol::{PerProcess, PublicKey, Signature};
+
+use super::{SigningError, in_bulk};
+
+type Signing = BoxFuture<'static, Result<Vec<Signature>, Box<dyn error::Error + Send + Sync>>>;
+type Sign = Box<dyn Fn(Vec<Vec<u8>>) -> Signing + Send + Sync>;
+type Signed = Result<Vec<Signature>, SigningError>;
+/// A namespace and a value's encoding.
+type Message = (Arc<[u8]>, Vec<u8>);
+
+pub struct Outside {
+    pub public: PublicKey,
+    sign: Sign,
+    state: PerProcess<Mutex<State>>,
+    /// Held during a call.
+    turn: PerProcess<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+struct State {
+    waiting: Vec<Request>,
+    last_failure: Option<SigningError>,
+}
+
+struct Request {
+    messages: Vec<Message>,
+    reply: oneshot::Sender<Signed>,
+}
+
+impl Outside {
+    pub fn new(public: PublicKey, sign: Sign) -> Self {
+        Self { public, sign, state: PerProcess::default(), turn: PerProcess::default() }
+    }
+
+    pub fn last_failure(&self) -> Option<SigningError> {
+        self.state().last_failure.clone()
+    }
+
+    pub async fn sign(self: Arc<Self>, namespace: Vec<u8>, messages: Vec<Vec<u8>>) -> Signed {
+        let (reply, signed) = oneshot::channel();
+        let namespace = Arc::<[u8]>::from(namespace);
+        let messages = messages.into_iter().map(|bytes| (namespace.clone(), bytes)).collect();
+        self.state().waiting.push(Request { messages, reply });
+        // A task of its own, so that a call goes on for the others when one of its callers leaves.
+        tokio::spawn(self.serve());
+        signed
+            .await
+            .unwrap_or(Err(SigningError::Failed("it panicked, or its runtime ended".into())))
+    }
+
+    async fn serve(self: Arc<Self>) {
+        let _turn = self.turn.lock().await;
+        let mut requests = take(&mut self.state().waiting);
+        requests.retain(|request| !request.reply.is_closed());
+        if requests.is_empty() {
+            return;
+        }
+        let messages = requests.iter().flat_map(|request| request.messages.clone()).collect();
+        // Its callers may give up and ask why before this task hears that they have.
+        self.state().last_failure = Some(SigningError::TimedOut);
+        let signed = tokio::select! {
+            signed = self.call(messages) => signed,
+            _ = join_all(requests.iter_mut().map(|request| request.reply.closed())) => return,
+        };
+        self.state().last_failure = signed.as_ref().err().cloned();
+        let mut signed = signed.map(Vec::into_iter);
+        for Request { messages, reply } in requests {
+            let own = signed.as_mut().map(|rest| rest.take(messages.len()).collect());
+            _ = reply.send(own.map_err(|failure| failure.clone()));
+        }
+    }
+
+    /// A wrong signature would be refused by every node, and look like a key that was replaced.
+    async fn call(&self, messages: Vec<Message>) -> Signed {
+        let frame = |(namespace, message): &Message| {
+            [&[namespace.len() as u8], &namespace[..], message].concat()
+        };
+        let signatures = (self.sign)(messages.iter().map(frame).collect()).await;
+        let signatures = signatures.map_err(|why| SigningError::Failed(why.to_string().into()))?;
+        if signatures.len() != messages.len() {
+            return Err(SigningError::Count { asked: messages.len(), given: signatures.len() });
+        }
+        let (public, rows) = (self.public, messages.into_iter().zip(signatures).collect());
+        let checked = in_bulk(rows, move |((namespace, message), signature)| {
+            let is_right = public.verify(&namespace, &message, &signature);
+            if is_right { Ok(signature) } else { Err(SigningError::Wrong(public)) }
+        });
+        checked.await.into_iter().collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under it")
+    }
+}

@@ -1,0 +1,1 @@
+# Clients at a gate's speed
