@@ -616,4 +616,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | The black box's verdicts `A1 a block is not dated ahead of the clocks` and `R4 no honest validator finalizes in a term that it voted to end` | The first proof of a height came no sooner than its date, less the tolerance. Only a whole block's view ended the bar of a *nullify* | The first proof of the whole block keeps that bound, and each slice's is held to its own due time. The view of a slice that a quorum voted to finalize ends the bar too | Both failed on the first runs with slices. A slice has its close's date, and all 210 views that were looked at were final slices | Accepted by the person who turned slices on. Whole blocks keep the old bound, and any real finalization has those votes |
 | `only_a_far_slower_node_leaves_its_duty_and_puts_a_write_set_off_until_the_next_commit`, now `only_a_far_slower_node_leaves_its_duty` | A far slower node applied a write set only once the next block had committed | That half is deleted with its rule | [The wait made the state late for the votes that need it](two-cores.md) | Accepted, as a changed rule. Only the assertions about the deleted function went, and the first half is the same |
 | `only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder`, now `a_cut_does_not_wait_for_the_last_holder_whether_the_others_are_silent_or_deny` | With eight of ten heard, six holders were too few | Six are enough however many are heard, and five never are. A new test bounds that at one burst | [Liars that deny their holdings are heard](lanes-under-lies.md), and made every fare wait for the slowest machine | Accepted, as a changed rule. Both sides of the threshold are still exact, and the new test bounds what liars gain. The rule itself is looser: such a burst may have only two thirds of f honest holders |
-| `a_file_reads_the_same_however_it_was_saved`, `a_controller_that_may_be_cut_or_shifted_is_refused` | `1,1199` under `amount,invoice` and `1000,500` under `amount,controller` were read | Both are refused, and read with quotes. Two refusals name the amount as their cause | They have the shape of `12,5000` and `1234,567`, which paid 12 and 1234 | |
+| `a_file_reads_the_same_however_it_was_saved`, `a_controller_that_may_be_cut_or_shifted_is_refused` | `1,1199` under `amount,invoice` and `1000,500` under `amount,controller` were read | Both are refused, and read with quotes. Two refusals name the amount as their cause | They have the shape of `12,5000` and `1234,567`, which paid 12 and 1234 | Accepted as stricter. Each row that was read is still read in quotes, and is now also demanded to be refused without them. Two of the three old causes keep a case, and the third row is still refused |
