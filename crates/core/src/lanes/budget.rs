@@ -10,7 +10,7 @@
 use std::time::SystemTime;
 
 use tollway_ledger::throttle;
-use tollway_protocol::ValidatorIndex;
+use tollway_protocol::{ValidatorIndex, limits::SLICES};
 
 use super::{Lanes, limits::JUNK_DIVISOR};
 
@@ -33,6 +33,18 @@ impl Budget {
     pub fn beside_junk(self, refused: u64) -> Self {
         let extra = refused.min(self.shared / JUNK_DIVISOR);
         Self { shared: self.shared + extra, executable: self.executable + extra }
+    }
+
+    /// What a block may hold after this slice. Lanes get more than their equal parts only as time passes, and
+    /// one slice's part is left for the close to give to the lanes that have had least.
+    pub(super) fn of_slice(self, slice: u8) -> Self {
+        let part = |budget: u64, slices: u8| budget * u64::from(slices) / u64::from(SLICES);
+        Self { shared: part(self.shared, SLICES - 1), executable: part(self.executable, slice) }
+    }
+
+    /// Whether a block of this weight leaves less room than a slice's part.
+    pub fn is_filled_by(self, weight: u64) -> bool {
+        weight >= self.of_slice(SLICES - 1).executable
     }
 
     pub fn halved(self, times: u32) -> Self {

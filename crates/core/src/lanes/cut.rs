@@ -39,8 +39,6 @@ impl Lanes {
     }
 
     /// The same, but each lane ends before its first batch that `is_held_back`.
-    ///
-    /// A `slice` takes no lane beyond its equal part, so the block can still be closed as fairly as if it had none.
     pub fn choose_before(
         &mut self,
         is_held_back: impl Fn(&Batch) -> bool,
@@ -66,6 +64,7 @@ impl Lanes {
 
         let first_lane = parent.header.height.next().0 as usize % count;
         let equal_part = budget.shared.div_ceil(self.sharers(now));
+        let budget = slice.map_or(budget, |slice| budget.of_slice(slice));
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
             let too_long = next.map(|slot| slot.batch.weight()).filter(|&it| it > equal_part);
             let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));
@@ -82,9 +81,6 @@ impl Lanes {
             let lane = (first_lane + rank) % count;
             let Some(slot) = waiting[lane].next() else { continue };
             let weight = slot.batch.weight();
-            if slice.is_some() && taken + weight > equal_part {
-                continue;
-            }
             let most = if taken < equal_part { budget.shared } else { budget.executable };
             if total == 0 || (total + weight <= most && taken + weight <= lane_max) {
                 let batches = reaches[lane].batches + 1;

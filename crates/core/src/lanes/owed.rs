@@ -33,6 +33,8 @@ pub(super) struct Expectation {
     least_budget: u32,
     /// The validators' budget then.
     budget: u64,
+    /// Whether the last block filled it.
+    was_filled: bool,
     overfilled_in: Term,
     /// That of the last committed block.
     term: Term,
@@ -41,7 +43,14 @@ pub(super) struct Expectation {
 impl Expectation {
     pub fn new(now: SystemTime) -> Self {
         let term = Term::default();
-        Self { committed_at: now, least_budget: 0, budget: 0, overfilled_in: term, term }
+        Self {
+            committed_at: now,
+            least_budget: 0,
+            budget: 0,
+            was_filled: false,
+            overfilled_in: term,
+            term,
+        }
     }
 
     pub fn note_budget(&mut self, budget: u32) {
@@ -106,7 +115,8 @@ impl Lanes {
     /// Takes a block that has just been committed, while the logs still have its batches.
     ///
     /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
-    /// the clock of each lane that got no less than any other, give or take a batch.
+    /// the clock of each lane that got no less than any other, give or take a batch. The first full block
+    /// restarts every clock, since its slices may have given out the room before anyone knew that it would be short.
     pub(super) fn settle(&mut self, block: &Block, now: SystemTime) {
         let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let slots = lane.log.between(0, block.compact().lane(number).number);
@@ -125,8 +135,10 @@ impl Lanes {
         let full = u64::from(floor.min(self.expectation.least_budget));
         let is_full = taken.iter().sum::<u64>() + batch >= full;
         let most = taken.iter().max().copied().unwrap_or(0);
+        let is_filled = self.budget(now).is_filled_by(block.weight());
+        let is_onset = is_filled && !self.expectation.was_filled && self.slice_spacing().is_some();
         for (lane, taken) in self.lanes.iter_mut().zip(taken) {
-            if is_full && taken + batch >= most {
+            if is_onset || (is_full && taken + batch >= most) {
                 lane.claims.restart_clock(now);
             }
         }
@@ -143,6 +155,7 @@ impl Lanes {
             committed_at: now,
             least_budget: self.own_budget,
             budget,
+            was_filled: is_filled,
             overfilled_in,
             term,
         };

@@ -1,12 +1,12 @@
 //! A leader's turn: whether to take it, when, and with what time.
 
-mod tempo;
+mod schedule;
 
 use std::time::Duration;
 
 use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 
-pub use self::tempo::{Schedule, Tempo};
+pub use self::schedule::Schedule;
 use crate::{
     chain::{Chain, Stem},
     lanes::{Budget, Cut, CutKind, Reach, Salt},
@@ -25,9 +25,6 @@ const HALVINGS_MAX: u128 = 5;
 /// A leader builds on at most this many blocks that are not finalized. One is usual, since a view begins when
 /// its parent is notarized.
 const UNFINALIZED_MAX: usize = 1;
-
-/// A block is full once it lacks less than the budget over this.
-const FULL_DIVISOR: u64 = 8;
 
 /// A leader spends at most the block interval over this on making room beside junk.
 pub(crate) const EXTENSION_DIVISOR: u32 = 8;
@@ -117,16 +114,9 @@ impl Turn {
     }
 
     /// `None` if the leader is to close the block. After a full one the wait is in the queues, and the cores are needed for executing.
-    pub fn schedule(
-        &self,
-        stem: &Stem,
-        budget: Budget,
-        commit_time: Duration,
-        now: Timestamp,
-    ) -> Option<Schedule> {
-        let is_full = stem.parent.weight() >= budget.executable - budget.executable / FULL_DIVISOR;
-        let may_slice = self.keeps_pace(now) && !is_full;
-        may_slice.then(|| Schedule { rules: self.rules, time: self.time(now), commit_time })
+    pub fn schedule(&self, stem: &Stem, budget: Budget, now: Timestamp) -> Option<Schedule> {
+        let may_slice = self.keeps_pace(now) && !budget.is_filled_by(stem.parent.weight());
+        may_slice.then(|| Schedule { rules: self.rules, time: self.time(now) })
     }
 
     /// Whether to close a block that has begun with nothing more. After an outage its date would let in

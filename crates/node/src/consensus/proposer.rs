@@ -5,10 +5,9 @@ use std::{sync::Arc, time::SystemTime};
 use tollway_core::{
     chain::{Chain, Event, Stem},
     lanes::{Budget, Cut, CutKind, Reach, Salt},
-    proposer::{Extension, Tempo, Turn, awaited_view},
+    proposer::{Extension, Turn, awaited_view},
     voter::{Ballot, Proposal, may_repeat_in},
 };
-use tollway_host::Watch;
 use tollway_ledger::Reserve;
 use tollway_protocol::{Batch, Hash, Height, Timestamp, ValidatorIndex};
 
@@ -23,7 +22,6 @@ pub struct Proposer {
     pub oversight: Oversight,
     /// `None` on a follower, which is never asked to propose.
     pub me: Option<ValidatorIndex>,
-    pub tempo: Watch<Tempo>,
 }
 
 impl Proposer {
@@ -61,16 +59,13 @@ impl Proposer {
             chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
             host.timeout(self.oversight.bound() / 2, self.await_batches(parent, started)).await;
         }
-        let (cut, started) = match self.cut_slice(&turn, view, last).await {
+        let (cut, started) = match self.cut_slice(&turn, last).await {
             Some(cut) => (cut, host.clock()),
             None => self.cut_close(&turn, last).await?,
         };
         let rules = *chain.snapshot().rules_at(turn.parent_height().next());
         let time = rules.slice_time(cut.time, cut.slice());
         deriver.announce(cut);
-        if rules.slices() > 1 {
-            self.time_commit(view);
-        }
 
         // Proposing is a vote, so it needs what a vote does, apart from the leader's own clock.
         let verdict = |ballot: &Ballot, chain: &_| ballot.verdict(spec, chain);
@@ -85,14 +80,11 @@ impl Proposer {
     }
 
     /// Waits for the next slice that has any work. `None` if the block is to be closed first.
-    async fn cut_slice(&self, turn: &Turn, view: u64, last: Hash) -> Option<Cut> {
-        let Voter { host, chain, lanes, standing, finalized, .. } = &self.voter;
+    async fn cut_slice(&self, turn: &Turn, last: Hash) -> Option<Cut> {
+        let Voter { host, chain, lanes, standing, .. } = &self.voter;
         let (stem, mut passed) = (chain.snapshot().stem(last)?, turn.last_slice());
         let budget = || lanes.read(|machine, now| machine.budget(now));
-        let schedule = || {
-            let commit_time = self.tempo.read(|tempo| tempo.commit_time(view, host.clock()));
-            turn.schedule(&stem, budget(), commit_time, standing.now())
-        };
+        let schedule = || turn.schedule(&stem, budget(), standing.now());
         loop {
             let planned = schedule()?;
             let wait = planned.due(planned.next(passed, standing.now())?).since(standing.now());
@@ -105,13 +97,8 @@ impl Proposer {
                 let may_slice = stem.open.is_some() || chain.may_slice_after(stem.parent.hash());
                 chain.reserve_after(&stem).filter(|_| may_slice)
             };
-            let ready = async {
-                if let Some(awaited) = planned.awaited_view(view) {
-                    finalized.after(awaited - 1).await;
-                }
-                chain.find(is_ready).await
-            };
-            let reserve = host.timeout(planned.last_chance().since(standing.now()), ready).await?;
+            let reserve =
+                host.timeout(planned.time.since(standing.now()), chain.find(is_ready)).await?;
 
             let (planned, salt) = (schedule()?, Salt(host.random()));
             passed = planned.next(passed, standing.now())?;
@@ -151,15 +138,6 @@ impl Proposer {
             cut = self.execute_first(cut, reserve, stem).await?;
         }
         Some((cut, started))
-    }
-
-    fn time_commit(&self, view: u64) {
-        let (Voter { host, finalized, .. }, tempo) = (self.voter.clone(), self.tempo.clone());
-        tempo.update(|tempo| tempo.note_cut(view, host.clock()));
-        self.voter.host.spawn("time_commit", async move {
-            finalized.after(view - 1).await;
-            tempo.update(|tempo| tempo.note_final(view, host.clock()));
-        });
     }
 
     /// A gateway that has given up fewer blocks, or a liar, may spread a transfer on which this node has no

@@ -136,6 +136,24 @@ fn a_cut_gives_each_lane_an_equal_part_of_the_budget_and_what_the_others_leave()
 }
 
 #[test]
+fn a_slice_takes_a_lane_past_its_equal_part_as_time_passes_and_leaves_room_for_the_close() {
+    let mut network = Network::new(4, 1);
+    network.fill(1, 24, 20);
+    let slice = |network: &mut Network, number| {
+        network.run(1000);
+        let (stem, budget, now) = (network.top().into(), Budget::of(480), network.now());
+        let machine = &mut network.peers[0].machine;
+        let reaches = machine.choose_before(|_| false, &stem, Some(number), budget, Salt(0), now);
+        Vec::from_iter(reaches.iter().map(|reach| reach.batches))
+    };
+    for (number, batches) in [(1, 8), (4, 12), (7, 21)] {
+        assert_eq!(slice(&mut network, number), [0, batches, 0, 0], "in slice {number}");
+    }
+    (2..4).for_each(|lane| drop(network.fill(lane, 24, 20)));
+    assert_eq!(slice(&mut network, 1), [0, 7, 7, 7]);
+}
+
+#[test]
 fn under_a_small_budget_the_longest_batches_get_a_lane_little_more_than_its_equal_part() {
     let mut network = Network::new(4, 1);
     let (budget, mut taken) = (100, 0);

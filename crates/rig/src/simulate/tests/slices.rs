@@ -92,25 +92,38 @@ fn a_fare_is_certified_within_a_slice_and_a_commit_and_an_idle_chain_has_no_slic
 }
 
 #[test]
-fn slices_stop_within_a_block_of_views_slowing_and_come_back_with_their_speed() {
+fn slices_thin_out_within_a_block_of_views_slowing_and_come_back_with_their_speed() {
     Scene::play(slicing(0), async |scene @ Scene(world)| {
         let [_, gateway, ..] = scene.by_turn();
         scene.warm_up(gateway).await;
         // The second round of votes is slow, which is no leader's fault.
-        let slow = |traffic| {
+        let slow = |traffic, delay| {
             let (from, to) = (Group::from_iter(0..4), Group::from_iter(0..4));
-            Obstacle { from, to, traffic, loss: 0.0, delay: ms(240)..=ms(240), keeps_order: false }
+            Obstacle { from, to, traffic, loss: 0.0, delay: delay..=delay, keeps_order: false }
         };
-        for is_slow in [false, true, false] {
+        // At most two views are open, and none is a slice once a commit takes an interval.
+        for (delay, views_a_block) in
+            [(0, 7..=8), (240, 2..=4), (0, 7..=8), (500, 1..=1), (0, 7..=8)]
+        {
             world.wires.clear(0);
-            if is_slow {
-                world.wires.obstruct(0, slow(Traffic::FinalizeVotes));
-                world.wires.obstruct(0, slow(Traffic::On(Channel::SealedVotes)));
+            if delay > 0 {
+                world.wires.obstruct(0, slow(Traffic::FinalizeVotes, ms(delay)));
+                world.wires.obstruct(0, slow(Traffic::On(Channel::SealedVotes), ms(delay)));
             }
-            scene.views_and_blocks(gateway, 1, ms(if is_slow { 500 } else { 2000 })).await;
+            scene
+                .views_and_blocks(gateway, 1, ms(if delay > 0 { 500 + 2 * delay } else { 2000 }))
+                .await;
             let (views, blocks) = scene.views_and_blocks(gateway, 1, ms(3000)).await;
-            let is_right = if is_slow { views == blocks } else { views >= 40 };
-            assert!(is_right && blocks >= 5, "{views} views and {blocks} blocks, slow: {is_slow}");
+            let is_right = blocks >= 5 && views_a_block.contains(&((views + blocks / 2) / blocks));
+            assert!(is_right, "{views} views and {blocks} blocks, at {delay} ms");
+
+            let whole_block = world.interval() + ms(delay) + GATE_WAIT / 2;
+            let longest = whole_block.min(2 * ms(delay) + GATE_WAIT);
+            for pause in 0..20 {
+                world.sleep(ms(37 * pause % 500)).await;
+                let took = scene.time_fare(gateway).await;
+                assert!(took < longest, "a fare took {took:?} at {delay} ms");
+            }
         }
     });
 }
