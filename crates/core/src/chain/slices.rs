@@ -139,6 +139,13 @@ impl Chain {
         blocks.chain(self.slices.notarized.iter().map(|valid| valid.slice.header()))
     }
 
+    /// A notarized slice that waits only for the block before it to be committed.
+    pub fn slice_awaiting_proof(&self) -> Option<&Header> {
+        let top = self.ordered().filter(|_| self.is_current())?.height;
+        let mut headers = self.slices.notarized.iter().map(|valid| valid.slice.header());
+        headers.find(|header| header.height > top.next())
+    }
+
     /// For a cut whose view follows that of the block or slice `last`.
     pub fn stem(&self, last: Hash) -> Option<Stem> {
         let open = self.slice(last).cloned();
@@ -155,9 +162,9 @@ impl Chain {
         })
     }
 
-    /// Whether a child of `parent` may have its first slice. The parent has to be committed by a finalization
-    /// of its own, which a current node has on disk. So no slice is ever needed to prove a block.
-    pub fn may_slice_after(&self, parent: Hash) -> bool {
+    /// Whether `parent` is the last committed block, by a finalization of its own, which a current node has on
+    /// disk. No slice of its child gets a vote to finalize before that, so no slice is ever needed to prove a block.
+    pub fn is_proved(&self, parent: Hash) -> bool {
         self.committed.back().is_some_and(|last| {
             last.valid.block.hash() == parent
                 && last.finality.as_ref().is_none_or(|proof| proof.descendants.is_empty())

@@ -3,7 +3,7 @@
 //! So slow views leave fewer slices, with nothing to measure. The close can be up to a view late, which costs
 //! less than leaving the time before it unused. That moves no block's date.
 
-use tollway_protocol::{Rules, Timestamp};
+use tollway_protocol::{Header, Rules, Timestamp};
 
 #[derive(Clone, Copy)]
 pub struct Schedule {
@@ -19,6 +19,13 @@ impl Schedule {
         let mut later = last + 1..self.rules.slices();
         let next = later.clone().rfind(|&slice| self.due(slice) <= now).or(later.next());
         next.filter(|_| now < self.time)
+    }
+
+    /// A slice is cut only while the `last_final` view is recent. Once commits take an interval, slices would only
+    /// hold up the closes.
+    pub fn is_recent(&self, last_final: &Header, now: Timestamp) -> bool {
+        let due = self.rules.slice_time(last_final.time, last_final.slice());
+        now < due.plus(self.rules.block_interval())
     }
 
     pub fn due(&self, slice: u8) -> Timestamp {

@@ -34,7 +34,8 @@ pub fn can_follow(epoch: &Epoch) -> bool {
     majority(epoch.validators().len()) < epoch.quorum()
 }
 
-/// A validator's word that it has this block on disk, with its uncommitted ancestors and their changes.
+/// A validator's word that it has this block on disk, with its uncommitted ancestors and their changes. Of a
+/// slice it says that the parent's proof is there too.
 ///
 /// It is not signed. The header needs no proof, since votes name its hash.
 #[derive(Clone, Debug, PartialEq, Eq)]

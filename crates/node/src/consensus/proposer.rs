@@ -93,12 +93,18 @@ impl Proposer {
             host.sleep(wait).await;
 
             let planned = schedule()?;
-            let is_ready = |chain: &Chain| {
-                let may_slice = stem.open.is_some() || chain.may_slice_after(stem.parent.hash());
-                chain.reserve_after(&stem).filter(|_| may_slice)
+            let ready = async {
+                loop {
+                    let (seen, now) = (chain.snapshot(), standing.now());
+                    if seen.last_final().is_some_and(|last| planned.is_recent(last, now))
+                        && let Some(reserve) = seen.reserve_after(&stem)
+                    {
+                        return reserve;
+                    }
+                    chain.changed(&seen).await;
+                }
             };
-            let reserve =
-                host.timeout(planned.time.since(standing.now()), chain.find(is_ready)).await?;
+            let reserve = host.timeout(planned.time.since(standing.now()), ready).await?;
 
             let (planned, salt) = (schedule()?, Salt(host.random()));
             passed = planned.next(passed, standing.now())?;

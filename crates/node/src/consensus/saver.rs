@@ -54,19 +54,21 @@ impl Saver {
             }
             let saver = self.clone();
             self.host.spawn("save_early", async move {
-                saver.write(block, ancestors).await;
+                saver.write(block.clone(), ancestors).await;
                 saver.saving.set(None);
+                saver.finish(&block).await;
             });
         }
     }
 
-    /// Returns a notarized block or slice once it is on disk. `None` if the tree does not have it.
+    /// Returns a notarized block or slice once it is on disk. `None` if the tree does not have it, or has gone
+    /// past the slice.
     pub async fn save(&self, hash: Hash) -> Option<Proposed> {
         let (block, ancestors) = with_uncommitted_ancestors(&self.chain.snapshot(), hash)?;
         self.note_notarized(hash);
         self.saving.until(|&saving| saving != Some(hash)).await;
         self.write(block.clone(), ancestors).await;
-        Some(block)
+        self.finish(&block).await.then_some(block)
     }
 
     /// Saving this block early was no waste.
@@ -81,7 +83,23 @@ impl Saver {
         }
         let puts = all.into_iter().map(|it| self.store.put_proposed(it));
         self.store.disk_waits().during(join_all(puts)).await;
-        self.announce(&block);
+    }
+
+    /// Tells the others of what has been written. A slice first waits for its parent's proof, and is given up if the
+    /// chain gets that far without one.
+    async fn finish(&self, block: &Prefix) -> bool {
+        let header = block.header();
+        let is_saved = |chain: &Chain| {
+            if !header.is_slice() || (chain.is_current() && chain.is_proved(header.parent)) {
+                return Some(true);
+            }
+            chain.ordered().is_some_and(|top| top.height >= header.height).then_some(false)
+        };
+        let is_saved = self.chain.find(is_saved).await;
+        if is_saved {
+            self.announce(block);
+        }
+        is_saved
     }
 
     /// Nothing is said of a committee's last block. Whoever votes to finalize that has to know that it is the

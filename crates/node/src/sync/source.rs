@@ -8,7 +8,7 @@ use futures::future::Either;
 use tokio::sync::oneshot;
 use tollway_core::chain::{
     Valid, ValidBlock, ValidSlice,
-    ancestry::{Ancestry, Anchor, proven},
+    ancestry::{Ancestry, Anchor, finality, proven},
 };
 use tollway_host::{Host, Priority};
 use tollway_p2p::{Peers, Request, Response, Urgency};
@@ -48,6 +48,23 @@ impl BlockSource {
             }
             self.fetcher.release(chain.ordered().map_or(Height::GENESIS, |header| header.height));
             view = next.view().get();
+        }
+    }
+
+    /// Asks for the finalization that a notarized slice waits for, since the engine sends each only once. Without
+    /// it this validator could not follow those that have it into the next view.
+    pub async fn fetch_awaited_proofs(self, finalized: Finalizations) {
+        loop {
+            let slice = self.chain.find(|chain| chain.slice_awaiting_proof().cloned()).await;
+            let interval = self.chain.epoch().rules().block_interval();
+            let has_come = self.chain.until(|chain| chain.slice_awaiting_proof() != Some(&slice));
+            if self.host.timeout(interval / 2, has_come).await.is_none()
+                && finalized.of(slice.parent).is_none()
+                && let Ok(parent) = self.parent_of_slice(&slice, None).await
+                && let Ok(proof) = finality(&parent).decode_finalization(&self.spec)
+            {
+                finalized.learn(&proof);
+            }
         }
     }
 
@@ -114,8 +131,8 @@ impl BlockSource {
         Some(valid)
     }
 
-    /// The block that a slice follows, with its own finalization, which may be `known`. Whoever voted for the
-    /// block's first slice by its own work has that on disk.
+    /// The block that a slice follows, with its own finalization, which may be `known`. Whoever has saved the
+    /// slice for a vote to finalize has that on disk.
     pub async fn parent_of_slice(
         &self,
         slice: &Header,

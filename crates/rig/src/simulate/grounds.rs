@@ -60,17 +60,32 @@ impl Grounds {
             return self.failures.push(format!("a block that is finalized is held: not {block}"));
         };
         self.finalized.entry(process.machine).or_default().insert((header.height, block));
+        let savers = self.savers.get(&block).map_or(0, BTreeSet::len);
+        if savers < plan.honest_in_a_majority() {
+            self.failures.extend(self.missing_proof(process, header));
+        }
         if has_on_disk(process, header) {
             return;
         }
         self.finalized_unsaved += 1;
-        let savers = self.savers.get(&block).map_or(0, BTreeSet::len);
         if savers < plan.honest_in_a_majority() {
             self.failures.push(format!(
                 "a block is on disk before a vote to finalize it: machine {} lacks block {}, and {savers} have it",
                 process.machine, header.height
             ));
         }
+    }
+
+    /// For a slice that this machine counts as saved.
+    fn missing_proof(&self, process: &Process, header: &Header) -> Option<String> {
+        let parent = self.headers.get(&header.parent).filter(|_| header.is_slice())?;
+        // The log has a commit's header before the option of its finalization.
+        let is_proved = parent.height == Height::GENESIS
+            || process.has_synced("blocks", &encode(&(parent, true)));
+        (!is_proved).then(|| format!(
+            "a block's proof is on disk before a slice of its child counts as saved: machine {} lacks that of {}",
+            process.machine, parent.height
+        ))
     }
 
     /// Of any message but a vote.
@@ -85,6 +100,7 @@ impl Grounds {
                     "a block is on disk before that is said: machine {machine} lacks block {height}"
                 ));
             }
+            self.failures.extend(self.missing_proof(process, &header));
             self.savers.entry(header.hash()).or_default().insert(machine);
         }
         if channel == Channel::Responses

@@ -298,7 +298,7 @@ impl Tap {
             let chain = self.gateway.upgrade().and_then(|it| Some(it.get()?.node.blocks()));
             let Record { grounds, slices, .. } = &mut *self.record.lock();
             if let Some((chain, voted)) = chain.as_ref().zip(block_and_parent_view(bytes.clone())) {
-                slices.note_vote(&self.plan, &self.process, (chain, &grounds.headers), voted);
+                slices.note_vote(chain, voted);
             }
             chain.iter().for_each(|chain| grounds.note_chain(self.process.machine, chain));
             grounds.note_vote(&self.plan, &self.process, vote);

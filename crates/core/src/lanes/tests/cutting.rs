@@ -149,8 +149,8 @@ fn a_slice_takes_a_lane_past_its_equal_part_as_time_passes_and_leaves_room_for_t
     for (number, batches) in [(1, 8), (4, 12), (7, 21)] {
         assert_eq!(slice(&mut network, number), [0, batches, 0, 0], "in slice {number}");
     }
-    (2..4).for_each(|lane| drop(network.fill(lane, 24, 20)));
-    assert_eq!(slice(&mut network, 1), [0, 7, 7, 7]);
+    [0, 2, 3].into_iter().for_each(|lane| drop(network.fill(lane, 24, 20)));
+    assert_eq!(slice(&mut network, 1), [5, 6, 5, 5]);
 }
 
 #[test]

@@ -174,19 +174,22 @@ fn a_voter_waits_for_a_slices_own_time() {
 }
 
 #[test]
-fn a_first_slice_waits_until_its_parent_is_committed_by_a_finalization_of_its_own() {
-    for (is_its_own, expected) in [(true, "valid"), (false, "waits for a commit")] {
+fn a_slice_is_notarized_at_once_and_then_waits_for_its_parents_own_finalization() {
+    for is_its_own in [true, false] {
         let (mut node, open) = begun();
         let parent = extend(&mut node, open, None, &[]);
-        let [slice, close] = [Some(1), None].map(|slice| ballot(&node, parent, slice, &[]));
-        assert_eq!(vote_at(&mut node, close, LATE), "valid");
-        assert_eq!(vote_at(&mut node, slice.clone(), LATE), "waits for a commit");
+        let first = ballot(&node, parent, Some(1), &[]);
+        assert_eq!(vote_at(&mut node, first, LATE), "valid");
+        let slice = extend(&mut node, parent, Some(1), &[]);
+        assert_eq!(node.chain.slice_awaiting_proof().map(|header| header.hash()), Some(slice));
+        assert!(!node.chain.is_proved(parent));
 
         let valid = node.chain.get(parent).unwrap().valid.clone();
         let descendants = Vec::from_iter((!is_its_own).then(|| valid.block.header().clone()));
         let finality = Finality { descendants: descendants.into(), ..proof(valid.block.header()) };
         node.apply(Event::Finalized(valid, finality));
-        assert_eq!(vote_at(&mut node, slice, LATE), expected);
+        assert_eq!(node.chain.is_proved(parent), is_its_own);
+        assert_eq!(node.chain.slice_awaiting_proof(), None);
     }
 }
 

@@ -293,6 +293,32 @@ fn a_node_that_missed_a_blocks_finalization_fetches_it_before_it_takes_the_next_
     });
 }
 
+/// The leader votes to finalize the slice and leaves its view, so the other two could not end the term alone.
+#[test]
+fn validators_that_a_quorum_needs_fetch_the_finalization_that_a_notarized_slice_waits_for() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let [leader, one, other, dead] = scene.by_turn();
+        scene.warm_up(one).await;
+        world.machines[dead].stop(world, true);
+        let slice = scene.begin_block(leader).await;
+        world.sleep(ms(50)).await;
+        let channels = [Channel::SealedVotes, Channel::Certificates, Channel::Repairs];
+        for traffic in channels.map(Traffic::On).into_iter().chain([Traffic::FinalizeVotes]) {
+            scene.lose(0, Group::from_iter(0..4), [one, other], traffic);
+        }
+        assert!(scene.within(PATIENCE, || scene.height(leader) == slice.height.0).await);
+        let heal = async {
+            let is_waiting =
+                |node| scene.gateway(node).node.blocks().slice_awaiting_proof().is_some();
+            assert!(scene.within(ms(200), || is_waiting(one) && is_waiting(other)).await);
+            world.wires.clear(0);
+        };
+        let (took, ()) = futures::join!(scene.time_fare(one), heal);
+        assert!(took < world.interval(), "{took:?}");
+        assert_eq!(Term::of(scene.last_final(leader).view), Term::of(slice.view));
+    });
+}
+
 /// The liars lead first. Among seven, three honest validators are slow enough to follow anything.
 fn with_liars(validators: usize, lie: Lie) -> Plan {
     let plan = Plan { validators, lies: vec![lie], storm: ms(12_000), ..slicing(0) };
