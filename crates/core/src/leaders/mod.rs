@@ -243,9 +243,12 @@ impl Watchdog {
             .max(self.caught_up_at)
     }
 
+    /// Where views take seconds, a change of leader would take much of that time, so the term goes on.
     fn has_had_its_time(&self, tenure: &Tenure, facts: &Facts, at: SystemTime) -> bool {
         let interval = self.interval.max(Rules::default().block_interval());
-        facts.may_slice && at >= tenure.entered_at + interval * SLICED_TERM_INTERVALS
+        let views = facts.committed_view.saturating_sub(tenure.term.first_view());
+        let is_slow = views < u64::from(SLICED_TERM_INTERVALS) / 2;
+        facts.may_slice && !is_slow && at >= tenure.entered_at + interval * SLICED_TERM_INTERVALS
     }
 
     /// Under a long bound or long waits a batch expires before its deadline, and the one that replaces it has
