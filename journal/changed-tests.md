@@ -617,5 +617,5 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `only_a_far_slower_node_leaves_its_duty_and_puts_a_write_set_off_until_the_next_commit`, now `only_a_far_slower_node_leaves_its_duty` | A far slower node applied a write set only once the next block had committed | That half is deleted with its rule | [The wait made the state late for the votes that need it](two-cores.md) | Accepted, as a changed rule. Only the assertions about the deleted function went, and the first half is the same |
 | `only_while_validators_are_silent_does_a_cut_not_wait_for_the_last_holder`, now `a_cut_does_not_wait_for_the_last_holder_whether_the_others_are_silent_or_deny` | With eight of ten heard, six holders were too few | Six are enough however many are heard, and five never are. A new test bounds that at one burst | [Liars that deny their holdings are heard](lanes-under-lies.md), and made every fare wait for the slowest machine | Accepted, as a changed rule. Both sides of the threshold are still exact, and the new test bounds what liars gain. The rule itself is looser: such a burst may have only two thirds of f honest holders |
 | `a_file_reads_the_same_however_it_was_saved`, `a_controller_that_may_be_cut_or_shifted_is_refused` | `1,1199` under `amount,invoice` and `1000,500` under `amount,controller` were read | Both are refused, and read with quotes. Two refusals name the amount as their cause | They have the shape of `12,5000` and `1234,567`, which paid 12 and 1234 | Accepted as stricter. Each row that was read is still read in quotes, and is now also demanded to be refused without them. Two of the three old causes keep a case, and the third row is still refused |
-| `slices_stop_within_a_block_of_views_slowing…`, now `slices_thin_out_within_a_block…`, and the unit tests of the leader's tempo | No slice once the second round of votes takes 240 ms | Two to four views a block at 240 ms, and no slice at 500 ms. Each fare must also beat a whole block's wait, and two commits and a slice | [Stopping at 250 ms gave the worst wait with a third down](slices-speed.md) | |
-| `a_first_slice_waits_until_its_parent_is_committed…`, and the simulation's check of the same | The parent's proof had to be on disk before a vote to notarize a first slice | It has to be there before a vote to finalize any slice, and before the word that one is saved | [Only a finalization could make a slice the proof of a block](slices-speed.md) | |
+| `slices_stop_within_a_block_of_views_slowing…`, now `slices_thin_out_within_a_block…`, and the unit tests of the leader's tempo | No slice once the second round of votes takes 240 ms | Two to four views a block at 240 ms, and no slice at 500 ms. Each fare must also beat a whole block's wait, and two commits and a slice | [Stopping at 250 ms gave the worst wait with a third down](slices-speed.md) | Accepted, as a changed rule. Views are now bounded on both sides, and so is each wait. It allows two slow rounds more before it counts views, so it no longer shows that the change takes one block |
+| `a_first_slice_waits_until_its_parent_is_committed…`, and the simulation's check of the same | The parent's proof had to be on disk before a vote to notarize a first slice | It has to be there before a vote to finalize any slice, and before the word that one is saved | [Only a finalization could make a slice the proof of a block](slices-speed.md) | Accepted, as a changed rule. The check now covers every slice and the word that one is saved, with the same margin of honest disks. Its planted bug was not run for this verdict |
