@@ -76,6 +76,9 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [years.md](years.md) | Starts and memory that do not grow with history, and a quick return after a long absence |
 | [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
 | [deleting.md](deleting.md) | What lets a node or a backup delete a block or a share |
+| [new-genesis.md](new-genesis.md) | How controllers, freezes, holds and mandates reach a new network |
+| [status-and-doctor.md](status-and-doctor.md) | How a command finds out whether a node is well |
+| [encrypted-backups.md](encrypted-backups.md) | What a backup's key hides, and why it is one secret |
 | [backups.md](backups.md) | What a backup holds, and how a running node is restored |
 | [bug-lone-validator-lacks-old-blocks.md](bugs/bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
 | [seats.md](seats.md) | Keeping shares while the validators change |

@@ -427,3 +427,33 @@ tests:
         exp_alerts:
           - exp_labels: { instance: ill, severity: page }
             exp_annotations: { summary: "The node cannot use a file that has changed, and goes by the old one." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'tollway_change_height{instance="calm"}', values: NaN NaN }
+      - { series: 'tollway_change_height{instance="fees"}', values: 900 900 }
+      - { series: 'tollway_change_protocol_version{instance="calm"}', values: NaN NaN }
+      - { series: 'tollway_change_protocol_version{instance="fees"}', values: 6 6 }
+      - { series: 'tollway_change_protocol_version{instance="old"}', values: 7 7 }
+      - { series: 'tollway_newest_protocol_version{instance="calm"}', values: 6 6 }
+      - { series: 'tollway_newest_protocol_version{instance="fees"}', values: 6 6 }
+      - { series: 'tollway_newest_protocol_version{instance="old"}', values: 6 6 }
+      - { series: 'tollway_last_backup_timestamp_seconds{instance="calm"}', values: NaN NaN }
+      - { series: 'tollway_last_backup_timestamp_seconds{instance="fees"}', values: -100000+0x1 }
+      - { series: 'tollway_last_backup_timestamp_seconds{instance="old"}', values: -200000+0x1 }
+    alert_rule_test:
+      - alertname: ChangeComing
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: fees, severity: ticket }
+            exp_annotations: { summary: "The operators have made a change that is not yet in force." }
+      - alertname: UpgradeNeeded
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: old, severity: page }
+            exp_annotations: { summary: "A coming change needs a protocol version that this program lacks." }
+      - alertname: BackupOverdue
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: old, severity: ticket }
+            exp_annotations: { summary: "No backup has succeeded for two days." }

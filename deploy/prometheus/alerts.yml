@@ -206,3 +206,18 @@ groups:
         for: 3m
         labels: { severity: ticket }
         annotations: { summary: "The node's clock is seconds ahead of the blocks that it commits." }
+
+      - alert: ChangeComing
+        expr: tollway_change_height > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The operators have made a change that is not yet in force." }
+
+      - alert: UpgradeNeeded
+        expr: tollway_change_protocol_version > tollway_newest_protocol_version
+        labels: { severity: page }
+        annotations: { summary: "A coming change needs a protocol version that this program lacks." }
+
+      - alert: BackupOverdue
+        expr: time() - tollway_last_backup_timestamp_seconds > 2 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "No backup has succeeded for two days." }

@@ -1,13 +1,12 @@
 //! `tollway export-state`: a stopped node's accounts, in the form that `tollway genesis` reads.
 
-use std::{fmt, io::Write, num::NonZeroU64, path::Path, path::PathBuf};
+use std::{fmt, io::Write, path::PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_daemon::Config;
 use tollway_datadir::last_state::{self, LastState};
-use tollway_ledger::{GivenMandate, Profile};
 use tollway_protocol::{AccountId, Hash, Height, api::Hex};
 
 use crate::{
@@ -16,8 +15,6 @@ use crate::{
     setup::{accounts::EXPORTED_BALANCE, create_folder, is_vacant, write_json},
     state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof, heir},
 };
-
-const MANDATES_FILE: &str = "mandates.csv";
 
 #[derive(Args)]
 pub struct Options {
@@ -48,9 +45,6 @@ pub struct Exported {
     committed_height: Height,
     /// Whether it has seen a later block finalized, and does not hold it.
     lacks_later_block: bool,
-    /// How many are in mandates.csv. A genesis has none.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    mandates: Option<NonZeroU64>,
 }
 
 #[derive(Serialize)]
@@ -80,12 +74,9 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
     let header = format!("key,{EXPORTED_BALANCE},account");
     let mut accounts = Table::create(&out, ACCOUNTS_FILE, &header)?;
     let bar = progress("writing accounts", state.accounts().into());
-    let (mut first_keys, mut mandates) = (Vec::new(), Mandates::default());
+    let mut first_keys = Vec::new();
     for account in bar.wrap_iter(0..state.accounts()).map(AccountId) {
-        let own = state.profile(account)?;
-        mandates.add(&out, account, &own)?;
-        let profile = |of| Ok(if of == account { own.clone() } else { state.profile(of)? });
-        let key = state.key(heir(account, profile)?)?;
+        let key = state.key(heir(account, |account| Ok(state.profile(account)?))?)?;
         let row = key.zip(state.first_key(account)?).zip(state.balance(account));
         let ((key, first_key), balance) = row.expect("every account has a key and a balance");
         if key != first_key {
@@ -116,7 +107,6 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         profiles: state.prove_profiles().map(Hex),
     };
     write_json(&out.join(PROOF_FILE), &proof)?;
-    mandates.table.map(Table::finish).transpose()?;
     accounts.finish()?;
 
     let left_out =
@@ -131,33 +121,7 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         open_slice: open_slice.and_then(|header| header.slice()),
         committed_height,
         lacks_later_block,
-        mandates: NonZeroU64::new(mandates.count),
     })
-}
-
-/// Those that would have to be given again on the next network. With none there is no file.
-#[derive(Default)]
-struct Mandates {
-    table: Option<Table>,
-    count: u64,
-}
-
-impl Mandates {
-    fn add(&mut self, out: &Path, from: AccountId, profile: &Profile) -> Result<()> {
-        const HEADER: &str = "from,to,cap,period_ms,resets_at,used,controller";
-        // A frozen account's may be a thief's.
-        for given in profile.mandates.iter().filter(|it| it.is_live() && !profile.is_frozen) {
-            let GivenMandate { payee, cap, period_ms, resets_at, used, .. } = given;
-            let controller = profile.controller.map(|it| it.to_string()).unwrap_or_default();
-            let Table { rows, .. } = match &mut self.table {
-                Some(table) => table,
-                None => self.table.insert(Table::create(out, MANDATES_FILE, HEADER)?),
-            };
-            writeln!(rows, "{from},{payee},{cap},{period_ms},{resets_at},{used},{controller}")?;
-            self.count += 1;
-        }
-        Ok(())
-    }
 }
 
 impl fmt::Display for Exported {
@@ -174,13 +138,6 @@ impl fmt::Display for Exported {
             "is in no committed block: compare it with other operators'"
         };
         writeln!(formatter, "Their root, {state_root}, {standing}.")?;
-        if let Some(mandates) = self.mandates {
-            writeln!(
-                formatter,
-                "A new genesis has no mandates. {MANDATES_FILE} lists the {mandates} that their \
-                 accounts would have to give again."
-            )?;
-        }
         let held = self.left_out.last().map_or(*height, |block| block.height);
         if held > *height {
             let transfers: u64 = self.left_out.iter().map(|block| u64::from(block.transfers)).sum();

@@ -14,6 +14,7 @@ mod devnet;
 mod exit;
 mod export;
 mod export_state;
+mod health;
 mod json_file;
 mod key_options;
 mod migrate;
@@ -37,9 +38,11 @@ use crate::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const LONG_VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("TOLLWAY_COMMIT"), ")");
+
 /// A payments ledger that tolerates Byzantine validators.
 #[derive(Parser)]
-#[command(name = "tollway", version, after_help = exit::HELP)]
+#[command(name = "tollway", version, long_version = LONG_VERSION, after_help = exit::HELP)]
 struct Arguments {
     /// Print the result as one JSON value.
     //
@@ -78,6 +81,11 @@ enum Command {
     /// Let a running validator begin a real network's chain from genesis. Do this only once in the
     /// network's life, by hand.
     Begin(ceremony::BeginOptions),
+    /// Show whether a running node votes, how far behind it is, what can be spared, and any coming change.
+    Status(health::Options),
+    /// Check a node's settings, files, disks, clock, certificate and peers, and say how to mend what is wrong.
+    #[command(after_help = health::DOCTOR_HELP)]
+    Doctor(health::Options),
     /// Change a running network's fees or operators: propose, approve, show and submit a change.
     Change(Box<change::Options>),
     /// Issue, show or revoke a credential, which lets its holder read a private network.
@@ -118,9 +126,13 @@ impl Command {
             Self::Genesis(options) => output.print(&ceremony::genesis(&options)?),
             Self::Join(options) => output.print(&ceremony::join(&options)?),
             Self::Node(options) => {
+                let options =
+                    tollway_daemon::Options { commit: Some(env!("TOLLWAY_COMMIT")), ..options };
                 tollway_daemon::run(&options, |link, _, _| link, |router, _| router)
             }
             Self::Begin(options) => output.print(&ceremony::begin(&options)?),
+            Self::Status(options) => output.print(&health::status(&options)?),
+            Self::Doctor(options) => health::doctor(&options, output),
             Self::Change(options) => change::run(*options, output),
             Self::Credential(command) => credentials::run(command, output),
             Self::Token(options) => output.print(&credentials::token(options)?),

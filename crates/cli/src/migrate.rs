@@ -182,7 +182,7 @@ fn accounts(OldChain { state, .. }: &OldChain) -> Result<Accounts> {
         keys.extend(state.key(account)?.map(|key| key.0));
         balances.extend(state.balance(account));
     }
-    Ok(Accounts { keys: keys.into_flattened().into(), balances, is_export: false })
+    Ok(Accounts { keys: keys.into_flattened().into(), balances, is_export: false, profiles: None })
 }
 
 /// The list that `join` checks the new genesis against.

@@ -1,6 +1,10 @@
 //! `proof.json`, which ties exported accounts to the chain that they came from.
 
-use std::{collections::BTreeSet, fmt, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    path::Path,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -25,6 +29,9 @@ pub struct Coverage {
     /// Older programs did not say.
     leaves_out_transfers: Option<bool>,
     pub rules: Option<Rules>,
+    /// The whole file, unless an older program wrote it.
+    #[serde(skip)]
+    proof: Option<Proof>,
 }
 
 #[derive(Deserialize)]
@@ -61,9 +68,9 @@ pub struct Proof {
     pub profiles: Option<Hex<Vec<u8>>>,
 }
 
-/// The account whose present key `account` gets on the next network.
+/// The account whose present key the list gives to `account`.
 ///
-/// A genesis has no freezes, and a frozen key may be a thief's. So a frozen account goes to its controller.
+/// The list has no freezes, and a frozen key may be a thief's. So there a frozen account goes to its controller.
 pub fn heir(
     mut account: AccountId,
     profile: impl Fn(AccountId) -> Result<Profile>,
@@ -94,7 +101,7 @@ impl Coverage {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let coverage: Self = read_json(&path)?;
+        let mut coverage: Self = read_json(&path)?;
         let (file, listed, exported) =
             (file.display(), accounts.balances.len(), coverage.state.accounts);
         let advice = "Use the file as `export-state` wrote it";
@@ -107,7 +114,7 @@ impl Coverage {
             let (_, state) = accounts.as_genesis();
             let proof: Proof = read_json(&path)?;
             ensure!(
-                state.balances_root == proof.proved_profiles().0.balances_root,
+                state.summary().balances_root == proof.proved_profiles().0.balances_root,
                 "{file} has other balances than the {PROOF_FILE} beside it. {advice}"
             );
             // A state names its fees only if they are not those of genesis.
@@ -117,8 +124,26 @@ impl Coverage {
                 "{} names other fees than its state was made with. {advice}",
                 path.display()
             );
+            coverage.proof = Some(proof);
         }
         Ok(Some(coverage))
+    }
+
+    /// The listed accounts with all else that they had. A frozen one stays frozen, and so keeps its own key.
+    pub fn complete(&self, listed: Accounts) -> Result<Accounts> {
+        let Some(proof) = self.proof.as_ref().filter(|proof| proof.profiles.is_some()) else {
+            return Ok(listed);
+        };
+        let damaged = || format!("{PROOF_FILE} is damaged. Export the accounts again");
+        let profiles = proof.proved_profiles().1.with_context(damaged)?;
+        let first_keys = BTreeMap::from_iter(proof.first_keys.iter().copied());
+        let own_key = |account| {
+            let profile = Some(profiles.get(account)).filter(|profile| profile.is_frozen)?;
+            Some((account, profile.key.or(first_keys.get(&account).copied())?))
+        };
+        let own_keys = Vec::from_iter((0..proof.state.accounts).map(AccountId).filter_map(own_key));
+        let accounts = listed.with_keys(&own_keys).with_context(damaged)?;
+        Ok(Accounts { profiles: Some(profiles), ..accounts })
     }
 
     pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
@@ -240,7 +265,9 @@ impl Proof {
         let are_same = at_first.are_those_of(&bare_summary, spec.genesis());
         ensure!(are_same, "{ACCOUNTS_FILE} has other keys or balances");
         let height = self.state.height;
-        if height == Height::GENESIS || spec.version_at(height) < Version::FARES {
+        let has_profiles = self.state.is_genesis_with_profiles()
+            || (height > Height::GENESIS && spec.version_at(height) >= Version::FARES);
+        if !has_profiles {
             ensure!(self.first_keys.is_empty(), "no key can have been replaced");
             return Ok(());
         }

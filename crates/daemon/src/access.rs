@@ -90,7 +90,7 @@ impl Config {
         self
     }
 
-    fn origins(&self, me: PublicKey) -> Result<Vec<Origin>> {
+    pub(super) fn origins(&self, me: PublicKey) -> Result<Vec<Origin>> {
         if !self.access.origins.is_empty() {
             return Ok(self.access.origins.clone());
         }

@@ -3,6 +3,7 @@
 mod access;
 mod address;
 mod begin;
+pub mod checkup;
 mod config;
 mod dials;
 mod handshakes;
@@ -13,6 +14,7 @@ mod log_queue;
 mod logs;
 mod metrics;
 mod monitoring;
+pub mod notes;
 mod own_folders;
 mod peer_list;
 pub mod progress;
@@ -83,6 +85,9 @@ pub struct Options {
     // it on a test network, as `devnet` does. See `journal/statements-and-feed.md`.
     #[arg(long, hide = true)]
     pub statements: bool,
+    /// That the program was built from.
+    #[arg(skip)]
+    pub commit: Option<&'static str>,
 }
 
 /// Runs a node until it is told to stop, or cannot go on. After an error the caller has a moment to report
@@ -127,6 +132,7 @@ fn run_until_stopped(
     let lock = os::lock_folder(&data)?;
     let identity = setup.secret.identity.public();
     data_folder::ensure_not_anothers(&data, identity)?;
+    notes::write_starting(dir);
     // Under the lock, which is how `credential revoke` knows whether to wait for this node.
     let policy = access::load_policy(dir, &config, identity, &mut reloads)?;
     let failing_reloads = reloads.start()?;
@@ -150,6 +156,8 @@ fn run_until_stopped(
     let api = os::bind(config.api.listen, "api.listen")?;
     let peers = os::bind(config.listen, "listen")?;
     let monitoring = monitoring::bind(&config)?;
+    notes::write_status_url(dir, &config, monitoring.as_ref().and_then(|it| it.local_addr().ok()));
+    let commit = options.commit.unwrap_or("unknown");
 
     let threads = options.threads.or(config.threads).map(NonZeroUsize::get);
     let threads = threads.unwrap_or_else(|| config.default_threads(identity));
@@ -173,7 +181,7 @@ fn run_until_stopped(
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.metric("reloads_failing", "Settings whose changed files cannot be used", failing_reloads);
         host.collect(metrics::TlsMetrics(tls.clone()));
-        host.collect(metrics::ProcessMetrics { data: data.clone(), started: start });
+        host.collect(metrics::ProcessMetrics { dir: dir.clone(), started: start, commit });
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
             if setup.spec.newest_epoch().index_of(&identity).is_some() {
@@ -214,7 +222,7 @@ fn run_until_stopped(
             let router = with_statements(server.router(), gateway.clone(), statements, &config.history);
             let router = wrap_router(router, &node);
             let connections = resources.connections();
-            tracing::info!(version = tollway_node::VERSION, %network, %identity, api = %config.api.listen, threads, connections, "started");
+            tracing::info!(version = tollway_node::VERSION, commit, %network, %identity, api = %config.api.listen, threads, connections, "started");
             let mut serving = JoinSet::new();
             serving.spawn_on(server.serve(router, api), clients.handle());
             if let Some(listener) = monitoring {
@@ -318,15 +326,18 @@ fn load(dir: &Path, config: &Config) -> Result<Setup> {
     let data = dir.join("data");
     let History { retention, first_height, snapshot_interval, .. } = config.history;
     // Only a node without a snapshot needs them, and that one can do with a peer's.
-    let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(|error| {
+    let or_nothing = |error: anyhow::Error| {
         tracing::warn!("{error:#}. Until then this node can start only from a snapshot");
         Default::default()
-    });
+    };
+    let genesis_balances = folder.account_balances(spec.genesis()).unwrap_or_else(or_nothing);
+    let genesis_profiles = folder.account_profiles(spec.genesis()).unwrap_or_else(or_nothing);
     Ok(Setup {
         epochs: SavedEpochs::default(),
         secret,
         genesis_keys: folder.account_keys(spec.genesis())?,
         genesis_balances,
+        genesis_profiles,
         retention: retention.period(),
         shares: None,
         segment_heights: SEGMENT_HEIGHTS,

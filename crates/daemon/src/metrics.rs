@@ -9,7 +9,7 @@ use std::{
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric},
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{counter::ConstCounter, gauge::ConstGauge, info::Info},
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
@@ -21,16 +21,17 @@ use tollway_datadir::{
 use tollway_gateway::http::Tls;
 use tollway_host::{Watch, os};
 use tollway_node::Node;
-use tollway_protocol::Height;
+use tollway_protocol::{Height, Version};
 
-use super::refusals::Refusals;
+use super::{notes, refusals::Refusals};
 use crate::limits;
 
 /// What the process uses, under the names that Prometheus tools expect.
 #[derive(Debug)]
 pub struct ProcessMetrics {
-    pub data: PathBuf,
+    pub dir: PathBuf,
     pub started: Instant,
+    pub commit: &'static str,
 }
 
 impl Collector for ProcessMetrics {
@@ -45,11 +46,18 @@ impl Collector for ProcessMetrics {
             let rest = status.lines().find_map(|line| line.strip_prefix(field))?;
             Some(1024 * rest.trim_end_matches("kB").trim().parse::<u64>().ok()?)
         };
-        let free = os::free_bytes(&self.data);
-        let shares = self.data.with_file_name(share_folder::FOLDER);
+        let build = Info::new([("version", tollway_node::VERSION), ("commit", self.commit)]);
+        let (name, help) = ("tollway_build", "The program's release and commit");
+        build.encode(encoder.encode_descriptor(name, help, None, build.metric_type())?)?;
+        let backed_up = notes::last_backup(&self.dir).map(|time| (time.0 / 1000) as f64);
+        let help = "When `tollway backup` last exited with 0, if it has";
+        encode_or_nan(&mut encoder, "tollway_last_backup_timestamp_seconds", help, backed_up)?;
+
+        let (data, shares) = (self.dir.join("data"), self.dir.join(share_folder::FOLDER));
+        let free = os::free_bytes(&data);
         let shares_free = os::free_bytes(&shares);
         for (name, folder) in
-            [("tollway_disk_free_inodes", &self.data), ("tollway_shares_free_inodes", &shares)]
+            [("tollway_disk_free_inodes", &data), ("tollway_shares_free_inodes", &shares)]
         {
             let inodes = os::free_inodes(folder).map(|inodes| inodes as f64);
             encode_or_nan(&mut encoder, name, "More files that fit, if there is a limit", inodes)?;
@@ -120,7 +128,9 @@ pub struct NetworkMetrics(pub Node, pub Refusals, pub Watch<BrokenLinks>);
 impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Self(node, refusals, links) = self;
-        let silences = node.status().peers.into_iter().filter_map(|peer| peer.silent_ms);
+        let status = node.status();
+        encode_epochs(&mut encoder, node, status.ordered_height.next())?;
+        let silences = status.peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
         let (spec, is_validator) = (&node.spec, node.validator().is_some().into());
@@ -129,7 +139,9 @@ impl Collector for NetworkMetrics {
         let segments = node.history.shelves.segments();
         let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
         let missing = node.retention.missing_blocks() as usize;
+        let silence_ms = silence_max.as_millis() as usize;
         let gauges = [
+            ("tollway_peer_silence_max_ms", "Beyond this a validator is not heard", silence_ms),
             ("tollway_is_validator", "1 unless this is a follower", is_validator),
             ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
@@ -160,6 +172,28 @@ impl Collector for NetworkMetrics {
         }
         encode_gauges(&mut encoder, gauges)
     }
+}
+
+/// The epoch of the `next` block, and the last change that is recorded and still to come.
+fn encode_epochs(encoder: &mut DescriptorEncoder, node: &Node, next: Height) -> fmt::Result {
+    let present = node.spec.epoch_at(next);
+    let coming = Some(node.spec.newest_epoch()).filter(|epoch| epoch.first_height() > next);
+    let height = coming.map(|epoch| epoch.first_height());
+    let seconds = height.map(|it| it.above(next) * present.rules().block_interval_ms / 1000);
+    let [now, then] =
+        [Some(present), coming].map(|epoch| epoch.map(|it| it.rules().version.0.into()));
+    let newest = Some(Version::NEWEST.0.into());
+    for (name, help, value) in [
+        ("tollway_epoch", "How many changes are in force", Some(present.number().into())),
+        ("tollway_protocol_version", "That of the next block", now),
+        ("tollway_newest_protocol_version", "The last that this program has", newest),
+        ("tollway_change_height", "The first block under a coming change", height.map(|it| it.0)),
+        ("tollway_change_seconds_left", "Until then, at the usual pace of blocks", seconds),
+        ("tollway_change_protocol_version", "That of the blocks from then on", then),
+    ] {
+        encode_or_nan(encoder, name, help, value.map(|value: u64| value as f64))?;
+    }
+    Ok(())
 }
 
 impl fmt::Debug for NetworkMetrics {

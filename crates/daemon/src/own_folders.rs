@@ -2,7 +2,7 @@
 
 use std::{ffi::OsStr, fs::File, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::geteuid;
 use tokio::task::spawn_blocking;
 use tollway_datadir::{Folder, OLD_DATA, backup::Section, share_folder};
@@ -32,6 +32,15 @@ pub fn warn_if_root_among_a_users_files(dir: &Path) {
             dir.display()
         );
     }
+}
+
+pub fn ensure_in_reach(folder: &Path) -> Result<()> {
+    ensure!(
+        !(folder.is_symlink() && folder.try_exists().is_ok_and(|exists| !exists)),
+        "{} links to a folder that does not exist: mount its volume, or create the folder",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// For a private node, whose folders may be from a release that left them open, or from a copy.

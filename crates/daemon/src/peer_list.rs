@@ -180,7 +180,7 @@ fn configured_addresses(config: &Config) -> BTreeMap<PublicKey, Address> {
 }
 
 /// A change of address comes before node.toml, and that before the address with which a validator joined.
-fn addresses(
+pub(super) fn addresses(
     config: &Config,
     spec: &ChainSpec,
     checkpoint: &[Boundary],

@@ -25,7 +25,7 @@ use tollway_host::{Watch, disk, durable, in_place::Place, watched_folder::Watche
 use tollway_node::Node;
 use tollway_protocol::{ChainSpec, Hash, PublicKey};
 
-use crate::limits;
+use crate::{limits, own_folders};
 
 /// In a node's folder. It has a file for each key and network, so a copy of it misleads no other node.
 pub const FOLDER: &str = "progress";
@@ -61,13 +61,7 @@ impl Progress {
 
     /// A link to a volume that is not mounted would otherwise pass for a missing note.
     pub(super) fn ensure_in_reach(&self) -> anyhow::Result<()> {
-        let folder = durable::folder_of(&self.path);
-        anyhow::ensure!(
-            !(folder.is_symlink() && folder.try_exists().is_ok_and(|exists| !exists)),
-            "{} links to a folder that does not exist: mount its volume, or create the folder",
-            folder.display()
-        );
-        Ok(())
+        own_folders::ensure_in_reach(durable::folder_of(&self.path))
     }
 
     /// Without the note a validator would not notice an old copy of `data`, so it asks this before it votes.
@@ -88,17 +82,18 @@ impl Progress {
         match prepare() {
             // Only a node that starts can prune.
             Err(error) if error.kind() == ErrorKind::StorageFull => {}
-            prepared => prepared.with_context(|| {
-                format!(
-                    "a validator notes its votes in {}, and this one cannot write there. Make that a \
-                     folder that it may write, or a link to one outside `data`. Under systemd, add it to \
-                     ReadWritePaths",
-                    folder.display()
-                )
-            })?,
+            prepared => prepared.with_context(|| self.cannot_write())?,
         }
         self.was_writable.get_or_init(|| ());
         Ok(())
+    }
+
+    pub(super) fn cannot_write(&self) -> String {
+        format!(
+            "a validator notes its votes in {}, and this one cannot write there. Make that a folder that \
+             it may write, or a link to one outside `data`. Under systemd, add it to ReadWritePaths",
+            durable::folder_of(&self.path).display()
+        )
     }
 
     /// Whether a follower would be refused by [`Self::ensure_writable`] if it became a validator. It makes nothing.

@@ -112,7 +112,7 @@ fn lock_list(path: &Path) -> io::Result<(PathBuf, File)> {
 }
 
 /// The file's text, and what it lists: one entry to a line, and comments after `#`.
-fn read_revoked(path: &Path) -> Result<(String, Revoked)> {
+pub(super) fn read_revoked(path: &Path) -> Result<(String, Revoked)> {
     let text = match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());

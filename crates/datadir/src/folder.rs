@@ -1,9 +1,10 @@
 //! A network's folder: what all its nodes share.
 //!
 //! ```text
-//! genesis.json        the rules, the validators and the hashes of the next two files
+//! genesis.json        the rules, the validators and the hashes of the accounts' files
 //! accounts.keys       32 bytes an account
 //! accounts.balances   8 bytes an account, little-endian
+//! accounts.profiles   their controllers, holds and the like, if they carry on from another network
 //! epochs.json         the changes since genesis, for clients, as `tollway change` last saw them
 //! cluster.json        where the nodes' APIs are
 //! credential.json     on a private test network, with credential.key: it may read everything
@@ -20,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollway_host::durable::{NewFile, Readers};
-use tollway_ledger::GenesisKeys;
+use tollway_ledger::{GenesisKeys, ProvedProfiles};
 use tollway_protocol::{
     Amount, ChainSpec, Genesis, GenesisError, Hash, SecretKey, access::Credential, api,
     limits::PROTOCOL_VERSION, test_seed::TestSeed,
@@ -35,6 +36,7 @@ pub const OLD_NETWORK: &str = "format-1";
 pub const OLD_DATA: &str = "data-format-1";
 const KEYS: &str = "accounts.keys";
 const BALANCES: &str = "accounts.balances";
+const PROFILES: &str = "accounts.profiles";
 const CLUSTER: &str = "cluster.json";
 const TEST_CREDENTIAL: &str = "credential.json";
 const TEST_SEED: &str = "TEST-SEED-DO-NOT-USE-FOR-REAL-MONEY";
@@ -112,13 +114,27 @@ impl Folder {
         Ok(bytes)
     }
 
+    /// The first profiles, which are empty if genesis has none. The node checks them when it builds a state.
+    pub fn account_profiles(&self, genesis: &Genesis) -> Result<Bytes> {
+        if genesis.state.is_genesis_with_profiles() { self.map(PROFILES) } else { Ok(Bytes::new()) }
+    }
+
+    /// It needs as much memory as the profiles do, so a start leaves it out.
+    pub fn check_account_profiles(&self, genesis: &Genesis) -> Result<()> {
+        if genesis.state.is_genesis_with_profiles() {
+            let profiles = ProvedProfiles::decode(&self.map(PROFILES)?, &genesis.state);
+            ensure!(profiles.is_some(), self.mismatch(PROFILES));
+        }
+        Ok(())
+    }
+
     pub fn has_accounts(&self) -> bool {
         self.0.join(KEYS).exists()
     }
 
     /// The files that tell of accounts. One is what a migration has kept of an earlier chain.
-    pub fn ledger_files(&self) -> [PathBuf; 3] {
-        [KEYS, BALANCES, OLD_NETWORK].map(|name| self.0.join(name))
+    pub fn ledger_files(&self) -> [PathBuf; 4] {
+        [KEYS, BALANCES, PROFILES, OLD_NETWORK].map(|name| self.0.join(name))
     }
 
     /// `readers` are those of the keys and the balances.
@@ -134,6 +150,11 @@ impl Folder {
             balances.iter().try_for_each(|balance| file.write_all(&balance.0.to_le_bytes()))
         })?;
         self.write_json(GENESIS, genesis)
+    }
+
+    /// Before [`Self::write_genesis`], so that no genesis lacks them.
+    pub fn write_profiles(&self, profiles: &[u8], readers: Readers) -> Result<()> {
+        self.write(PROFILES, readers, |file| file.write_all(profiles))
     }
 
     pub fn write_cluster(&self, cluster: &Cluster) -> Result<()> {

@@ -26,8 +26,8 @@ use tollway_node::{
     sync::{Journal, OpenSlice, Snapshots},
 };
 use tollway_protocol::{
-    Amount, Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash,
-    Header, Height, Prefix, Proposed,
+    Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash, Header,
+    Height, Prefix, Proposed,
 };
 use tollway_store::Store;
 
@@ -365,14 +365,13 @@ async fn ensure_own_chain(store: &Store, carrier: &Finality) -> Result<()> {
 }
 
 pub(super) fn genesis(folder: &Folder, spec: &ChainSpec, keys: GenesisKeys) -> Result<State> {
-    let bytes = folder.account_balances(spec.genesis())?;
-    let balances = bytes.as_chunks().0.iter().map(|bytes| Amount(u64::from_le_bytes(*bytes)));
-    let state = State::genesis(&Vec::from_iter(balances), keys);
-    ensure!(
-        *state.summary() == spec.genesis().state,
-        "accounts.balances is not the file that genesis was made from: copy it again from any operator"
-    );
-    Ok(state)
+    let genesis = spec.genesis();
+    folder.check_account_profiles(genesis)?;
+    let (balances, profiles) =
+        (folder.account_balances(genesis)?, folder.account_profiles(genesis)?);
+    State::rebuild_genesis(&genesis.state, &balances, keys, &profiles).context(
+        "accounts.balances is not the file that genesis was made from: copy it again from any operator",
+    )
 }
 
 /// Executes blocks on a settled state, up to the first that is missing, damaged or without a proof.

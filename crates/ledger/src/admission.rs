@@ -130,9 +130,8 @@ fn decide_action(
     };
     match *action {
         Action::Capture { hold, .. } => {
-            let hold = profile.holds.iter().find(|open| open.position == hold);
-            let hold =
-                hold.filter(|hold| hold.payee == signer && hold.until >= time && !is_claimed);
+            let hold = profile.place_of_hold(hold, signer).map(|at| &profile.holds[at]);
+            let hold = hold.filter(|hold| hold.until >= time && !is_claimed);
             require(transfer.amount <= hold.ok_or(Code::UnknownHold)?.amount, Code::OverHold)
         }
         Action::Tap { counter, valid_until, .. } => {

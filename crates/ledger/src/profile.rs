@@ -75,6 +75,12 @@ impl Profile {
         self.holds.iter().map(|hold| hold.amount).fold(Amount::ZERO, Amount::saturating_add)
     }
 
+    /// A hold from genesis keeps its position on the earlier network, so a later one may have that too. If
+    /// their payee is the same as well, the older is captured first.
+    pub(crate) fn place_of_hold(&self, position: Position, payee: AccountId) -> Option<usize> {
+        self.holds.iter().position(|hold| (hold.position, hold.payee) == (position, payee))
+    }
+
     /// How many holds count towards the limit.
     pub(crate) fn own_holds(&self) -> usize {
         self.holds.iter().filter(|hold| !hold.is_inherited).count()
@@ -191,8 +197,11 @@ impl Profile {
                 self.holds.push(new_hold(to, lasts_ms, HoldOrigin::Payer));
             }
             Action::Capture { hold, .. } => {
-                let covers = |open: &Hold| open.position == hold && open.amount >= amount;
-                self.end_hold(self.holds.iter().position(covers)?, amount);
+                let at = self.place_of_hold(hold, transfer.from)?;
+                if self.holds[at].amount < amount {
+                    return None;
+                }
+                self.end_hold(at, amount);
             }
             Action::Tap { counter, .. } => self.taps.mark(counter),
             Action::Freeze { .. } => {

@@ -32,6 +32,11 @@ impl StateSummary {
         Hash::tagged("tollway/state", self)
     }
 
+    /// Whether this is a first state whose accounts have controllers, holds or the like from an earlier network.
+    pub fn is_genesis_with_profiles(&self) -> bool {
+        self.height == Height::GENESIS && self.burn != Hash::ZERO
+    }
+
     /// What `balances_root` is from the first transfer of version 3, and `keys_root` from that of version 4.
     pub fn hash_salted(tree_root: Hash, salt: Hash) -> Hash {
         Hash::tagged("tollway/salted", &(tree_root, salt))

@@ -37,7 +37,6 @@ class Day:
             sys.exit("the treasury cannot issue so much")
 
     async def open_cards(self) -> list[int]:
-        # A real issuer keeps these keys offline, since a new genesis would need them.
         cards = [(SecretKey.generate().public, TOP_UP) for _ in range(RIDERS)]
         mandate, key = Mandate(OPERATOR, CAP, DAY_SECONDS), self.folder.test_key(ISSUER)
         opened = await self.client.open_accounts(

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 use tollway_datadir::backup::{Contents, Section};
 use tollway_protocol::{Hash, PublicKey};
 
+use super::encryption::KeyId;
+
 /// Format 1 lacks `writes` and `contents`.
 const FORMAT: u32 = 2;
+/// The same with a `key_id`. A program that knows nothing of keys must refuse it, or it would send every part again in the clear.
+const ENCRYPTED_FORMAT: u32 = 3;
 /// An index begins with this, and the hash of all that follows that. Earlier programs wrote none.
 const CHECKSUM_KEY: &[u8] = br#"{"checksum":""#;
 pub const PART_BYTES: u64 = 16 << 20;
@@ -22,6 +26,9 @@ pub struct Index {
     /// So that no index has the bytes of an earlier one, on which a delayed write may be conditional.
     #[serde(default)]
     pub writes: u64,
+    /// Of the key that the parts are encrypted with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_id: Option<KeyId>,
     pub sections: BTreeMap<Section, BTreeMap<String, Saved>>,
 }
 
@@ -42,8 +49,8 @@ pub struct Part {
 }
 
 impl Index {
-    pub fn empty(network: Hash, node: PublicKey) -> Self {
-        Self { format: FORMAT, network, node, writes: 0, sections: BTreeMap::new() }
+    pub fn empty(network: Hash, node: PublicKey, key_id: Option<KeyId>) -> Self {
+        Self { format: FORMAT, network, node, writes: 0, key_id, sections: BTreeMap::new() }
     }
 
     /// `None` unless a checksum shows that it is as it was written.
@@ -58,8 +65,8 @@ impl Index {
         }
         let Versioned { format } = serde_json::from_slice(bytes).context(DAMAGED)?;
         ensure!(
-            format == FORMAT,
-            "the backup is in format {format}, and this program reads 1 to {FORMAT}"
+            [FORMAT, ENCRYPTED_FORMAT].contains(&format),
+            "the backup is in format {format}, and this program reads 1 to {ENCRYPTED_FORMAT}"
         );
         let index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
         index.ensure_network(network)?;
@@ -94,7 +101,8 @@ impl Index {
 
     /// The bytes to write in place of those that it was read from.
     pub fn next_version(&mut self) -> Result<Bytes> {
-        (self.format, self.writes) = (FORMAT, self.writes.wrapping_add(1));
+        self.format = if self.key_id.is_some() { ENCRYPTED_FORMAT } else { FORMAT };
+        self.writes = self.writes.wrapping_add(1);
         let rest = [b"\",", &serde_json::to_vec(self)?[1..]].concat();
         Ok([CHECKSUM_KEY, &checksum(&rest), &rest].concat().into())
     }

@@ -5,6 +5,7 @@
 //! whole, and the next sends only the parts that are missing.
 
 mod bucket;
+mod encryption;
 mod index;
 mod parts;
 mod restore;
@@ -37,7 +38,8 @@ For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_SESSION_TOKEN i
 temporary. No other source of credentials is tried. The keys need s3:ListBucket and s3:GetObject,
 and for a backup also s3:PutObject and s3:DeleteObject.
 
-A backup has no key, no votes and no settings. It has the ledger, and is not encrypted.";
+A backup has no key, no votes and no settings. It has the ledger, in the clear unless you give
+--key-file.";
 
 /// A file is checked in memory, so that the bytes that are checked are the ones that are copied.
 const FILES_AT_ONCE: usize = 8;
@@ -50,6 +52,13 @@ pub struct Options {
     /// The node's folder, with its node.toml.
     #[arg(long)]
     dir: PathBuf,
+    /// The backup's own secret key, from `tollway new-key`. Keep a copy off the machine: nothing can be
+    /// restored without it.
+    //
+    // It hides the ledger from whoever can read the store. It is off because a lost key loses the backup. Give
+    // it for any store that is not yours alone. See `journal/encrypted-backups.md`.
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
     #[command(flatten)]
     server: server::Server,
 }

@@ -57,6 +57,7 @@ enum Verdict {
 pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Doubts)> {
     let network = node.examiner.spec.id();
     if let Some(index) = Index::verified(text, network)? {
+        store.encryption.ensure_fits(index.key_id)?;
         return Ok((index, Doubts::default()));
     }
     let parsed = serde_json::from_slice::<Index>(text).ok();
@@ -65,7 +66,9 @@ pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Dou
         Err(error) if parsed.is_some() && Bucket::is_forbidden(&error) => BTreeMap::new(),
         listed => listed?,
     };
-    let (mut index, mut doubts) = (Index::empty(network, node.identity), Doubts::default());
+    store.ensure_key_fits(&listed).await?;
+    let mut index = Index::empty(network, node.identity, store.encryption.key_id());
+    let mut doubts = Doubts::default();
     let names_network = mentions(text, network.0);
     let names_node = mentions(text, node.identity.0);
     match &parsed {

@@ -17,7 +17,7 @@ use tollway_host::{
 };
 use tollway_protocol::Hash;
 
-use super::{Options, bucket::Bucket, versions};
+use super::{Options, bucket::Bucket, encryption::Encryption, versions};
 
 const INDEX: &str = "tollway-backup.json";
 const PARTS: &str = "tollway-parts";
@@ -26,14 +26,22 @@ const LOCK: &str = "tollway-backup.lock";
 const OVERTAKEN: &str =
     "another run has written this backup meanwhile, and it is left as that run made it";
 
-pub enum Store {
+/// How many parts are asked for their key when no index names it. Any one may be damaged.
+const PARTS_ASKED: usize = 4;
+
+pub struct Store {
+    place: Place,
+    pub encryption: Encryption,
+}
+
+enum Place {
     Folder(PathBuf),
     Bucket(Bucket),
 }
 
-impl Store {
+impl Place {
     /// It refuses what was meant for a server and would name a folder, or the backup would stay on the machine.
-    pub fn at(Options { location, server, .. }: &Options) -> Result<Self> {
+    fn at(Options { location, server, .. }: &Options) -> Result<Self> {
         if let Some(place) = location.strip_prefix("s3://") {
             return Bucket::open(place, server).map(Self::Bucket);
         }
@@ -52,13 +60,24 @@ impl Store {
         );
         Ok(Self::Folder(location.into()))
     }
+}
+
+impl Store {
+    pub fn at(options: &Options) -> Result<Self> {
+        let encryption = Encryption::with_key_in(options.key_file.as_deref())?;
+        Ok(Self { place: Place::at(options)?, encryption })
+    }
+
+    pub fn is_folder(&self) -> bool {
+        matches!(self.place, Place::Folder(_))
+    }
 
     /// Makes a folder if need be, for its owner alone, and keeps other runs from writing there. A bucket has
     /// conditional writes instead.
     ///
     /// A backup that the user of the node in `dir` has made stays that user's. Nobody else is given the ledger.
     pub fn lock(&self, dir: &Path) -> Result<Option<File>> {
-        let Self::Folder(folder) = self else { return Ok(None) };
+        let Place::Folder(folder) = &self.place else { return Ok(None) };
         let nodes_uid = User::owning(&dir.join("data")).map(|user| user.uid);
         if let Some(user) = User::owning(&folder.join(PARTS)).filter(|it| Some(it.uid) == nodes_uid)
         {
@@ -109,12 +128,12 @@ impl Store {
 
     async fn try_replace_index(&self, old: Option<&Bytes>, new: Bytes) -> Result<()> {
         const CHANGED: &str = "its index is not as it was";
-        match self {
-            Self::Folder(folder) => {
+        match &self.place {
+            Place::Folder(folder) => {
                 ensure!(self.get_index().await?.as_ref() == old, CHANGED);
                 replace(&folder.join(INDEX), new).await
             }
-            Self::Bucket(bucket) => {
+            Place::Bucket(bucket) => {
                 let found = bucket.get(INDEX, None).await?;
                 let bytes = found.as_ref().map(|found| found.bytes.clone());
                 ensure!(versions::newest(self, bytes).await?.as_ref() == old, CHANGED);
@@ -127,23 +146,48 @@ impl Store {
     pub async fn get_part(&self, hash: Hash, length: u64) -> Result<Option<Bytes>> {
         let bytes =
             self.get(&name_of(hash), Some(length)).await.context("cannot read the backup")?;
-        Ok(spawn_blocking(move || bytes.filter(|bytes| Hash::of(&[bytes]) == hash)).await?)
+        let encryption = self.encryption.clone();
+        Ok(spawn_blocking(move || encryption.open(hash, bytes?)).await?)
     }
 
     pub async fn put_part(&self, hash: Hash, bytes: Bytes) -> Result<()> {
-        self.put(&name_of(hash), bytes).await.context("cannot write to the backup")
+        let encryption = self.encryption.clone();
+        let stored = spawn_blocking(move || encryption.seal(hash, bytes)).await?;
+        self.put(&name_of(hash), stored).await.context("cannot write to the backup")
     }
 
-    /// With their lengths.
+    /// For a backup whose index cannot be believed. `listed` are its parts.
+    pub async fn ensure_key_fits(&self, listed: &BTreeMap<Hash, u64>) -> Result<()> {
+        let mut shortest = Vec::from_iter(listed.iter().map(|(&hash, &length)| (length, hash)));
+        shortest.sort_unstable();
+        let mut verdict = Ok(());
+        for (length, hash) in shortest.into_iter().take(PARTS_ASKED) {
+            let Ok(Some(stored)) = self.get(&name_of(hash), Some(length)).await else { continue };
+            let key_id = Encryption::key_id_in(&stored);
+            if key_id.is_some() || Hash::of(&[&stored]) == hash {
+                verdict = self.encryption.ensure_fits(key_id);
+                if verdict.is_ok() {
+                    break;
+                }
+            }
+        }
+        verdict
+    }
+
+    /// With the lengths of their contents.
     pub async fn parts(&self) -> Result<BTreeMap<Hash, u64>> {
         let objects = self.list(PARTS).await.context("cannot list the backup")?.into_iter();
-        Ok(objects.filter_map(|(name, length)| Some((name.parse().ok()?, length))).collect())
+        let added = self.encryption.added_bytes();
+        let part = |(name, length): (String, u64)| {
+            Some((name.parse().ok()?, length.saturating_sub(added)))
+        };
+        Ok(objects.filter_map(part).collect())
     }
 
     /// In a folder, the drafts of runs that were killed go too.
     pub async fn remove_parts(&self, hashes: Vec<Hash>) -> Result<()> {
         let mut names = Vec::from_iter(hashes.into_iter().map(name_of));
-        if matches!(self, Self::Folder(_)) {
+        if self.is_folder() {
             for folder in [PARTS, versions::FOLDER] {
                 for (name, _) in self.list(folder).await? {
                     if name.starts_with('.') && name.ends_with(".partial") {
@@ -157,38 +201,38 @@ impl Store {
 
     /// `length` is what it should be, if that is known.
     pub async fn get(&self, name: &str, length: Option<u64>) -> Result<Option<Bytes>> {
-        match self {
-            Self::Folder(folder) => {
+        match &self.place {
+            Place::Folder(folder) => {
                 Ok(unless_absent(fs::read(folder.join(name)).await)?.map(Bytes::from))
             }
-            Self::Bucket(bucket) => Ok(bucket.get(name, length).await?.map(|found| found.bytes)),
+            Place::Bucket(bucket) => Ok(bucket.get(name, length).await?.map(|found| found.bytes)),
         }
     }
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        match self {
-            Self::Folder(folder) => replace(&folder.join(name), bytes).await,
-            Self::Bucket(bucket) => bucket.put(name, bytes).await,
+        match &self.place {
+            Place::Folder(folder) => replace(&folder.join(name), bytes).await,
+            Place::Bucket(bucket) => bucket.put(name, bytes).await,
         }
     }
 
     /// The names and lengths of the objects in one of the backup's folders.
     pub async fn list(&self, folder: &str) -> Result<Vec<(String, u64)>> {
-        match self {
-            Self::Folder(root) => list(&root.join(folder)).await,
-            Self::Bucket(bucket) => bucket.list(folder).await,
+        match &self.place {
+            Place::Folder(root) => list(&root.join(folder)).await,
+            Place::Bucket(bucket) => bucket.list(folder).await,
         }
     }
 
     pub async fn remove(&self, names: Vec<String>) -> Result<()> {
-        match self {
-            Self::Folder(folder) => {
+        match &self.place {
+            Place::Folder(folder) => {
                 for name in names {
                     unless_absent(fs::remove_file(folder.join(name)).await)?;
                 }
                 Ok(())
             }
-            Self::Bucket(bucket) => bucket.remove(names).await,
+            Place::Bucket(bucket) => bucket.remove(names).await,
         }
     }
 }

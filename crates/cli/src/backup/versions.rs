@@ -41,7 +41,7 @@ impl Version {
 pub async fn newest(store: &Store, found: Option<Bytes>) -> Result<Option<Bytes>> {
     let is_sound = |index: &Bytes| !Index::is_damaged(index);
     let mut sound = found.clone().filter(is_sound);
-    if sound.is_none() && matches!(store, Store::Folder(_)) {
+    if sound.is_none() && store.is_folder() {
         sound = store.get(UNNUMBERED, None).await.unwrap_or_default().filter(is_sound);
     }
     let own = sound.as_deref().map(Version::of);
@@ -63,7 +63,7 @@ pub async fn add(store: &Store, index: &Bytes) -> Result<()> {
     let earlier = list(store).await.unwrap_or_default().into_iter();
     let mut earlier =
         Vec::from_iter(earlier.filter(|it| it.writes < own.writes).map(Version::path));
-    if matches!(store, Store::Folder(_)) {
+    if store.is_folder() {
         earlier.push(UNNUMBERED.into());
     }
     let _ = store.remove(earlier).await;

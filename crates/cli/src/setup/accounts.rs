@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use rayon::prelude::*;
 use tollway_csv::{Column, Content, CsvFile};
-use tollway_ledger::State;
+use tollway_ledger::{ProvedProfiles, State};
 use tollway_protocol::{
     AccountId, Amount, Genesis, Hash, PublicKey, StateSummary, limits::ACCOUNTS_MAX,
 };
@@ -41,6 +41,8 @@ pub struct Accounts {
     pub balances: Vec<Amount>,
     /// Whether `export-state` wrote them.
     pub is_export: bool,
+    /// What they had besides on the network that they come from. The list alone does not say.
+    pub profiles: Option<ProvedProfiles>,
 }
 
 impl Accounts {
@@ -85,35 +87,40 @@ impl Accounts {
             bail!("the key of account {account} is not safe to use");
         }
         let is_export = balance_column == Some(EXPORTED_BALANCE);
-        Ok(Self { keys: keys.into_flattened().into(), balances, is_export })
+        Ok(Self { keys: keys.into_flattened().into(), balances, is_export, profiles: None })
     }
 
     pub fn key(&self, account: AccountId) -> Option<PublicKey> {
         self.keys.as_chunks().0.get(account.0 as usize).copied().map(PublicKey)
     }
 
-    /// The same but for these keys. `None` if one is of an account that does not exist.
+    /// The same list but for these keys. `None` if one is of an account that does not exist.
     pub fn with_keys(&self, others: &[(AccountId, PublicKey)]) -> Option<Self> {
         let mut keys = self.keys.to_vec();
         for (account, key) in others {
             *keys.as_chunks_mut().0.get_mut(account.index())? = key.0;
         }
-        Some(Self { keys: keys.into(), balances: self.balances.clone(), is_export: self.is_export })
+        let (balances, is_export) = (self.balances.clone(), self.is_export);
+        Some(Self { keys: keys.into(), balances, is_export, profiles: None })
     }
 
     /// The `account_keys` and the `state` of a genesis that has these accounts.
-    pub fn as_genesis(&self) -> (Hash, StateSummary) {
-        rayon::join(
-            || Hash::of(&[&self.keys]),
-            || *State::genesis(&self.balances, self.keys.clone().into()).summary(),
-        )
+    pub fn as_genesis(&self) -> (Hash, State) {
+        let state = || {
+            let state = State::genesis(&self.balances, self.keys.clone().into());
+            match &self.profiles {
+                Some(profiles) => state.carrying(profiles),
+                None => state,
+            }
+        };
+        rayon::join(|| Hash::of(&[&self.keys]), state)
     }
 
     /// Whether these are the keys and balances of `state`, on the network of `genesis`.
     pub fn are_those_of(&self, state: &StateSummary, genesis: &Genesis) -> bool {
         let first_bytes = genesis.state.accounts as usize * size_of::<PublicKey>();
         let Some((first, opened)) = self.keys.split_at_checked(first_bytes) else { return false };
-        let (_, listed) = self.as_genesis();
+        let listed = *self.as_genesis().1.summary();
         (listed.accounts, listed.balances_root) == (state.accounts, state.balances_root)
             && Hash::of(&[first]) == genesis.account_keys
             && State::keys_root(opened) == state.keys_root

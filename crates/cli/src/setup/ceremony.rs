@@ -16,7 +16,8 @@ use tollway_datadir::{Folder, data_folder, read_json, secret_file};
 use tollway_host::{durable::Readers, owner};
 use tollway_node::UnusedKey;
 use tollway_protocol::{
-    Amount, ChainSpec, Genesis, Hash, Height, Rules, Validator, ValidatorSecret, Version,
+    Amount, ChainSpec, Genesis, Hash, Height, Rules, StateSummary, Validator, ValidatorSecret,
+    Version,
 };
 
 use super::{
@@ -66,7 +67,8 @@ pub struct GenesisOptions {
     name: String,
     /// A CSV file of `key,balance`, a row for each account from 0, in order or numbered by a column
     /// `account`. Account 0 collects the fees. With a file from `export-state`, the rules default to
-    /// the old network's.
+    /// the old network's, and the proof.json beside it gives the accounts' controllers, freezes, holds,
+    /// mandates and tap counters.
     #[arg(long, value_name = "FILE")]
     accounts: PathBuf,
     /// The validators' cards, in the order that numbers them.
@@ -162,7 +164,7 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     let cards = options.cards.iter().map(|path| read_json(path)).collect::<Result<Vec<Card>>>()?;
     let given = &options.rules;
     ensure!(!given.has_rounds_without_time(), "--burn-rounds needs --burn-us");
-    let accounts = Accounts::read(&options.accounts)?;
+    let mut accounts = Accounts::read(&options.accounts)?;
     let coverage = Coverage::beside(&options.accounts, &accounts)?;
     let rules = match old_rules(&accounts, coverage.as_ref(), (given.fee, given.opening_fee))? {
         Some(old) => {
@@ -171,6 +173,9 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
         }
         None => given.first(0),
     };
+    if let Some(coverage) = &coverage {
+        accounts = coverage.complete(accounts)?;
+    }
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
     let spec = found(
@@ -194,6 +199,7 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     let spec = folder.spec()?;
     folder.account_keys(spec.genesis())?;
     folder.account_balances(spec.genesis())?;
+    folder.check_account_profiles(spec.genesis())?;
     let old_rules = check_accounts(options, spec.genesis())?;
     let addresses: Vec<Address> = read_json(&folder.path().join(ADDRESSES_FILE))?;
     check_validators(options, &spec, &addresses)?;
@@ -271,20 +277,37 @@ pub fn begin(options: &BeginOptions) -> Result<Consent> {
 /// Returns the rules of the network that the list was exported from.
 fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<Option<Rules>> {
     let path = &options.accounts;
-    let accounts = Accounts::read(path).context(
+    let mut accounts = Accounts::read(path).context(
         "give --accounts, with your own copy of the first accounts, to check genesis against",
     )?;
+    let coverage = Coverage::beside(path, &accounts)?;
+    ensure!(
+        coverage.is_some() || !accounts.is_export,
+        "{} is an export: keep its {PROOF_FILE} beside it",
+        path.display()
+    );
+    // An earlier release made such a genesis from the list alone.
+    let is_of_list_alone = genesis.rules.version < Version::MANDATES;
+    if let Some(coverage) = coverage.as_ref().filter(|_| !is_of_list_alone) {
+        accounts = coverage.complete(accounts)?;
+    } else if coverage.is_some() {
+        note("warning: a genesis of this protocol version keeps no controllers, freezes or holds");
+    }
     let (keys, state) = accounts.as_genesis();
     ensure!(keys == genesis.account_keys, "genesis has other keys than {}", path.display());
-    ensure!(state == genesis.state, "genesis has other balances than {}", path.display());
-    let coverage = Coverage::beside(path, &accounts)?;
-    match &coverage {
-        Some(coverage) => coverage.ensure_whole(options.leave_out_above)?,
-        None => ensure!(
-            !accounts.is_export,
-            "{} is an export: keep its {PROOF_FILE} beside it",
-            path.display()
-        ),
+    let state = *state.summary();
+    ensure!(
+        StateSummary { burn: state.burn, ..genesis.state } == state,
+        "genesis has other balances than {}",
+        path.display()
+    );
+    ensure!(
+        state == genesis.state,
+        "genesis has other controllers, freezes, holds or mandates than {0} and its {PROOF_FILE}",
+        path.display()
+    );
+    if let Some(coverage) = &coverage {
+        coverage.ensure_whole(options.leave_out_above)?;
     }
     old_rules(&accounts, coverage.as_ref(), (options.rules.fee, options.rules.opening_fee))
 }

@@ -108,8 +108,12 @@ pub fn run(dir: &Path, options: &Options) -> Result<Made> {
     let followers = publics.split_off(options.validators().into());
 
     let folder = Folder::new(dir);
-    let accounts =
-        Accounts { keys: account_keys(&seed, balances.len()), balances, is_export: false };
+    let accounts = Accounts {
+        keys: account_keys(&seed, balances.len()),
+        balances,
+        is_export: false,
+        profiles: None,
+    };
     let readers = if options.private { Readers::Owner } else { Readers::Anyone };
     let spec = found(&folder, "test", rules, publics, accounts, readers)?;
     folder.write_test_seed(&seed)?;

@@ -11,11 +11,13 @@ mod rules;
 
 use std::{fs, io::ErrorKind, path::Path};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tollway_datadir::Folder;
 use tollway_host::durable::{self, Readers};
-use tollway_protocol::{Amount, ChainSpec, Genesis, Rules, Validator, limits::PROTOCOL_VERSION};
+use tollway_protocol::{
+    Amount, ChainSpec, Genesis, Rules, Validator, Version, limits::PROTOCOL_VERSION,
+};
 
 use self::accounts::Accounts;
 
@@ -30,10 +32,19 @@ pub fn found(
 ) -> Result<ChainSpec> {
     let supply = supply(&accounts.balances)?;
     let (account_keys, state) = accounts.as_genesis();
+    let (state, profiles) = (*state.summary(), state.prove_profiles());
+    ensure!(
+        profiles.is_none() || rules.version >= Version::MANDATES,
+        "the accounts have controllers, holds or the like, which a genesis keeps only from protocol version {}",
+        Version::MANDATES
+    );
     let (version, name) = (PROTOCOL_VERSION, name.into());
     let genesis = Genesis { version, name, rules, validators, account_keys, supply, state };
     let spec = ChainSpec::new(genesis)?;
     create_folder(folder.path())?;
+    if let Some(profiles) = profiles {
+        folder.write_profiles(&profiles, readers)?;
+    }
     folder.write_genesis(spec.genesis(), &accounts.keys, &accounts.balances, readers)?;
     Ok(spec)
 }

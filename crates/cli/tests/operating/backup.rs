@@ -92,23 +92,30 @@ async fn a_follower_that_is_backed_up_to_s3_as_it_runs_is_restored_with_no_peer(
     let dir = network.folder().node_path(FOLLOWER);
     let command = |verb| format!("{verb} s3://ledger/nodes/follower --dir {}", dir.display());
     let (client, mut paid) = (traffic::client(network.folder(), 0..4), Ledger::new());
-    let run = async |verb| {
-        let output = s3.run(root, "right", &command(verb)).await;
-        assert!(output.status.success(), "{verb}: {}", String::from_utf8_lossy(&output.stderr));
+    succeed(root, "new-key --out backup.key");
+    let encrypted =
+        |verb| command(verb).replace("/nodes/", "/encrypted/") + " --key-file backup.key";
+    let run = async |command: String| {
+        let output = s3.run(root, "right", &command).await;
+        assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
     };
     for _ in 0..2 {
         paid.extend(traffic::send(network.folder(), &client, 100).await);
         until_past(&network, FOLLOWER, &paid).await;
-        run("backup").await;
+        run(command("backup")).await;
+        run(encrypted("backup")).await;
     }
     let refusal = s3.run(root, "wrong", &command("backup")).await;
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("403"), "{refusal:?}");
 
-    (0..5).for_each(|node| network.kill(node));
-    network.erase(FOLLOWER).unwrap();
-    run("restore").await;
-    network.start(FOLLOWER).unwrap();
-    proves_alone(&network, FOLLOWER, &paid).await;
+    (0..4).for_each(|node| network.kill(node));
+    for restore in [command("restore"), encrypted("restore")] {
+        network.kill(FOLLOWER);
+        network.erase(FOLLOWER).unwrap();
+        run(restore).await;
+        network.start(FOLLOWER).unwrap();
+        proves_alone(&network, FOLLOWER, &paid).await;
+    }
 }
 
 #[tokio::test]

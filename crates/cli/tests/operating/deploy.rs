@@ -6,7 +6,10 @@ use tempfile::tempdir;
 use tollway_daemon::progress;
 use tollway_datadir::share_folder;
 
-use crate::{program::running_network, traffic};
+use crate::{
+    program::{running_network, succeed},
+    traffic,
+};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const DASHBOARD: &str = include_str!("../../../../deploy/grafana/tollway.json");
@@ -65,4 +68,16 @@ fn the_unit_awaits_and_may_write_each_folder_that_a_node_writes() {
         let names = Vec::from_iter(paths.split(' ').filter_map(|path| path.rsplit('/').next()));
         assert_eq!(names, ["data", share_folder::FOLDER, progress::FOLDER], "{setting}");
     }
+}
+
+#[tokio::test]
+async fn the_timers_command_makes_a_backup() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let unit = include_str!("../../../../deploy/systemd/tollway-backup.service");
+    let command = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/tollway"));
+    let command = command.unwrap().replace("/var/lib/tollway/node", "network/node-0");
+    succeed(root.path(), &command.replace("$BACKUP", "saved"));
+    let metrics = network.probe(0).metrics().await.unwrap();
+    assert!(metrics.contains("\ntollway_last_backup_timestamp_seconds 1"), "{metrics}");
 }

@@ -40,7 +40,13 @@ fn confess(link: Link, host: &Host, setup: &mut Setup, cue: PathBuf) -> Link {
 async fn a_removed_validator_that_proves_its_own_fork_stops_no_node() {
     if let Some(dir) = std::env::var_os(LIAR_DIR).map(PathBuf::from) {
         let cue = dir.join("cue");
-        let options = Options { dir, threads: None, until_stdin_closes: false, statements: false };
+        let options = Options {
+            dir,
+            threads: None,
+            until_stdin_closes: false,
+            statements: false,
+            commit: None,
+        };
         let wrap = |link, host: &Host, setup: &mut Setup| confess(link, host, setup, cue);
         let node =
             std::thread::spawn(move || tollway_daemon::run(&options, wrap, |router, _| router));

@@ -54,7 +54,7 @@ fn export(network: &LocalNetwork, node: usize, out: &Path, more: &str) -> (Value
 }
 
 /// The ceremony of a real network, in `root`. Returns its nodes and their APIs.
-fn found(root: &Path, accounts: &str, ports: &Ports) -> (ChainSpec, Vec<Process>, Vec<String>) {
+pub fn found(root: &Path, accounts: &str, ports: &Ports) -> (ChainSpec, Vec<Process>, Vec<String>) {
     let port = |operator: usize| ports.first() + 2 * operator;
     for operator in 0..4 {
         succeed(root, &format!("keygen --dir {operator} --address 127.0.0.1:{}", port(operator)));

@@ -188,11 +188,21 @@ async fn keyless_riders_are_issued_charged_and_accounted_for_while_a_validator_i
     assert_eq!(replay(&ledger), [audit::Wrong::Invalid]);
 
     network.terminate(1).await.unwrap();
-    assert_eq!(succeed(root, "export-state --dir network/node-1 --out state")["mandates"], 4);
+    succeed(root, "export-state --dir network/node-1 --out state");
     run(root, "verify state/proof.json");
-    let listed = fs::read_to_string(root.join("state/mandates.csv")).unwrap();
-    let poors = listed.lines().find(|row| row.starts_with(&format!("{poor},3,500,86400000,")));
-    assert!(poors.is_some_and(|row| row.ends_with(",250,2")), "{listed}");
+    succeed(root, "keygen --dir next --address example.org:9000");
+    succeed(root, "genesis --dir again --name again --accounts state/accounts.csv next/card.json");
+    let again = tollway_datadir::Folder::new(root.join("again"));
+    let genesis = again.spec().unwrap().genesis().clone();
+    let carried = again.account_profiles(&genesis).unwrap();
+    let carried = tollway_ledger::ProvedProfiles::decode(&carried, &genesis.state).unwrap();
+    let all = (0..genesis.state.accounts).flat_map(|it| carried.get(AccountId(it)).mandates);
+    assert_eq!(all.filter(|given| given.is_live()).count(), 4);
+    let (given, controller) = (carried.get(poor).mandates[0], carried.get(poor).controller);
+    assert_eq!(
+        (given.payee, given.cap, given.period_ms, given.used, controller),
+        (OPERATOR, Amount(500), 86_400_000, Amount(250), Some(ISSUER))
+    );
 }
 
 #[tokio::test]

@@ -68,6 +68,7 @@ async fn a_fork_and_conflicting_votes_raise_alerts_and_leave_proofs_that_need_on
             threads: None,
             until_stdin_closes: false,
             statements: false,
+            commit: None,
         };
         let node = std::thread::spawn(move || {
             tollway_daemon::run(&options, two_faced, |router, _| router)

@@ -211,6 +211,7 @@ async fn a_panic_in_any_task_ends_the_process() {
             threads: None,
             until_stdin_closes: false,
             statements: false,
+            commit: None,
         };
         let plant = |router, _: &_| {
             tokio::spawn(async { panic!("planted") });

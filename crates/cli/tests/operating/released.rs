@@ -309,8 +309,10 @@ fn unpack_of(root: &Path, release: &str, followers: u16, kept_ports: &[u16]) -> 
 async fn the_command_the_status_and_the_log_name_one_version() {
     let root = tempdir().unwrap();
     let version = env!("CARGO_PKG_VERSION");
-    let printed = crate::program::tollway(root.path(), "--version").output().unwrap().stdout;
-    assert_eq!(String::from_utf8(printed).unwrap(), format!("tollway {version}\n"));
+    let printed = |flag| crate::program::tollway(root.path(), flag).output().unwrap().stdout;
+    assert_eq!(printed("-V"), format!("tollway {version}\n").as_bytes());
+    let commit = env!("TOLLWAY_COMMIT");
+    assert_eq!(printed("--version"), format!("tollway {version} ({commit})\n").as_bytes());
 
     let mut network = network(root.path(), "");
     network.start(0).unwrap();

@@ -69,7 +69,7 @@ async fn screen(State(pages): State<Arc<Pages>>, mut request: Request, next: Nex
     next.run(request).await
 }
 
-fn with_cors(router: Router, browser_origins: &[String]) -> Router {
+pub(super) fn with_cors(router: Router, browser_origins: &[String]) -> Router {
     if browser_origins.is_empty() {
         return router;
     }

@@ -59,6 +59,8 @@ struct Api {
     gateway: Arc<Gateway>,
     quotas: Arc<Quotas>,
     tokens: Arc<Tokens>,
+    /// Refuses a request for being one too many, in a form that a listed page may read.
+    page_refusals: Option<Router>,
 }
 
 fn router(api: Api) -> Router {

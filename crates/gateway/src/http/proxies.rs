@@ -56,6 +56,8 @@ impl ForwardingHeader {
             }
         };
         let text = str::from_utf8(text).ok()?.trim().trim_matches('"');
+        // RFC 7239 lets a proxy put a name that begins with `_` in place of the port.
+        let text = text.split_once(":_").map_or(text, |(address, _)| address);
         match text.parse::<SocketAddr>() {
             Ok(address) => Some((address.ip(), Some(address.port()))),
             Err(_) => Some((text.trim_matches(['[', ']']).parse().ok()?, None)),
@@ -154,6 +156,8 @@ mod tests {
             ),
             (Forwarded, vec![(standard, r#"for="[2001:db8::1]:80""#)], Some("[2001:db8::1]:80")),
             (Forwarded, vec![(standard, r#"for="[2001:db8::1]""#)], Some("[2001:db8::1]:7")),
+            (Forwarded, vec![(standard, r#"for="1.1.1.1:_p7""#)], Some("1.1.1.1:7")),
+            (Forwarded, vec![(standard, r#"for="[2001:db8::1]:_p""#)], Some("[2001:db8::1]:7")),
             (Forwarded, vec![(standard, "for=6.6.6.6, for=_hidden")], None),
             (Forwarded, vec![(plain, "6.6.6.6")], None),
             (

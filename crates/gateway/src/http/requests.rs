@@ -117,9 +117,12 @@ impl Requests {
             holder.caller = caller;
             request.extensions_mut().insert(holder);
             let Ok(response) = match entry.charge {
-                Charge::Refused | Charge::Client(None) => {
-                    Ok(api.gateway.rejections.overloaded(Limit::OpenRequests).into_response())
-                }
+                Charge::Refused | Charge::Client(None) => match api.page_refusals {
+                    Some(mut refusals) => refusals.call(request).await,
+                    None => {
+                        Ok(api.gateway.rejections.overloaded(Limit::OpenRequests).into_response())
+                    }
+                },
                 _ => CALLER.scope(caller, async { router.call(request).await }).await,
             };
             response.map(|body| {

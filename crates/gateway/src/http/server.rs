@@ -5,14 +5,14 @@ use std::{io, sync::Arc, time::Instant};
 use axum::Router;
 use socket2::SockRef;
 use tokio::{net::TcpListener, task::JoinSet, time::sleep};
-use tollway_core::access::Policy;
+use tollway_core::{Limit, access::Policy};
 use tollway_host::Watch;
 
 use super::{
     Api, Proxies, Resources, Tls,
     access::Tokens,
     connection::{Connection, requeue},
-    intermediaries::add_headers,
+    intermediaries::{add_headers, with_cors},
     quota::Quotas,
 };
 use crate::{
@@ -31,7 +31,12 @@ pub struct Server {
 impl Server {
     pub fn new(gateway: Gateway, resources: Resources) -> Self {
         let (quotas, tokens) = (Quotas::new(resources), Tokens::new(Watch::default()));
-        let api = Api { gateway: gateway.into(), quotas: quotas.into(), tokens: tokens.into() };
+        let api = Api {
+            gateway: gateway.into(),
+            quotas: quotas.into(),
+            tokens: tokens.into(),
+            page_refusals: None,
+        };
         Self { api, tls: None, proxies: None, browser_origins: Vec::new() }
     }
 
@@ -41,7 +46,11 @@ impl Server {
     }
 
     pub fn with_browser_origins(self, browser_origins: Vec<String>) -> Self {
-        Self { browser_origins, ..self }
+        let gateway = self.api.gateway.clone();
+        let refuse = async move || gateway.rejections.overloaded(Limit::OpenRequests);
+        let refusals = with_cors(Router::new().fallback(refuse), &browser_origins);
+        let page_refusals = (!browser_origins.is_empty()).then_some(refusals);
+        Self { browser_origins, api: Api { page_refusals, ..self.api }, ..self }
     }
 
     /// Each connection gets what `tls` holds when it is accepted.

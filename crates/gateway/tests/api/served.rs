@@ -133,6 +133,7 @@ fn setup(rules: Rules, validators: u16) -> Setup {
         secret: secret(0),
         genesis_keys: keys.into(),
         genesis_balances: encode(&balances).into(),
+        genesis_profiles: Default::default(),
         retention: None,
         shares: None,
         segment_heights: 1024,

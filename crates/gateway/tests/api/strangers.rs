@@ -94,6 +94,30 @@ fn a_connection_that_leaves_too_many_requests_open_is_closed_whatever_their_path
 }
 
 #[test]
+fn a_listed_page_can_read_the_refusal_of_one_request_too_many() {
+    serve(async |served| {
+        const PAGE: &str = "https://wallet.example";
+        let server = Server::new(served.gateway.clone(), SCARCE);
+        let server = server.with_browser_origins(vec![PAGE.into()]);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}/held", listener.local_addr().unwrap());
+        let router = Router::new().route("/held", get(std::future::pending::<()>));
+        // A proxy's connection outlasts its clients' refusals.
+        let header = ForwardingHeader::XForwardedFor;
+        let proxies = Proxies { addresses: vec![stranger(1).into()], header };
+        tokio::spawn(server.with_proxies(Some(proxies)).serve(router, listener));
+        let client = http2_client(stranger(1));
+        let ask = |_| client.get(&url).header("origin", PAGE).header(header.name(), "10.0.0.1");
+        let asking = (0..STREAMS_MAX).map(ask).map(|request| request.send().boxed());
+        // Dropping the others all at once would end the connection.
+        let (refusal, _, _others) = select_all(asking).await;
+        let refusal = refusal.unwrap();
+        assert_eq!(refusal.headers()["access-control-allow-origin"], PAGE);
+        assert!(refusal.text().await.unwrap().contains("overloaded"));
+    });
+}
+
+#[test]
 fn a_connection_that_sends_trailers_for_many_open_requests_is_closed() {
     serve(async |served| {
         let address = listen(Server::new(served.gateway.clone(), SCARCE));

@@ -94,7 +94,7 @@ impl State {
         let burn = burn?;
         Ok(parts.map(|parts| {
             let salted = self.salted().with_roots_of(&parts.summary);
-            let hidden = Hidden::is_due(parts.summary.height, rules.version)
+            let hidden = Hidden::is_due(&parts.summary, rules.version)
                 .then(|| Hidden::new(burn, salted, time, &parts.profiles));
             let summary = StateSummary { burn, ..parts.summary };
             let summary = hidden.map_or(summary, |hidden| hidden.cover(summary));

@@ -29,9 +29,10 @@ pub(super) struct Hidden {
 }
 
 impl Hidden {
-    /// Whether the state after a block of this height and version has one. Genesis never does.
-    pub fn is_due(height: Height, version: Version) -> bool {
-        height > Height::GENESIS && version >= Version::FARES
+    /// Whether the state with this summary has one, if its block is of this version.
+    pub fn is_due(summary: &StateSummary, version: Version) -> bool {
+        summary.is_genesis_with_profiles()
+            || (summary.height > Height::GENESIS && version >= Version::FARES)
     }
 
     pub fn new(burn: Hash, salted: Salted, time: Timestamp, profiles: &Profiles) -> Self {
@@ -72,7 +73,8 @@ impl Hidden {
 
 /// Every profile of one state, checked against its summary.
 pub struct ProvedProfiles {
-    profiles: Profiles,
+    pub(super) hidden: Hidden,
+    pub(super) profiles: Profiles,
     /// The summary with no salt in its roots.
     pub bare_summary: StateSummary,
 }
@@ -87,7 +89,7 @@ impl ProvedProfiles {
                 .filter(|it| it.root() == root)
         });
         let profiles = Profiles { heads: heads?, cells: cells?, cell_count: hidden.cell_count };
-        Some(Self { profiles, bare_summary: hidden.salted.uncover(*summary) })
+        Some(Self { hidden, profiles, bare_summary: hidden.salted.uncover(*summary) })
     }
 
     /// It may have holds that have run out.

@@ -1,6 +1,7 @@
 //! The balances, keys and profiles after one block.
 
 mod execute;
+mod genesis;
 mod hidden;
 mod keys;
 mod profiles;
@@ -58,34 +59,6 @@ pub struct BalancePath {
 pub struct Damaged;
 
 impl State {
-    /// # Panics
-    /// Unless `keys` holds one key for each balance.
-    pub fn genesis(balances: &[Amount], keys: GenesisKeys) -> Self {
-        assert_eq!(keys.len(), balances.len() * KEY_BYTES, "every account has one key");
-        let tree = Tree::build(balances.len().div_ceil(LEAF_BALANCES), |index, leaf| {
-            let balances = &balances[index * LEAF_BALANCES..];
-            for (bytes, balance) in leaf.as_chunks_mut().0.iter_mut().zip(balances) {
-                *bytes = balance.0.to_le_bytes();
-            }
-        });
-        let summary = StateSummary {
-            height: Height::GENESIS,
-            accounts: balances.len().try_into().expect("account numbers are 32 bits"),
-            balances_root: tree.root(),
-            keys_root: Tree::EMPTY.root(),
-            openings: StateSummary::hash_openings(&[]),
-            burn: Hash::ZERO,
-        };
-        Self(Arc::new(Parts {
-            summary,
-            balances: tree,
-            genesis_keys: keys,
-            opened_keys: Tree::EMPTY,
-            hidden: None,
-            profiles: Profiles::EMPTY,
-        }))
-    }
-
     pub fn summary(&self) -> &StateSummary {
         &self.0.summary
     }
@@ -126,7 +99,7 @@ impl State {
 
     /// False if it was restored without its profiles, by a node that had yet to learn its block's `version`.
     pub fn has_layout_of(&self, version: Version) -> bool {
-        self.0.hidden.is_some() == Hidden::is_due(self.height(), version)
+        self.0.hidden.is_some() == Hidden::is_due(self.summary(), version)
     }
 
     /// The balance, or zero, and the profile of each account, much sooner than by asking one at a time.

@@ -80,6 +80,16 @@ struct Rewrite {
 impl Profiles {
     pub const EMPTY: Self = Self { heads: Tree::EMPTY, cells: Tree::EMPTY, cell_count: 0 };
 
+    /// The accounts ascend.
+    pub fn of(profiles: impl Iterator<Item = (AccountId, Profile)>) -> Self {
+        let rewrite = |(account, profile): (_, Profile)| Rewrite {
+            account,
+            bytes: profile.encode(),
+            chain: Vec::new(),
+        };
+        Self::EMPTY.write(profiles.map(rewrite)).expect("they fitted in the state that had them")
+    }
+
     pub fn is_empty(&self) -> bool {
         self.cell_count == 0
     }

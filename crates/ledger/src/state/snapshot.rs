@@ -97,7 +97,7 @@ impl Restore {
     /// `genesis_keys` are as for [`State::genesis`]. `version` is that of the summary's block, as far as is
     /// known. If it is too low, a liar can leave the profiles out: see [`State::has_layout_of`].
     pub fn new(summary: StateSummary, version: Version, genesis_keys: GenesisKeys) -> Self {
-        let needs_hidden = Hidden::is_due(summary.height, version);
+        let needs_hidden = Hidden::is_due(&summary, version);
         let may_be_salted = needs_hidden && version >= Version::SALTED;
         Self { summary, genesis_keys, needs_hidden, may_be_salted, hidden: OnceLock::new() }
     }

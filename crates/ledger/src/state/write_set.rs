@@ -34,7 +34,7 @@ impl State {
         if summary.root() != root || summary.height != self.height().next() {
             return None;
         }
-        let is_hidden_due = Hidden::is_due(summary.height, version);
+        let is_hidden_due = Hidden::is_due(&summary, version);
         if hidden.map(|hidden| hidden.hash()) != is_hidden_due.then_some(summary.burn) {
             return None;
         }

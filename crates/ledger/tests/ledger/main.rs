@@ -1,6 +1,7 @@
 //! The ledger's behaviour, through its public interface.
 
 mod branching;
+mod carried_over;
 mod chain;
 #[path = "../../../protocol/tests/protocol/committee.rs"]
 mod committee;

@@ -42,6 +42,8 @@ pub struct Setup {
     pub genesis_keys: GenesisKeys,
     /// Their balances, 8 bytes each, little-endian.
     pub genesis_balances: Bytes,
+    /// Their profiles, or nothing if genesis has none.
+    pub genesis_profiles: Bytes,
     /// How long whole blocks are kept. `None` keeps them all.
     pub retention: Option<Duration>,
     /// Where a validator keeps its shares. A node without them deletes blocks by their age alone, so only a
@@ -204,6 +206,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         catch_up: CatchUp::new(interval, burn / host.parallelism().max(1) as u32),
         genesis_keys: setup.genesis_keys.clone(),
         genesis_balances: setup.genesis_balances.clone(),
+        genesis_profiles: setup.genesis_profiles.clone(),
         is_behind: node.is_behind.clone(),
         metrics: metrics.clone(),
         view: 0,

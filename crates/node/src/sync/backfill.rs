@@ -231,6 +231,7 @@ mod tests {
             secret: ValidatorSecret::from_seed([0; 32]),
             genesis_keys: Bytes::from(vec![0; 32]).into(),
             genesis_balances: Bytes::new(),
+            genesis_profiles: Bytes::new(),
             retention: None,
             shares: None,
             segment_heights: 1024,

@@ -204,6 +204,7 @@ async fn run_node(
         secret: ValidatorSecret::from_seed(world.seed.node_seed(peer.0)),
         genesis_keys: world.genesis_keys.clone().into(),
         genesis_balances: world.genesis_balances.clone(),
+        genesis_profiles: Default::default(),
         retention: world.plan.retention.filter(|_| !*machine.keeps_all.lock()),
         shares: world.plan.segment_heights.map(|_| partition(context.child("shares"), "shares")),
         segment_heights: world.plan.segment_heights.unwrap_or(SEGMENT_HEIGHTS),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tollway_daemon::notes;
 use tollway_datadir::backup::{
     BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains,
 };
@@ -126,6 +127,11 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
              Have the node fetch that again, as docs/operate/backup.md says, and back up again. {result}"
         );
     }
+    if let Err(error) = notes::write_last_backup(&options.dir) {
+        note(format_args!(
+            "warning: the backup is good, but that cannot be noted in `data`: {error}"
+        ));
+    }
     Ok(result)
 }
 
@@ -143,7 +149,8 @@ impl Run {
                      or back up to a new place"
                 );
                 // So that no other node takes the place meanwhile.
-                let claim = Index::empty(network, node.identity).next_version()?;
+                let key_id = parts.store.encryption.key_id();
+                let claim = Index::empty(network, node.identity, key_id).next_version()?;
                 parts.store.replace_index(None, &claim).await?;
                 claim
             }

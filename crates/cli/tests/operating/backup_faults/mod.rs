@@ -1,6 +1,7 @@
 //! A backup only gains, and a restore gives back all that is sound, whatever befalls the node or the store.
 
 mod disks;
+mod encrypted;
 mod followers;
 mod indexes;
 mod past;

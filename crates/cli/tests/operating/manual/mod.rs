@@ -1,8 +1,8 @@
 //! The manual's commands, run as they are written.
 
 mod operating;
-mod page;
-mod real_network;
+pub mod page;
+pub mod real_network;
 mod using;
 
 use std::{fs, path::Path};

@@ -66,6 +66,8 @@ async fn the_pages_on_monitoring_backup_and_disasters_work_on_a_real_network() {
     eventually("the payment is settled at the first node", is_settled).await;
 
     let mut page = Page::open("docs/operate/monitoring.md");
+    assert!(page.run(&shell, "tollway status").contains("Validator 0"));
+    assert!(page.run(&shell, "tollway doctor").contains("0 fault(s)"));
     assert!(page.run(&shell, "curl").contains("\"voting\""));
     // It needs a liar. The test in `misbehaviour.rs` has one, and runs this command on its proofs.
     page.pass_over(&shell, "tollway verify");

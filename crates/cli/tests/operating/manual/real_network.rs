@@ -63,7 +63,7 @@ impl RealNetwork {
             network.begin(operator, &begin).await;
         }
         // These need root, and would change the machine.
-        for command in ["useradd", "install", "cp deploy/systemd"] {
+        for command in ["install tollway", "useradd", "install", "cp deploy/systemd"] {
             page.pass_over(&network.shell, command);
         }
         page.finish(&network.shell);

@@ -26,6 +26,7 @@ fn retention(store: &Store, first_height: u64) -> Retention {
         secret: ValidatorSecret::from_seed([0; 32]),
         genesis_keys: bytes::Bytes::from(vec![0; 32]).into(),
         genesis_balances: bytes::Bytes::new(),
+        genesis_profiles: bytes::Bytes::new(),
         retention: None,
         shares: None,
         segment_heights: 1024,

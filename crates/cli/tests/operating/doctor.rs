@@ -1,0 +1,206 @@
+//! `tollway status` and `tollway doctor`, on networks that are sound and that are broken in ordinary ways.
+
+use std::{fs, net::TcpListener, path::Path, process::Command};
+
+use serde_json::{Value, json};
+use tempfile::tempdir;
+use tollway_rig::local::Process;
+
+use crate::{
+    manual::real_network::{FOLLOWER, RealNetwork},
+    program::{eventually, fail, network, preload, running_network, shell, succeed, tollway},
+    users::{SERVICE, as_service, give_to_service, is_root},
+};
+
+/// The findings at this level, a line each. The exit code must be 0 exactly if there is no fault.
+fn findings_of(mut doctor: Command, level: &str) -> String {
+    let output = doctor.arg("--json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let findings = report["findings"].as_array().unwrap();
+    let has_fault = findings.iter().any(|finding| finding["level"] == "fault");
+    assert_eq!(output.status.code(), Some(has_fault.into()), "{report}");
+    let line = |finding: &Value| format!("{}\n", finding["message"].as_str().unwrap());
+    findings.iter().filter(|finding| finding["level"] == level).map(line).collect()
+}
+
+fn findings(root: &Path, dir: &str, level: &str) -> String {
+    findings_of(tollway(root, &format!("doctor --dir {dir}")), level)
+}
+
+#[track_caller]
+fn assert_fault(root: &Path, dir: &str, expected: &str) {
+    let faults = findings(root, dir, "fault");
+    assert!(faults.contains(expected), "it should say {expected:?}, and says: {faults}");
+}
+
+async fn until_found(root: &Path, dir: &str, level: &str, expected: &str) {
+    eventually(expected, async || findings(root, dir, level).contains(expected).then_some(()))
+        .await;
+}
+
+async fn status_once(root: &Path, dir: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    let status = async || Some(succeed(root, &format!("status --dir {dir}"))).filter(&holds);
+    eventually("the status says so", status).await
+}
+
+#[tokio::test]
+async fn a_sound_node_passes_before_while_and_after_it_runs_and_nothing_changes() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) = (folder.path(), network(folder.path(), "--followers 1"));
+    let assert_sound = || {
+        for node in 0..5 {
+            assert_eq!(findings(root, &format!("network/node-{node}"), "fault"), "");
+        }
+    };
+    let list =
+        |file: &str| shell(root, &format!("find network -printf '%p %s %m\\n' | sort >{file}"));
+    list("before");
+    assert_sound();
+    fail(root, "status --dir network/node-0", "not running");
+    list("after");
+    shell(root, "cmp before after");
+    network.start_all().unwrap();
+    for node in 0..5 {
+        network.wait_for(node, |_| true).await.unwrap();
+    }
+    assert_sound();
+    status_once(root, "network/node-0", |status| status["voting"] == true).await;
+    assert_sound();
+    (0..5).for_each(|node| network.kill(node));
+    assert_sound();
+    network.erase(0).unwrap();
+    assert_sound();
+    assert!(!network.data_path(0).exists());
+}
+
+#[tokio::test]
+async fn each_cause_is_named_on_a_real_network_that_the_manual_set_up() {
+    let mut network = RealNetwork::start().await;
+    let root = &network.shell.path("");
+    status_once(root, "node", |status| status["spare_validators"] == 1).await;
+    assert_eq!(findings(root, "node", "fault"), "");
+    assert!(findings(root, "node", "warning").contains("none is on record"));
+
+    let settings = fs::read_to_string(root.join("node/node.toml")).unwrap();
+    let with_settings = |from: &str, to: &str, level: &str| {
+        assert!(settings.contains(from), "{from}");
+        fs::write(root.join("node/node.toml"), settings.replacen(from, to, 1)).unwrap();
+        let found = findings(root, "node", level);
+        fs::write(root.join("node/node.toml"), &settings).unwrap();
+        found
+    };
+    assert!(with_settings("\nretention", "\nretension", "fault").contains("`retension`"));
+    let (right, wrong) = (network.peer_address(2), network.unused_address());
+    let warning = with_settings(&right, &wrong, "warning");
+    assert!(warning.contains(&format!("validator 2 is heard, but cannot be reached at {wrong}")));
+
+    let key = rcgen::KeyPair::generate().unwrap();
+    let mut expired = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+    expired.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    fs::write(root.join("node/api-chain.pem"), expired.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(root.join("node/api-key.pem"), key.serialize_pem()).unwrap();
+    assert!(with_settings("# tls =", "tls =", "fault").contains("api-chain.pem has expired"));
+
+    for (harm, cause, cure) in [
+        ("chmod 644 node/node.key", "chmod 600", "chmod 600 node/node.key"),
+        ("echo oops >node/revoked.txt", "line 1 of node/revoked.txt", "rm node/revoked.txt"),
+        ("mv network away", "genesis.json", "mv away network"),
+    ] {
+        shell(root, harm);
+        assert_fault(root, "node", cause);
+        shell(root, cure);
+    }
+
+    network.stop().await;
+    for (harm, cause, cure) in [
+        (
+            "mv node/progress away; ln -s unmounted node/progress",
+            "mount its volume",
+            "rm node/progress; mv away node/progress",
+        ),
+        (
+            "mv node/data away; cp -r node-1/data node",
+            "belongs to node",
+            "rm -r node/data; mv away node/data",
+        ),
+    ] {
+        shell(root, harm);
+        assert_fault(root, "node", cause);
+        shell(root, cure);
+    }
+    let squatter = TcpListener::bind(network.peer_address(0)).unwrap();
+    assert_fault(root, "node", "which is `listen` in node.toml");
+    drop(squatter);
+    let mut slow = tollway(root, "doctor --dir node");
+    slow.env("LD_PRELOAD", preload(root, "wrong_clock")).env("WRONG_CLOCK", root);
+    slow.env("WRONG_CLOCK_SECONDS", "-7200");
+    assert!(findings_of(slow, "fault").contains("2 hours behind the last block"));
+    assert_eq!(findings(root, "node", "fault"), "");
+
+    let _alone = network.spawn(0);
+    until_found(root, "node", "fault", "can work with 1 validator(s), and it takes 3").await;
+    // Nobody else lists the follower any more.
+    for operator in 1..FOLLOWER {
+        shell(root, &format!("sed -i '/^..followers/,$d' node-{operator}/node.toml"));
+    }
+    let _others = Vec::from_iter((1..=FOLLOWER).map(|node| network.spawn(node)));
+    until_found(root, "node-4", "warning", "list a follower under `[[followers]]`").await;
+    until_found(root, "node-4", "fault", "and it takes 3").await;
+}
+
+#[tokio::test]
+async fn root_is_told_what_the_nodes_own_user_cannot_use() {
+    let folder = tempdir().unwrap();
+    let (root, dir) = (folder.path(), "network/node-0");
+    let network = network(root, "");
+    give_to_service(root, "network");
+    let node = Process::spawn(as_service(root, &format!("node --dir {dir}")), &root.join("log"));
+    eventually("it answers", async || network.probe(0).status().await.ok()).await;
+    drop(node);
+    assert_eq!(findings(root, dir, "fault"), "");
+    let (harm, cure) = match is_root() {
+        true => ("chown -R 0".into(), format!("chown -R {SERVICE}")),
+        false => (String::from("chmod 0"), "chmod u+rwX".into()),
+    };
+    for (file, cause) in [("data/blocks", "chown -RH"), ("node.key", "node.key: Permission denied")]
+    {
+        shell(root, &format!("{harm} {dir}/{file}"));
+        assert_fault(root, dir, cause);
+        shell(root, &format!("{cure} {dir}/{file}"));
+    }
+    assert_eq!(findings(root, dir, "fault"), "");
+}
+
+#[tokio::test]
+async fn the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup() {
+    let folder = tempdir().unwrap();
+    let (root, dir) = (folder.path(), "network/node-0");
+    // Private nodes on one machine cannot all have the usual port for their metrics.
+    let mut network = running_network(root, "--private").await;
+    for node in 0..4 {
+        let is_full = |status: &Value| status["spare_validators"] == 1 && status["voting"] == true;
+        let status = status_once(root, &format!("network/node-{node}"), is_full).await;
+        assert_eq!(status["validator"], node);
+        assert_eq!(status["commit"], env!("TOLLWAY_COMMIT"));
+        assert_eq!([&status["coming_change"], &status["last_backup_ms"]], [&Value::Null; 2]);
+    }
+    succeed(root, &format!("backup saved --dir {dir}"));
+    assert!(succeed(root, &format!("status --dir {dir}"))["last_backup_ms"].is_u64());
+
+    let change = tollway(root, "change --dir network --fee 2 --notice 1h");
+    let _waiting = Process::spawn(change, &root.join("change.log")).unwrap();
+    let status = status_once(root, dir, |status| !status["coming_change"].is_null()).await;
+    let change = &status["coming_change"];
+    assert_eq!(change["is_supported"], true);
+    assert!((3000..=3700).contains(&change["seconds_left"].as_u64().unwrap()), "{change}");
+    assert!(findings(root, dir, "warning").contains(&format!("block {}", change["first_height"])));
+
+    network.kill(3);
+    let is_tight =
+        |it: &Value| it["spare_validators"] == 0 && it["silent_validators"] == json!([3]);
+    status_once(root, dir, is_tight).await;
+    let text = tollway(root, &format!("status --dir {dir}")).output().unwrap().stdout;
+    assert!(String::from_utf8(text).unwrap().contains("restart none"));
+    assert!(findings(root, dir, "warning").contains("validator 3 cannot be reached"));
+    assert_eq!(findings(root, dir, "fault"), "");
+}

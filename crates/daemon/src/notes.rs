@@ -1,0 +1,90 @@
+//! Small files in `data`, by which a node and its operator's commands tell each other things.
+//!
+//! Nothing that a node decides rests on them, so one that is lost or cannot be written stops nothing.
+
+use std::{
+    fs,
+    io::{self, Write},
+    net::{Ipv4Addr, SocketAddr},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use tollway_core::access::Privacy;
+use tollway_host::{
+    durable::{NewFile, Readers},
+    owner,
+};
+use tollway_protocol::Timestamp;
+
+use super::Config;
+use crate::limits::MONITORING_ADDRESS;
+
+/// Where the node that last started serves its whole status and its metrics.
+const STATUS_URL: &str = "status-url";
+
+/// In that file until the node listens. Its last address may be another node's by now.
+const STARTING: &str = "starting";
+
+/// When `tollway backup` last exited with 0, in milliseconds since 1970.
+const LAST_BACKUP: &str = "last-backup";
+
+fn path(dir: &Path, name: &str) -> PathBuf {
+    dir.join("data").join(name)
+}
+
+/// `monitoring` is the address of the operator's listener, if the node has one.
+fn url(config: &Config, monitoring: Option<SocketAddr>) -> String {
+    let is_secure = monitoring.is_none() && config.api.tls.is_some();
+    let mut address = monitoring.unwrap_or(config.api.listen);
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    format!("{}://{address}", if is_secure { "https" } else { "http" })
+}
+
+/// The settings cannot say: they may change while the node runs, and the default port may have been taken.
+pub(super) fn write_status_url(dir: &Path, config: &Config, monitoring: Option<SocketAddr>) {
+    replace_status_url(dir, &url(config, monitoring));
+}
+
+pub(super) fn write_starting(dir: &Path) {
+    replace_status_url(dir, STARTING);
+}
+
+fn replace_status_url(dir: &Path, text: &str) {
+    let note = path(dir, STATUS_URL);
+    // A new file, so that its owner is the user that runs the node.
+    let _ = fs::remove_file(&note);
+    if let Err(error) = fs::write(&note, text) {
+        tracing::warn!(%error, "cannot write {}", note.display());
+    }
+}
+
+/// For a node that is running. Without its note, this goes by the settings.
+pub fn status_url(dir: &Path) -> anyhow::Result<String> {
+    if let Some(url) = fs::read_to_string(path(dir, STATUS_URL)).ok().filter(|it| !it.is_empty()) {
+        anyhow::ensure!(url != STARTING, "it does not listen yet");
+        return Ok(url);
+    }
+    let config = Config::read(dir)?;
+    let usual = (config.privacy() == Privacy::Private).then_some(MONITORING_ADDRESS);
+    Ok(url(&config, config.metrics.or(usual)))
+}
+
+/// The user that last started the node.
+pub fn last_user(dir: &Path) -> Option<u32> {
+    fs::metadata(path(dir, STATUS_URL)).ok().map(|note| note.uid())
+}
+
+pub fn write_last_backup(dir: &Path) -> io::Result<()> {
+    owner::keep_nodes(dir);
+    let mut note = NewFile::begin(&path(dir, LAST_BACKUP), Readers::Anyone)?;
+    writeln!(note, "{}", Timestamp::from(SystemTime::now()).0)?;
+    note.replace()
+}
+
+pub fn last_backup(dir: &Path) -> Option<Timestamp> {
+    fs::read_to_string(path(dir, LAST_BACKUP)).ok()?.trim().parse().ok().map(Timestamp)
+}
