@@ -247,6 +247,9 @@ impl Lanes {
                 }
             }
         }
+        if checked.signatures + checked.copies > 0 {
+            self.vouch_promptly(now);
+        }
         // A cut may have named a batch while it was only being opened.
         if checked.damage.is_none() && self.lanes.iter().any(|lane| lane.sought_unstarted() > 0) {
             self.check_at = Some(now);

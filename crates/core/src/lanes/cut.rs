@@ -55,7 +55,7 @@ impl Lanes {
             let start = last.compact().lane(number);
             let is_usable = !lane.is_closed_at(self.time) && lane.log.passes_through(start);
             let last = if is_usable { lane.claims.cuttable(&lane.log, faults + 1) } else { 0 };
-            let slots = lane.log.between(start.number, last);
+            let slots = lane.log.between(start.number, last.min(self.vouched_for_a_cut(lane, now)));
             slots
                 .take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
                 .take_while(|slot| !slot.checked().is_some_and(|batch| is_held_back(batch)))

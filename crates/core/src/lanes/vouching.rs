@@ -12,7 +12,10 @@ use std::time::SystemTime;
 
 use tollway_protocol::{CompactBlock, LaneTip, ValidatorIndex};
 
-use super::{Lane, Lanes, Vouch, log::Stage};
+use super::{
+    Lane, Lanes, Vouch,
+    log::{Slot, Stage},
+};
 use crate::voter::can_follow;
 
 /// This node's part in verifying one lane.
@@ -97,10 +100,42 @@ impl Lanes {
         }
     }
 
+    /// With slices a cut is always near, so without this everyone would verify everything. Where one vouch is
+    /// enough, it costs a batch only one more hop. The last of many takes longer than a slice.
+    fn cuts_await_vouches(&self) -> bool {
+        self.lanes.len() > 1 && self.vouchers_needed() == 1 && self.slice_spacing().is_some()
+    }
+
+    /// The last batch of the lane that a cut may name without making voters verify it, or that has waited long enough.
+    pub(super) fn vouched_for_a_cut(&self, lane: &Lane, now: SystemTime) -> u64 {
+        if !self.cuts_await_vouches() {
+            return u64::MAX;
+        }
+        let is_vouched = |slot: &&Slot| {
+            let is_by_me = slot.tip.number <= lane.duty.vouched.number;
+            let vouchers = slot.vouchers.count_ones(..) + if is_by_me { 1 } else { 0 };
+            vouchers >= self.vouchers_needed()
+                || now >= slot.arrived_at + self.limits.vouch_patience()
+        };
+        let slots = lane.log.between(0, lane.log.checked().number);
+        slots.take_while(is_vouched).last().map_or(0, |slot| slot.tip.number)
+    }
+
+    /// Takes a check that has verified something. The next frame might be too late for the cut that awaits its vouch.
+    pub(super) fn vouch_promptly(&mut self, now: SystemTime) {
+        if self.is_current && self.cuts_await_vouches() && self.is_cut_near(now) {
+            self.send_frame(None, now);
+        }
+    }
+
     /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block.
     pub(super) fn is_about_to_cut(&self, now: SystemTime) -> bool {
+        self.is_leading && self.is_cut_near(now) && !self.cuts_await_vouches()
+    }
+
+    fn is_cut_near(&self, now: SystemTime) -> bool {
         let left = self.next_cut_in(now);
-        self.is_leading && !left.is_zero() && left <= self.limits.leader_rush()
+        !left.is_zero() && left <= self.limits.leader_rush()
     }
 
     /// Whether the next cut may name a batch that arrives at this time, before its vouches can come. Voters would
@@ -108,9 +143,9 @@ impl Lanes {
     /// seldom reaches the newest batches.
     pub(super) fn is_too_late_for_vouches(&self, arrived_at: SystemTime) -> bool {
         let (tick, due) = (self.limits.tick(), self.notarized.began_at + self.limits.interval);
-        // Vouches take longer than a slice.
         let is_newest = !self.is_crowded && (due - 4 * tick..due + tick).contains(&arrived_at);
-        self.is_validator() && !self.is_spared() && (is_newest || self.slice_spacing().is_some())
+        let is_near = is_newest || self.slice_spacing().is_some();
+        self.is_validator() && is_near && !self.is_spared() && !self.cuts_await_vouches()
     }
 
     /// Whether this node waits for vouches even for what a cut names. It follows the majority meanwhile, and

@@ -1,7 +1,7 @@
 //! Real machines and writers, a millisecond at a time, with a real chain and real signatures.
 //! The validators that do not run send only what a test has them send.
 
-use tollway_protocol::{Amount, Rules, SignedTransfer};
+use tollway_protocol::{Amount, Rules, SignedTransfer, Version};
 
 use super::*;
 use crate::{chain::tests::Node, voter::derive};
@@ -73,13 +73,23 @@ impl Network {
         Self::with_floor(validators, running, seed, 100)
     }
 
-    /// It starts once the lanes have opened.
     pub fn with_floor(validators: usize, running: usize, seed: u32, floor: u32) -> Self {
+        let rules = Rules { block_transfers_floor: floor, ..Rules::default() };
+        Self::with_rules(validators, running, seed, rules)
+    }
+
+    /// The lanes expect slices, though only whole blocks are committed here.
+    pub fn with_slices(validators: usize) -> Self {
+        let rules = Rules { version: Version::SLICES, ..Rules::default() };
+        Self::with_rules(validators, validators, 0, rules)
+    }
+
+    /// It starts once the lanes have opened.
+    fn with_rules(validators: usize, running: usize, seed: u32, rules: Rules) -> Self {
         let rules = Rules {
             lanes_transfers_max: WINDOW as u32 * validators as u32,
             block_batches_max: BATCHES_KEPT as u32 * validators as u32,
-            block_transfers_floor: floor,
-            ..Rules::default()
+            ..rules
         };
         let node = Node::among(validators, rules, &[Amount(1 << 40); 3]);
         let mut network = Self {

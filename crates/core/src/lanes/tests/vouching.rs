@@ -328,3 +328,38 @@ fn a_slow_node_verifies_what_a_cut_names_only_if_its_vouches_are_long_overdue() 
         assert_eq!(network.peers[0].signatures, signatures);
     }
 }
+
+#[test]
+fn with_slices_a_small_committee_verifies_each_batch_once_and_a_cut_waits_only_for_that() {
+    let mut network = Network::with_slices(4);
+    network.verifiers_of_a_block();
+    network.seek(0, 0, &network.cut_to(&[]));
+    assert_eq!(network.verifiers_of_a_block(), 1.0);
+
+    let before: usize = network.peers.iter().map(|peer| peer.signatures).sum();
+    (0..4).for_each(|node| network.apply(node, Event::BlockDue(Duration::from_millis(30))));
+    network.write(0, 10).unwrap();
+    let mut waited = 0;
+    while network.choose(0, 1000).reaches[0].batches == 0 {
+        network.run(1);
+        waited += 1;
+    }
+    assert!(waited <= 2 * DELAY_MS + 21, "{waited} ms");
+    let cut = network.choose(0, 1000);
+    for voter in 1..4 {
+        network.seek(voter, 0, &cut);
+        assert!(network.named(voter, &cut).is_some());
+    }
+    assert_eq!(network.peers.iter().map(|peer| peer.signatures).sum::<usize>(), before + 10);
+}
+
+#[test]
+fn with_slices_a_batch_that_nobody_vouches_for_is_cut_when_patience_ends() {
+    let mut network = Network::with_slices(4);
+    (1..4).for_each(|node| network.apply(node, Event::Slow(true)));
+    network.write(0, 10).unwrap();
+    network.run(network.limits.vouch_patience().as_millis() as u64 - 1);
+    assert_eq!((network.ready(0, 0), network.choose(0, 1000).reaches[0].batches), (1, 0));
+    network.run(2);
+    assert_eq!(network.choose(0, 1000).reaches[0].batches, 1);
+}
