@@ -134,6 +134,7 @@ impl Lanes {
                 jobs.push(job);
             }
         }
+        self.backlog_since = (transfers >= size).then(|| self.backlog_since.unwrap_or(now));
         if transfers < size {
             (self.unopened, self.check_at) = (0, None);
             self.round.take_if(|_| is_verifying);

@@ -217,6 +217,8 @@ pub struct Lanes {
     unopened: u64,
     check_at: Option<SystemTime>,
     round: Option<Round>,
+    /// Since when every check has left some work waiting.
+    backlog_since: Option<SystemTime>,
     repair_at: Option<SystemTime>,
     /// When one more peer may be asked for what the cut names. That can be between two ticks of repair.
     seek_at: Option<SystemTime>,
@@ -347,6 +349,7 @@ impl Lanes {
             check_turn: 0,
             unopened: 0,
             round: None,
+            backlog_since: None,
             check_at: None,
             repair_at: None,
             seek_at: None,

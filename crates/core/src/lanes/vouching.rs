@@ -14,7 +14,7 @@ use tollway_protocol::{CompactBlock, LaneTip, ValidatorIndex};
 
 use super::{
     Lane, Lanes, Vouch,
-    log::{Slot, Stage},
+    log::{Log, Slot, Stage},
 };
 use crate::voter::can_follow;
 
@@ -26,11 +26,14 @@ pub(super) struct Duty {
     vouched: LaneTip,
     /// Whether it has verified a batch since then.
     pub has_verified: bool,
+    /// When one more of the lane's batches last got all of its vouches.
+    covered_at: SystemTime,
 }
 
 impl Duty {
     pub fn new() -> Self {
-        Self { is_on: true, vouched: LaneTip::default(), has_verified: false }
+        let (vouched, covered_at) = (LaneTip::default(), SystemTime::UNIX_EPOCH);
+        Self { is_on: true, vouched, has_verified: false, covered_at }
     }
 }
 
@@ -45,9 +48,17 @@ impl Lanes {
         let id = ValidatorIndex(vouch.lane);
         // A gateway counts once, for its signature.
         if id != voucher {
-            let log = &mut self.lanes[id.index()].log;
+            let (needed, Lane { log, duty, .. }) =
+                (self.vouchers_needed(), &mut self.lanes[id.index()]);
             let number = vouch.number.near(log.committed().number);
+            let is_covered = |log: &Log| {
+                log.slot(number).is_some_and(|slot| slot.vouchers.count_ones(..) >= needed)
+            };
+            let was_covered = is_covered(log);
             log.note_vouch(voucher, LaneTip { number, hash: vouch.hash });
+            if !was_covered && is_covered(log) {
+                duty.covered_at = now;
+            }
             self.accept_vouched(id, now);
         }
     }
@@ -82,15 +93,19 @@ impl Lanes {
 
     /// Goes on duty for each lane whose vouches are overdue. A slow node first waits as long again, for the
     /// vouches of those that take over.
+    ///
+    /// A node that is behind takes over only a lane whose vouches have stopped. In an overload all vouches are
+    /// late, and if everyone then verified everything, the network would stay overloaded at half its rate.
     pub(super) fn take_over_duties(&mut self, now: SystemTime) {
         let is_about_to_cut = self.is_about_to_cut(now);
         let patience = self.limits.vouch_patience() * if self.is_slow { 2 } else { 1 };
-        let mut is_owed = false;
+        let (is_behind, mut is_owed) = (self.is_behind(now), false);
         for Lane { log, duty, .. } in &mut self.lanes {
             let Some(oldest) = log.between(log.checked().number, log.held().number).next() else {
                 continue;
             };
-            duty.is_on |= now >= oldest.staged_at + patience;
+            let has_stopped = now >= duty.covered_at + patience;
+            duty.is_on |= now >= oldest.staged_at + patience && (has_stopped || !is_behind);
             is_owed |= duty.is_on || is_about_to_cut;
         }
         if is_owed && is_about_to_cut {
@@ -98,6 +113,11 @@ impl Lanes {
         } else if is_owed {
             self.ensure_round(now);
         }
+    }
+
+    /// Whether this node's checks have had a backlog for so long that its own vouches may be overdue.
+    fn is_behind(&self, now: SystemTime) -> bool {
+        self.backlog_since.is_some_and(|since| now >= since + self.limits.vouch_patience() / 4)
     }
 
     /// With slices a cut is always near, so without this everyone would verify everything. Where one vouch is
@@ -115,7 +135,7 @@ impl Lanes {
             let is_by_me = slot.tip.number <= lane.duty.vouched.number;
             let vouchers = slot.vouchers.count_ones(..) + if is_by_me { 1 } else { 0 };
             vouchers >= self.vouchers_needed()
-                || now >= slot.arrived_at + self.limits.vouch_patience()
+                || now >= slot.arrived_at.max(lane.duty.covered_at) + self.limits.vouch_patience()
         };
         let slots = lane.log.between(0, lane.log.checked().number);
         slots.take_while(is_vouched).last().map_or(0, |slot| slot.tip.number)
@@ -130,7 +150,10 @@ impl Lanes {
 
     /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block.
     pub(super) fn is_about_to_cut(&self, now: SystemTime) -> bool {
-        self.is_leading && self.is_cut_near(now) && !self.cuts_await_vouches()
+        self.is_leading
+            && self.is_cut_near(now)
+            && !self.cuts_await_vouches()
+            && !self.is_behind(now)
     }
 
     fn is_cut_near(&self, now: SystemTime) -> bool {

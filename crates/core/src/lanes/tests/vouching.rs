@@ -363,3 +363,25 @@ fn with_slices_a_batch_that_nobody_vouches_for_is_cut_when_patience_ends() {
     network.run(2);
     assert_eq!(network.choose(0, 1000).reaches[0].batches, 1);
 }
+
+#[test]
+fn a_node_that_is_behind_takes_over_no_lane_whose_vouches_are_only_late() {
+    for (is_behind, are_vouches_coming) in [(true, true), (true, false), (false, true)] {
+        let mut network = Network::off_duty();
+        let batches = network.batches(1, 8, 1);
+        network.send(1, 0, &batches);
+        network.run(50);
+        if is_behind {
+            network.peers[0].machine.check_size = 2 * LONGEST as u64;
+            network.held_checks = Some(Vec::new());
+            let own_duty = network.batches(2, 6, LONGEST);
+            network.send(2, 0, &own_duty);
+        }
+        for batch in &batches[..6] {
+            (2..5).filter(|_| are_vouches_coming).for_each(|it| network.vouch(it, 1, tip(batch)));
+            network.run(40);
+        }
+        let is_left_to_others = is_behind && are_vouches_coming;
+        assert_eq!(network.peers[0].machine.lanes[1].duty.is_on, !is_left_to_others);
+    }
+}
