@@ -151,3 +151,46 @@ an elector that follows epochs, and the seed in snapshots. A node that is behind
 - The new tests of a slow disk and of stalls were seen to fail with the old rules. Those of crashed leaders and of `leave-out-for-good` pass with either.
 
 **The patch for an inherited block fails the whole suite.** With it, `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` ends with "the fare outlives the pause". That was not traced.
+
+## With slices
+
+The deadlines above were made for one view a block. These rules hold only at protocol version 6, which 0.3.0 cannot run.
+
+| Rule | Why |
+|---|---|
+| What a final slice took is no longer owed, and a block that has begun gets a bound more for its close | The close waits for the last slice's notarization, which with a third down takes up to 250 ms. All of the block's work seemed overdue by then |
+| Heartbeats come every 125 ms | A dead leader is noticed after 275 ms among 100, and not 400 |
+| A complaint covers up to three silent successors | Each then costs a round of votes, and no round of complaints before it |
+| With nothing under way, a slice must be proposed within two spacings and the bound | A leader that hangs, or cuts no slices, had 650 ms |
+
+The last rule runs from the last commit at the earliest, and any accepted proposal meets it. So no voter's slowness counts in it, and false complaints do not shorten it.
+It holds only for a lane that is short of its equal part, while the block and its parent are under seven eighths of the least budget that an honest leader can have.
+
+Ten real validators shared four cores, at 500 transfers a second with round trips of 24 ms. One was stopped for 60% of the time, and the first three leaders were killed. These are three runs of each, in turn, with the median validator's longest time between two commits of a block or slice:
+
+| | Gap, ms | Worst wait, ms |
+|---|---|---|
+| None of the last three rules | 634, 669, 721 | 746, 771, 852 |
+| Only the cover | 622, 559, 699 | 767, 674, 802 |
+| All but the cover | 522, 528, 520 | 613, 640, 612 |
+| All | **514, 518, 512** | 649, 641, 677 |
+
+So the cover gains 10 to 50 ms here, which is near the noise. It saves a hop through the slowest machine for each dead leader, so it should gain more among 100. The load tool's `gap_ms` is between whole blocks, and was 400 ms longer.
+
+In the simulation, two liars of seven lead in a row. The worst wait is in ms, from one seed:
+
+| Lie | Worst wait | Evicted |
+|---|---|---|
+| `stall` | **684;** 869 without the rule for slices | Both |
+| `leave-out-for-good` | 929 | Both |
+| `slow-proposal`, `postpone` | 1,255 | Both |
+| `just-in-time`; `leave-out` | 594; 694 | Neither |
+
+**The rule for slices does not bind a liar that adapts.** An empty slice meets it, and the work is then due as before, within an interval and the bound. Making the work itself due sooner would evict honest leaders: beside one false complaint,
+a batch that just misses a cut waits a notarization and a commit, which took 400 to 1,000 ms among 100.
+
+**What failed.**
+
+- The rule at first went by what the open block had admitted. Junk fills a slice's budget and is not admitted, so a lane of junk had an honest leader evicted. It now goes by what the slices have named.
+- It at first asked for a majority's votes within one spacing and the bound. When every sync suddenly took 250 ms, the first leader lost its term a view sooner, and two blocks were dated 4.2 s apart where a test allows 4.
+  The time with no commit was much the same either way, 5.8 s against 5.6. Both are long because the bound learns of slow disks only by evictions. Adding a validator's own time for a sync to its bound should cure that, and was not tried.

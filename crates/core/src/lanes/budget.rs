@@ -80,7 +80,7 @@ impl Lanes {
     }
 
     /// A follower counts its own only if it hears no validator.
-    fn reported_budgets(&self, now: SystemTime) -> Vec<u32> {
+    pub(super) fn reported_budgets(&self, now: SystemTime) -> Vec<u32> {
         let mut reports =
             Vec::from_iter(self.lately_heard(now).map(|(_, heard)| heard.capacity.budget));
         if self.is_validator() || reports.is_empty() {

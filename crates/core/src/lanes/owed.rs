@@ -6,10 +6,11 @@
 
 use std::time::{Duration, SystemTime};
 
+use tollway_ledger::throttle;
 use tollway_protocol::{Block, CompactBlock, Header, ValidatorIndex};
 
 use super::{
-    Lanes,
+    Budget, Lanes,
     limits::{LAPSES_MAX, OVERFULL_BUDGETS},
 };
 use crate::term::Term;
@@ -83,6 +84,34 @@ impl Lanes {
         };
         let passed_over = open().find(|(_, lane)| lane.claims.lapses >= LAPSES_MAX);
         Owed { since, lane, overfilled_in, passed_over: passed_over.map(|(id, _)| (id, term)) }
+    }
+
+    /// When the oldest batch became owed that any honest leader's next slice would take. The last committed block
+    /// has this `weight`, and `slice` is the last final one of its child.
+    ///
+    /// A leader cuts no slice after a full block, and may leave a lane that has had its equal part for later. Its
+    /// budget is at least the floor or what more than f report here, since one of those has told it too.
+    pub fn slice_owed_since(
+        &self,
+        weight: u64,
+        slice: Option<&CompactBlock>,
+        now: SystemTime,
+    ) -> Option<SystemTime> {
+        let (rules, faults) = (self.epoch.rules(), self.epoch.faults());
+        let reported = throttle::of_quorum(rules, self.reported_budgets(now), faults + 1);
+        let least = u64::from(reported.min(rules.block_transfers_floor));
+        let (mut total, mut oldest) = (0, None);
+        for (number, lane) in self.lanes.iter().enumerate() {
+            let sliced = slice.map_or(0, |slice| slice.lane(number).number);
+            let named: u64 = lane.log.between(0, sliced).map(|slot| slot.batch.weight()).sum();
+            total += named;
+            if named < least / self.limits.lanes && !lane.is_closed_at(self.time) {
+                let since = lane.claims.owed_since(sliced.max(lane.log.committed().number));
+                oldest = oldest.into_iter().chain(since).min();
+            }
+        }
+        let is_full = Budget::of(least).is_filled_by(weight.max(total + self.limits.batch_length));
+        oldest.filter(|_| !is_full)
     }
 
     /// Whether [`Self::owed`] still counts what this committed block took, and soon will not.

@@ -13,6 +13,8 @@ pub enum Grievance {
     NoCommit,
     /// The oldest work that is overdue is a batch of this lane.
     Overdue(ValidatorIndex),
+    /// Work has waited with nothing under way, where a slice could have taken it.
+    NoSlice,
     ChangeOmitted,
     /// The term has lasted as long as one with slices may. That is nobody's fault.
     TimeIsUp,
@@ -44,6 +46,7 @@ impl fmt::Display for Cause {
             Self::Evicted(Some(Grievance::NoCommit)) => {
                 write!(formatter, "it committed no block in time")
             }
+            Self::Evicted(Some(Grievance::NoSlice)) => write!(formatter, "it cut no slice in time"),
             Self::Evicted(Some(Grievance::Overdue(lane))) => {
                 write!(formatter, "it did not commit lane {}'s batches in time", lane.0)
             }

@@ -35,6 +35,8 @@ pub struct Facts {
     /// Whether this term has an uncommitted block that a majority have voted for, and that this validator
     /// has accepted and may still finalize.
     pub is_block_backed: bool,
+    /// Whether it has accepted a proposal of this term that is not committed, with or without others' votes.
+    pub has_proposal: bool,
     /// Whether it has derived or fetched an uncommitted block or slice of this term. It may follow without one.
     pub holds_block: bool,
     /// Whether it has yet to commit something that is final, or that an earlier leader left.
@@ -42,6 +44,8 @@ pub struct Facts {
     /// Whether the next block may be committed in slices, and whether one of those is.
     pub may_slice: bool,
     pub is_block_open: bool,
+    /// See [`crate::lanes::Lanes::slice_owed_since`].
+    pub slice_owed_since: Option<SystemTime>,
     /// Whether this node has yet to execute what it needs in order to judge the next block.
     pub awaits_execution: bool,
     /// How long a quorum takes to answer this node.

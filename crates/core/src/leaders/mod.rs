@@ -9,6 +9,7 @@
 //! |---|---|---|
 //! | Owe | A batch's clock starts when a quorum calls it ready, and again after a full, fair block | `lanes/owed` |
 //! | Beat | Lateness adds up from block to block, and so does dating blocks in the past | [`Watchdog::keep_beat`] |
+//! | Slice | While blocks have room and nothing is under way, owed work is due within two spacings and the bound | [`Watchdog::slice_due`] |
 //! | Bound | An allowance and three round trips. Failed terms raise it, and the engine's timeouts with it | `backoff` |
 //! | Back | The rest of the bound is for the commit, which may take longer while nobody complains | [`Watchdog::deadline`] |
 //! | Excuse | Such a commit does not count against the next, nor do this node's own stalls and waits | [`Watchdog::excuse`] |
@@ -36,7 +37,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tollway_protocol::{Height, Rules, ValidatorIndex};
+use tollway_protocol::{Height, Rules, ValidatorIndex, limits::SLICES};
 
 use self::{
     backoff::{Backoff, Failure},
@@ -81,8 +82,9 @@ pub struct Watchdog {
     waits: Waits,
     /// The last review, if this node was then waiting for its own execution.
     waiting_since: Option<SystemTime>,
-    /// At the last review. A slice moves this, and not the beat.
+    /// At the last review, and since when. A slice moves these, and not the beat.
     committed_view: u64,
+    committed_at: SystemTime,
     beat: Beat,
     tenure: Tenure,
     /// Oldest first.
@@ -156,6 +158,7 @@ impl Watchdog {
             waits: Waits::default(),
             waiting_since: None,
             committed_view: 0,
+            committed_at: now,
             beat: Beat { view: 0, height: Height::GENESIS, at: now },
             tenure: Tenure::new(view, now),
             endings: VecDeque::new(),
@@ -167,11 +170,10 @@ impl Watchdog {
         let bound = self.bound(facts, now);
         self.excuse(facts, bound, now);
         self.keep_beat(facts, bound, now);
-        // A close cannot be cut before the last slice is notarized, which waits for the slowest of a quorum.
-        let close_allowance = if facts.is_block_open { bound } else { Duration::ZERO };
-        let since = facts.owed.since.min(self.beat.at + close_allowance);
+        let since = facts.owed.since.min(self.block_owed_since(facts, bound));
         self.waits.forget_before(since.min(self.beat.at));
-        let deadline = self.deadline(since, facts, bound);
+        let block_due = self.deadline(since, facts, bound);
+        let deadline = self.slice_due(facts, bound).map_or(block_due, |due| due.min(block_due));
         let silent_at = self.silent_at(facts.leader_heard_at, facts, bound);
         let successors_silent_at =
             facts.successors_heard_at.map(|heard_at| self.silent_at(heard_at, facts, bound));
@@ -185,6 +187,7 @@ impl Watchdog {
                 Some(Grievance::TimeIsUp)
             }
             _ if now < deadline => self.passed_over(since, facts, bound).map(Grievance::Overdue),
+            _ if now < block_due => Some(Grievance::NoSlice),
             Some(lane) if facts.owed.since == since => Some(Grievance::Overdue(lane)),
             _ => Some(Grievance::NoCommit),
         };
@@ -227,6 +230,25 @@ impl Watchdog {
             evicts,
             review_at,
         }
+    }
+
+    /// When the next whole block became owed.
+    pub fn block_owed_since(&self, facts: &Facts, bound: Duration) -> SystemTime {
+        // A close cannot be cut before the last slice is notarized, which waits for the slowest of a quorum.
+        self.beat.at + if facts.is_block_open { bound } else { Duration::ZERO }
+    }
+
+    /// When a slice has to be proposed, if the chain waits for nobody but its leader. It runs from the last commit at
+    /// the earliest, so no voter's slowness counts in it.
+    fn slice_due(&self, facts: &Facts, bound: Duration) -> Option<SystemTime> {
+        let has_committed = Term::of(facts.committed_view) == self.tenure.term;
+        if !has_committed || facts.has_proposal || facts.is_block_backed {
+            return None;
+        }
+        let since = facts.slice_owed_since?.max(self.committed_at);
+        // A term's first block may commit before its date, and no slice is due until then.
+        let since = self.tenure.first_dated.map_or(since, |date| date.max(since));
+        Some(since + self.interval * 2 / u32::from(SLICES) + bound + self.waits.since(since))
     }
 
     /// From when a validator counts as silent, unless it is heard again.
@@ -314,11 +336,13 @@ impl Watchdog {
 
         // A commit's usual time is not excused, or a leader could make every block that much later.
         let last_committed = std::mem::replace(&mut self.committed_view, facts.committed_view);
-        if facts.committed_view > last_committed
-            && let Some(backed_at) = self.tenure.backed_at.take()
-            && self.tenure.is_patient
-        {
-            self.waits.add(backed_at + quorums_part(&self.rules, bound), now);
+        if facts.committed_view > last_committed {
+            self.committed_at = now;
+            if let Some(backed_at) = self.tenure.backed_at.take()
+                && self.tenure.is_patient
+            {
+                self.waits.add(backed_at + quorums_part(&self.rules, bound), now);
+            }
         }
         let backed_at = self.tenure.backed_at.unwrap_or(now);
         self.tenure.backed_at = facts.is_block_backed.then_some(backed_at);
@@ -409,11 +433,6 @@ impl Watchdog {
             self.endings.pop_front();
         }
         self.endings.push_back(Ending { term: old.term, at: now, cause });
-    }
-
-    /// When the last commit counts as having been made.
-    pub fn beat_at(&self) -> SystemTime {
-        self.beat.at
     }
 
     /// When the present leader's first cut was due.

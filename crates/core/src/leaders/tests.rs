@@ -1,5 +1,5 @@
 use super::{
-    Grievance::{NoCommit, Overdue, Silent},
+    Grievance::{NoCommit, NoSlice, Overdue, Silent},
     limits::{ALLOWANCE, STRIKE_LASTS},
     *,
 };
@@ -45,10 +45,12 @@ impl Validator {
             successors_heard_at: [Some(at(1 << 30)); _],
             complaints: 0,
             is_block_backed: false,
+            has_proposal: false,
             holds_block: true,
             lags: false,
             may_slice: false,
             is_block_open: false,
+            slice_owed_since: None,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
             votes_heard: VotesHeard::default(),
@@ -600,6 +602,33 @@ fn a_block_that_has_begun_gets_a_bound_more_for_its_close_but_none_for_a_batch_t
         validator.see(|facts| {
             (facts.is_block_open, facts.owed.since, facts.owed.lane) = (true, at(owed_ms), lane);
         });
+        assert_eq!(validator.complains_at(), Some(expected));
+    }
+}
+
+#[test]
+fn while_blocks_have_room_a_slice_is_due_two_spacings_and_the_bound_after_its_work_or_the_last_commit()
+ {
+    let slice_ms = INTERVAL_MS / 4 + BOUND_MS;
+    let cases: [(fn(&mut Facts), _); 5] = [
+        (|_| {}, (40 + slice_ms, NoSlice)),
+        (
+            |facts| (facts.committed_view, facts.view) = (facts.view, facts.view + 1),
+            (200 + slice_ms, NoSlice),
+        ),
+        (|facts| facts.has_proposal = true, (INTERVAL_MS + PART_MS, NoCommit)),
+        (|facts| facts.slice_owed_since = None, (INTERVAL_MS + PART_MS, NoCommit)),
+        (
+            |facts| (facts.is_block_backed, facts.complaints) = (true, 1),
+            (INTERVAL_MS + BOUND_MS, NoCommit),
+        ),
+    ];
+    for (change, expected) in cases {
+        let mut validator = Validator::new(3);
+        validator.wait(40);
+        validator.see(|facts| facts.slice_owed_since = Some(at(40)));
+        validator.wait(200);
+        validator.see(change);
         assert_eq!(validator.complains_at(), Some(expected));
     }
 }

@@ -36,10 +36,10 @@ const MINORITY_MAX: usize = 2;
 pub struct Draft {
     liar: Arc<Liar>,
     node: Node,
-    parent: Arc<Block>,
+    pub parent: Arc<Block>,
     stem: Stem,
     reserve: Reserve,
-    cut: Cut,
+    pub cut: Cut,
     /// For each lane, the batches to name.
     runs: Vec<Vec<(BatchHeader, Arc<Batch>)>>,
     keeps: Keeps,
@@ -101,7 +101,7 @@ impl Draft {
         match lie {
             Lie::Stall | Lie::JustInTime | Lie::LeaveOut | Lie::LeaveOutForGood => {}
             Lie::Equivocate => return self.double(),
-            Lie::Late => self.cut.time = ahead,
+            Lie::Late => self.redate(ahead),
             Lie::SlowProposal | Lie::Postpone => self.empty(ahead),
             Lie::SlowQuorum => {
                 self.empty(ahead);
@@ -126,7 +126,7 @@ impl Draft {
                 if lie == Lie::Lapse && now >= parent.time.plus(rules.batch_lifetime()) {
                     self.empty(now);
                 } else {
-                    self.cut.time = earliest_time(rules, parent);
+                    self.redate(earliest_time(rules, parent));
                     self.fill(rules.block_transfers_floor.min(rules.block_transfers_max));
                 }
             }
@@ -204,7 +204,14 @@ impl Draft {
 
     fn empty(&mut self, time: Timestamp) {
         self.runs.iter_mut().for_each(Vec::clear);
-        self.cut.time = time;
+        self.redate(time);
+    }
+
+    /// A block's first slice has fixed its time.
+    fn redate(&mut self, time: Timestamp) {
+        if self.stem.open.is_none() {
+            self.cut.time = time;
+        }
     }
 
     /// Cuts as an honest leader would if the budget were `most`. Since that is fair to every

@@ -8,8 +8,13 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tollway_core::leaders::limits::{ALLOWANCE, quorums_part};
+use tollway_core::{
+    lanes::{Cut, Lanes},
+    leaders::limits::{ALLOWANCE, quorums_part},
+    term::Term,
+};
 use tollway_node::{Node, limits::VIEW_GRACE};
+use tollway_protocol::Block;
 
 use super::Liar;
 
@@ -27,6 +32,9 @@ pub struct Deadlines {
     node: Node,
     /// How long its last blocks took from their proposals to their commits.
     commits: VecDeque<Duration>,
+    /// While slices are owed, the bound for the present cut runs from this.
+    slice_from: Option<SystemTime>,
+    is_slice: bool,
 }
 
 /// By the clock that never jumps.
@@ -43,10 +51,33 @@ pub struct Moments {
 
 impl Deadlines {
     pub fn new(liar: &Arc<Liar>, node: &Node) -> Self {
-        Self { liar: liar.clone(), node: node.clone(), commits: VecDeque::new() }
+        Self {
+            liar: liar.clone(),
+            node: node.clone(),
+            commits: VecDeque::new(),
+            slice_from: None,
+            is_slice: false,
+        }
     }
 
-    /// Call when the liar's node has made its cut.
+    /// Call when the liar's node has made its cut. While slices are owed it waits for the parent's commit, which
+    /// settles the deadlines.
+    pub async fn note_cut(&mut self, cut: &Cut, parent: &Block, parent_view: u64) {
+        let (host, cut_at) = (&self.liar.host, self.liar.host.clock());
+        (self.slice_from, self.is_slice) = (None, cut.slice().is_some());
+        let follows_full_block =
+            self.node.lanes().read(Lanes::budget).is_filled_by(parent.weight());
+        let has_slices = self.liar.epoch().rules().slices() > 1 && !follows_full_block;
+        if !has_slices || Term::of(parent_view) != Term::of(cut.view) {
+            return;
+        }
+        let heard = self.liar.leader.finalized.find(|it| it.filter(|it| it.0 >= parent_view));
+        let final_at = host.timeout(ALLOWANCE, heard).await.map_or(cut_at, |(_, at)| at);
+        host.sleep(self.time_until(final_at + MARGIN)).await;
+        let spacing = self.liar.epoch().rules().slice_spacing();
+        self.slice_from = Some(cut_at.max(final_at + spacing) + spacing);
+    }
+
     pub fn moments(&self) -> Moments {
         let now = self.liar.host.clock();
         let due = self.node.owed_since() + self.liar.epoch().rules().block_interval();
@@ -68,7 +99,11 @@ impl Deadlines {
     ) -> (SystemTime, SystemTime) {
         let bound = self.bound();
         let after_bound = |from: SystemTime| (from.max(leads_from) + bound).min(backstop);
-        (after_bound(due - quorums_part(self.liar.epoch().rules(), bound)), after_bound(due))
+        // A slice leaves time for another view, which takes newer work or closes the block.
+        let due = if self.is_slice { due - self.commit_takes() - MARGIN } else { due };
+        let backing_from = due - quorums_part(self.liar.epoch().rules(), bound);
+        let backing_from = self.slice_from.map_or(backing_from, |from| from.min(backing_from));
+        (after_bound(backing_from), after_bound(due))
     }
 
     pub fn bound(&self) -> Duration {
@@ -98,8 +133,10 @@ impl Deadlines {
             .node
             .tip
             .until(|tip| tip.as_ref().is_some_and(|it| it.ordered.view >= parent_view));
-        host.timeout(ALLOWANCE, is_committed).await;
-        host.sleep(MARGIN).await;
+        if self.slice_from.is_none() {
+            host.timeout(ALLOWANCE, is_committed).await;
+            host.sleep(MARGIN).await;
+        }
         let owed = self.node.owed_since();
         let since = self.liar.leader.finalized.get().map_or(owed, |(_, at)| at.min(owed));
         let (backing_due, commit_due) = self.dues(since + interval, leads_from, backstop);
@@ -124,6 +161,9 @@ impl Deadlines {
     /// Waits until the block that was just proposed for `view` is committed, or a later one.
     pub async fn time_commit(&mut self, view: u64) {
         let (host, proposed_at) = (&self.liar.host, self.liar.host.clock());
+        if self.is_slice {
+            return self.time_finalization(view, proposed_at).await;
+        }
         let committed = self.node.tip.find(|tip| {
             tip.as_ref().map(|tip| tip.ordered.view).filter(|&committed| committed >= view)
         });

@@ -104,6 +104,9 @@ impl Leader {
             let (draft, parent_view) = self.next_turn(&liar, &node).await;
             let is_biding = lie == Lie::Bide && deadlines.bound() < VIEW_GRACE;
             let backdates = matches!(lie, Lie::Backdate | Lie::Lapse | Lie::Bide) && !is_biding;
+            if lie.part() != Part::Slices {
+                deadlines.note_cut(&draft.cut, &draft.parent, parent_view).await;
+            }
             if backdates {
                 deadlines.wait_for_last_cut(parent_view).await;
             }

@@ -412,7 +412,7 @@ impl Plan {
 
     /// No later committee is smaller than the first.
     pub fn honest_in_a_majority(&self) -> usize {
-        self.validators / 2 + 1 - self.liars.len() - self.twins.len()
+        (self.validators / 2 + 1).saturating_sub(self.liars.len() + self.twins.len())
     }
 
     pub fn bulk_clients(&self) -> &[Bulk] {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tollway_core::term::Term;
+use tollway_core::{leaders::limits::SLICED_TERM_INTERVALS, term::Term};
 use tollway_node::Leaders;
 use tollway_p2p::PeerId;
-use tollway_protocol::{ChainSpec, Epoch};
+use tollway_protocol::{ChainSpec, Epoch, Rules};
 
 use super::{plan::Plan, world::Record};
 use crate::lies::first_term;
@@ -17,7 +17,7 @@ struct Served {
     term: Term,
     leader: PeerId,
     is_honest: bool,
-    /// Whether the chain began in an earlier term or this one, and a later one began before its last view.
+    /// Whether the chain began in an earlier term or this one, and a later one began before its last view or its time.
     was_cut_short: bool,
 }
 
@@ -33,7 +33,19 @@ impl Terms {
         let headers =
             headers.filter(|it| spec.epoch_at(it.height).committee() == epoch.committee());
         let last_header = headers.clone().find(|it| spec.successors_of(it.height).is_some());
-        let views = Vec::from_iter(headers.map(|header| header.view));
+        let slices = record.slices.finals.values().map(|slice| slice.header().view);
+        let views = Vec::from_iter(headers.clone().map(|header| header.view).chain(slices));
+        // With slices a term also ends after its time. It began after the last block before its own.
+        let has_had_its_time = |term: Term| {
+            let date_of_last = |term| headers.clone().rfind(|it| Term::of(it.view) <= term);
+            let first = date_of_last(Term(term.0 - 1)).or(headers.clone().next());
+            first.zip(date_of_last(term)).is_some_and(|(first, last)| {
+                let rules = spec.epoch_at(last.height).rules();
+                let interval = rules.block_interval().max(Rules::default().block_interval());
+                let longest = interval * (SLICED_TERM_INTERVALS - 2);
+                rules.slices() > 1 && last.time.since(first.time) >= longest
+            })
+        };
         let first = match views.first() {
             _ if epoch.committee() == 0 => first_term(),
             Some(&view) => Term::of(view),
@@ -45,7 +57,8 @@ impl Terms {
             let leader = PeerId(epoch.number_of(leaders.of_term(term)));
             let last_view = term.next().first_view() - 1;
             let has_begun = views.first().is_some_and(|&first| first <= last_view);
-            let was_cut_short = has_begun && term < last && !views.contains(&last_view);
+            let was_cut_short =
+                has_begun && term < last && !views.contains(&last_view) && !has_had_its_time(term);
             Served { term, leader, is_honest: plan.is_honest(leader), was_cut_short }
         };
         (first.0..=last.0).map(Term).map(served).collect()

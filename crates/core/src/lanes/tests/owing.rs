@@ -222,3 +222,23 @@ fn a_block_of_one_longest_batch_is_not_overfull_however_low_the_floor_and_the_bu
     machine.settle(&block, now);
     assert_ne!(machine.owed().overfilled_in, Term::of(block.header().view));
 }
+
+#[test]
+fn a_slice_is_owed_only_for_a_lane_that_is_short_of_its_part_and_not_after_a_full_block() {
+    let mut network = Network::with_floor(4, 1, 0, 400);
+    let batches = network.owe(3, 3, 50);
+    network.run(1000);
+    for from in 1..3 {
+        let mut frame = network.frame(from, None);
+        frame.capacity.budget = 400;
+        network.apply(0, Event::Frame(peer(from), frame));
+    }
+    let is_owed = |sliced: usize, weight| {
+        let (mut slice, machine) = (network.top().compact().clone(), &network.peers[0].machine);
+        slice.lanes = [[LaneTip::default(); 3].as_slice(), &[tip(&batches[sliced - 1])]].concat();
+        let lane = machine.owed_beyond(Some(&slice)).lane;
+        (lane.is_some(), machine.slice_owed_since(weight, Some(&slice), network.now()).is_some())
+    };
+    let expected = [(true, true), (true, false), (true, false), (false, false)];
+    assert_eq!([is_owed(1, 349), is_owed(1, 350), is_owed(2, 0), is_owed(3, 0)], expected);
+}

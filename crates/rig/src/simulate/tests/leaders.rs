@@ -8,7 +8,7 @@ use tollway_core::{
     leaders::limits::ALLOWANCE,
     term::{TERM_VIEWS, Term},
 };
-use tollway_protocol::{Header, Rules, Timestamp};
+use tollway_protocol::{Header, Rules, Timestamp, Version};
 
 use super::{between, calm_network};
 use crate::{
@@ -46,6 +46,11 @@ fn plan(lie: Lie, honest_first: usize) -> Plan {
     Plan { liars: plan.leaders().skip(honest_first).take(LIARS).collect(), ..plan }
 }
 
+/// For the lies that play on a block's date, and on the deadline for a whole block.
+fn with_whole_blocks(plan: Plan) -> Plan {
+    plan.at_version(Version::MANDATES)
+}
+
 struct Attacked(Outcome);
 
 impl Attacked {
@@ -62,7 +67,7 @@ impl Attacked {
 
     /// For a lie that costs each liar its term.
     fn by_evicted(lie: Lie) -> Self {
-        let attacked = Self::by(plan(lie, 0));
+        let attacked = Self::by(with_whole_blocks(plan(lie, 0)));
         assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64, "{lie}");
         attacked
     }
@@ -121,7 +126,7 @@ fn a_late_leaders_block_is_committed_and_it_is_evicted_all_the_same() {
 #[test]
 fn empty_blocks_that_are_committed_do_not_save_their_leader() {
     // The longest wait is that of a payment made just after the last honest cut, so there has to be one.
-    let mut plan = plan(SlowProposal, 0);
+    let mut plan = with_whole_blocks(plan(SlowProposal, 0));
     plan.workload.rides = 60;
     let attacked = Attacked::by(plan);
     assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64);
@@ -184,9 +189,10 @@ fn a_leader_that_censors_is_evicted_though_its_blocks_are_on_time() {
 
 #[test]
 fn a_leader_that_is_just_in_time_keeps_its_term_and_adds_less_than_the_bound() {
-    let attacked = Attacked::by(plan(JustInTime, 0));
+    let plan = with_whole_blocks(plan(JustInTime, 0));
+    let attacked = Attacked::by(plan.clone());
     assert_eq!(attacked.count("lying_leader_replaced"), 0);
-    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan(JustInTime, 0) });
+    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan });
     let added = attacked.waits().payment - calm.waits.unwrap().payment;
     // The liars are slow gateways too, for which a client allows a fifth of an interval each way.
     assert!((ALLOWANCE * 2 / 3..BOUND_MAX + INTERVAL * 2 / 5).contains(&added), "{added:?}");
@@ -194,9 +200,10 @@ fn a_leader_that_is_just_in_time_keeps_its_term_and_adds_less_than_the_bound() {
 
 #[test]
 fn a_leader_that_makes_up_each_quorum_at_the_last_moment_adds_about_the_bound() {
-    let attacked = Attacked::by(plan(LeaveOut, 0));
+    let plan = with_whole_blocks(plan(LeaveOut, 0));
+    let attacked = Attacked::by(plan.clone());
     assert_eq!(attacked.count("lying_leader_replaced"), 0);
-    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan(LeaveOut, 0) });
+    let calm = run(Plan { lies_from: Some(Duration::from_secs(3600)), ..plan });
     let added = attacked.waits().payment - calm.waits.unwrap().payment;
     // A deadline counts from when a batch is owed, which is some frames after it was written.
     assert!((ALLOWANCE..BOUND_MAX + INTERVAL / 10).contains(&added), "{added:?}");
@@ -207,7 +214,7 @@ fn a_leader_that_makes_up_each_quorum_at_the_last_moment_adds_about_the_bound() 
 fn a_leader_that_keeps_its_term_cannot_let_the_chains_time_fall_behind() {
     for lies in [vec![Backdate, Pad], vec![Lapse]] {
         // The lag takes minutes to stop payments.
-        let plan = Plan { storm: Duration::from_secs(240), ..plan(lies[0], 0) };
+        let plan = Plan { storm: Duration::from_secs(240), ..with_whole_blocks(plan(lies[0], 0)) };
         let attacked = Attacked::by(Plan { lies: lies.clone(), ..plan });
         let leaps = attacked.0.headers[1..].array_windows();
         let leap = leaps.map(|[parent, block]| block.time.since(parent.time)).max().unwrap();
@@ -264,7 +271,7 @@ fn a_stalling_leader_costs_distant_honest_ones_no_term() {
 #[test]
 fn a_leader_whose_term_runs_out_hands_over_with_no_view_skipped() {
     let rules = Rules { block_interval_ms: 50, ..Rules::default() };
-    let mut plan = calm_network(0, rules);
+    let mut plan = with_whole_blocks(calm_network(0, rules));
     plan.storm = rules.block_interval() * TERM_VIEWS as u32 + LIES_FROM;
     (plan.workload.rides, plan.workload.hot_debits, plan.workload.reads) = (1, 0, 0);
     let outcome = run(plan);
@@ -272,4 +279,23 @@ fn a_leader_whose_term_runs_out_hands_over_with_no_view_skipped() {
     let views = Vec::from_iter(outcome.headers.iter().map(|header| header.view));
     assert!(views.len() as u64 > TERM_VIEWS);
     assert!(views.array_windows().all(|[view, next]| *next == view + 1));
+}
+
+#[test]
+fn with_slices_a_stalling_leader_costs_little_over_a_bound_and_no_lie_more_than_with_whole_blocks()
+{
+    for (lie, evicted, measured_ms) in [
+        (Stall, LIARS, 685),
+        (LeaveOutForGood, LIARS, 930),
+        (SlowProposal, LIARS, 1255),
+        (Postpone, LIARS, 1255),
+        (JustInTime, 0, 595),
+        (LeaveOut, 0, 695),
+    ] {
+        let mut plan = plan(lie, 0);
+        plan.workload.rides = 30;
+        let attacked = Attacked::by(plan);
+        assert_eq!(attacked.count("lying_leader_replaced"), evicted as u64, "{lie}");
+        assert_held_up(attacked.waits().payment, measured_ms);
+    }
 }
