@@ -9,6 +9,7 @@ use tollway_protocol::{
     AccountId, Code, Header, Payee, SignedTransfer, api,
     stream::{Event, Row},
 };
+use tracing_subscriber::EnvFilter;
 
 use crate::simulate::{
     Plan,
@@ -25,7 +26,12 @@ pub struct Scene(pub Arc<World>);
 
 impl Scene {
     /// Runs `script` once every node has committed a block. The plan's faults and workload are not used.
+    /// The nodes log by the filter in `SCENE_LOG`, if that is set.
     pub fn play(plan: Plan, script: impl AsyncFnOnce(&Self)) {
+        if let Ok(filter) = EnvFilter::try_from_env("SCENE_LOG") {
+            let logs = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer();
+            _ = logs.without_time().with_ansi(false).with_target(false).try_init();
+        }
         let config = deterministic::Config::new().with_seed(plan.seed);
         let config = config.with_start_time(start_time()).with_cycle(Duration::from_micros(10));
         deterministic::Runner::new(config).start(async |context| {
