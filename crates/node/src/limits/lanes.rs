@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A cut for a view further than this from ours is dropped.
+/// A cut is dropped if its view is more than this ahead of ours, or behind by more than so many blocks can have.
 pub const CUT_VIEWS_AWAY_MAX: u64 = 16;
 
 /// How long a cut gets to arrive unasked, and a notarized block to be derived here.

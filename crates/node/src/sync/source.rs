@@ -148,6 +148,12 @@ impl BlockSource {
                 let compact = self.fetcher.compact(slice.parent, urgency).await;
                 compact.map(|compact| (compact.header, Some(known)))
             }
+            (None, None)
+                if let Some(prefetched) =
+                    self.fetcher.prefetched_header(slice.parent, urgency).await =>
+            {
+                Some(prefetched)
+            }
             (None, None) => {
                 let headers =
                     self.fetch_headers(height, 1, Anchor::Finalized(height..=height)).await;

@@ -12,18 +12,21 @@ use crate::simulate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const STEPS_A_SECOND: u64 = 6;
 
 #[derive(Clone, Copy, Debug)]
 enum Link {
     RoundTripMs(u64),
+    /// The same, with a payment for every slice.
+    BusyRoundTripMs(u64),
     /// Payments take under half of it. A little wider, and the node gets back by luck after some stops.
     Thin,
 }
 
 impl Link {
     fn lay(self, world: &World, node: usize) {
-        let Self::RoundTripMs(round_trip) = self else { return world.wires.narrow(node, 450_000) };
+        let (Self::RoundTripMs(round_trip) | Self::BusyRoundTripMs(round_trip)) = self else {
+            return world.wires.narrow(node, 450_000);
+        };
         let (far, all): (Group, Group) = ([node].into(), (0..world.machines.len()).collect());
         let one_way = Duration::from_millis(round_trip / 2);
         for (from, to) in [(far.clone(), all.clone()), (all, far)] {
@@ -33,10 +36,12 @@ impl Link {
         }
     }
 
-    fn payments_a_step(self) -> usize {
+    /// Steps a second, and payments a step.
+    fn load(self) -> (u32, usize) {
         match self {
-            Self::RoundTripMs(_) => 1,
-            Self::Thin => 25,
+            Self::RoundTripMs(_) => (6, 1),
+            Self::BusyRoundTripMs(_) => (20, 1),
+            Self::Thin => (6, 25),
         }
     }
 }
@@ -62,11 +67,12 @@ fn return_after(absence: Absence, rules: Rules, link: Link, is_follower: bool, d
         let [near, .., last] = scene.by_turn();
         let far = if is_follower { 4 } else { last };
         let case = format!("node {far}, {link:?}, down for {down_seconds} s");
+        let (steps_a_second, payments_a_step) = link.load();
         let pay_for = async |seconds| {
-            for _ in 0..seconds * STEPS_A_SECOND {
-                let fares = (0..link.payments_a_step()).map(|_| scene.fare());
+            for _ in 0..seconds * u64::from(steps_a_second) {
+                let fares = (0..payments_a_step).map(|_| scene.fare());
                 scene.offer(near, fares.collect()).await;
-                world.sleep(Duration::from_secs(1) / STEPS_A_SECOND as u32).await;
+                world.sleep(Duration::from_secs(1) / steps_a_second).await;
             }
         };
         let serves = async || {
@@ -148,5 +154,14 @@ fn a_validator_returns_though_each_round_trip_takes_several_blocks() {
     for (block_interval_ms, round_trip_ms) in [(200, 600), (100, 500)] {
         let rules = Rules { block_interval_ms, ..Rules::default() };
         restart_under(rules, Link::RoundTripMs(round_trip_ms), false, 2);
+    }
+}
+
+#[test]
+fn a_far_node_returns_while_every_block_has_all_its_slices() {
+    for (absence, is_follower) in
+        [(Absence::Restart, false), (Absence::Pause, false), (Absence::Restart, true)]
+    {
+        return_after(absence, Rules::default(), Link::BusyRoundTripMs(800), is_follower, 4);
     }
 }
