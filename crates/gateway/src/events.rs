@@ -236,7 +236,9 @@ impl Events {
     async fn look(&mut self) {
         if let Some(first) = self.unchecked_from {
             let Some((forged, accounts)) = self.lookup.forgeries(&self.watched, first).await else {
-                let unchecked = std::mem::take(&mut self.watched);
+                let (located, unchecked) = self.lookup.locate_exactly(self.watched.clone()).await;
+                self.watched.clear();
+                self.located.extend(located);
                 return self.refuse_as_not_ready(unchecked);
             };
             self.unchecked_from = Some(accounts);

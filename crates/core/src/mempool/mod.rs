@@ -374,7 +374,9 @@ impl<R: Clone> Mempool<R> {
     pub fn left_to_draw(&self, payer: AccountId, payee: AccountId) -> Option<Amount> {
         let left = self.tip.as_ref()?.reserve.left_to_draw(payer, payee).unwrap_or_default();
         let drawn = self.backlog.pending.takings().drawn(payer, payee);
-        Some(left.checked_sub(drawn).unwrap_or_default())
+        let left = left.checked_sub(drawn).unwrap_or_default();
+        let after_slice = self.reserve_after_slice().map(|it| it.left_to_draw(payer, payee));
+        Some(after_slice.map_or(left, |most| left.min(most.unwrap_or_default())))
     }
 
     /// How long the caller's transfers are expected to wait in the queue.
@@ -422,7 +424,7 @@ impl<R: Clone> Mempool<R> {
             && available.checked_sub(under_way.debits) >= Some(debit)
             && waste.allows(Signers::alone(from), under_way.transfers)
             && !is_id_pending
-            && self.judge_terms(tip, &signed.transfer).is_ok()
+            && self.judge_terms(tip, &signed.transfer, times.judging_time(expires_at)).is_ok()
         {
             return Ok(available);
         }
@@ -435,8 +437,7 @@ impl<R: Clone> Mempool<R> {
     fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
         let under_way = self.backlog.pending.under_way(transfer.signer());
         tip.reserve.preview(transfer, time, under_way.debits)?;
-        self.judge_terms(tip, transfer)
-            .map_err(|code| self.refusal_by_slice(tip, transfer, time).unwrap_or(code))?;
+        self.judge_terms(tip, transfer, time)?;
         if !self.backlog.waste.allows(Signers::alone(transfer.signer()), under_way.transfers) {
             return Err(Code::SenderThrottled);
         }
@@ -444,10 +445,11 @@ impl<R: Clone> Mempool<R> {
     }
 
     /// Whether those under way leave it the counter, hold or cap, and the card's money, that it needs.
-    fn judge_terms(&self, tip: &Tip, transfer: &Transfer) -> Result<(), Code> {
+    fn judge_terms(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<(), Code> {
         if transfer.action().is_none() {
             return Ok(());
         }
+        self.judge_after_slice(transfer, time)?;
         let Backlog { pending, waste, .. } = &self.backlog;
         let (needs, signers, takings) =
             (transfer.needs(), Signers::of(transfer), pending.takings());

@@ -1,9 +1,10 @@
 //! Tells clients of their transfers in a final slice, before the block is whole.
 
+use tollway_ledger::Reserve;
 use tollway_protocol::{Amount, Code, Timestamp, Transfer};
 
 use super::{Mempool, Notice, Ordered, lane::Lane, pending::key_of};
-use crate::chain::{FinalSlice, Tip};
+use crate::chain::FinalSlice;
 
 impl<R: Clone> Mempool<R> {
     /// The transfers stay pending until the block is committed, so a debit still counts once: here, or in the
@@ -41,15 +42,23 @@ impl<R: Clone> Mempool<R> {
         }
     }
 
-    /// Why the final slice rules this transfer out, if it does. A rival that is pending here may be in it.
-    pub(super) fn refusal_by_slice(
+    /// It counts some of the pending transfers, so those are never subtracted from it.
+    pub(super) fn reserve_after_slice(&self) -> Option<Reserve> {
+        let (open, reserve) = (self.open.as_ref()?, &self.tip.as_ref()?.reserve);
+        (open.slice.height() == reserve.height()).then(|| reserve.clone().after(&open.summaries))
+    }
+
+    /// Refuses what needs a counter, a hold or a cap that the final slice has used. It says nothing about ids.
+    pub(super) fn judge_after_slice(
         &self,
-        tip: &Tip,
         transfer: &Transfer,
         time: Timestamp,
-    ) -> Option<Code> {
-        let open = self.open.as_ref().filter(|open| open.slice.height() == tip.reserve.height())?;
-        tip.reserve.clone().after(&open.summaries).preview(transfer, time, Amount::ZERO).err()
+    ) -> Result<(), Code> {
+        let reserve = self.reserve_after_slice().filter(|_| !self.is_in_slice(transfer));
+        match reserve.map(|reserve| reserve.preview(transfer, time, Amount::ZERO)) {
+            Some(Err(code)) if code != Code::Duplicate => Err(code),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the final slice has this transfer, or another with its id and expiry. The tip's reserve would

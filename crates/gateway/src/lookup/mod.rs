@@ -6,7 +6,7 @@
 mod findings;
 mod screen;
 
-use std::{mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, sync::Arc};
 
 use prometheus_client::metrics::counter::Counter;
 use tollway_core::{access::Privacy, mempool::check_each};
@@ -59,6 +59,18 @@ pub struct Outcome {
 pub struct Located {
     height: Height,
     candidates: Vec<Candidate>,
+}
+
+impl Located {
+    fn all(candidates: BTreeMap<Height, Vec<Candidate>>) -> Vec<Self> {
+        let mut located = Vec::new();
+        for (height, mut candidates) in candidates {
+            candidates.sort_by_key(|candidate| candidate.index);
+            let parts = candidates.chunks(CERTIFIED_AT_ONCE_MAX);
+            located.extend(parts.map(|part| Self { height, candidates: part.to_vec() }));
+        }
+        located
+    }
 }
 
 impl Lookup {
@@ -217,12 +229,7 @@ impl Lookup {
         }
         let Findings { candidates, refused, certified, absent, unordered, unreadable, .. } =
             findings;
-        let mut located = Vec::new();
-        for (height, mut candidates) in candidates {
-            candidates.sort_by_key(|candidate| candidate.index);
-            let parts = candidates.chunks(CERTIFIED_AT_ONCE_MAX);
-            located.extend(parts.map(|part| Located { height, candidates: part.to_vec() }));
-        }
+        let located = Located::all(candidates);
         let refused = (!refused.is_empty()).then_some(Event::Refused(refused));
         let events = refused.into_iter().chain(certified).collect();
         Outcome { events, located, absent, unordered, unreadable }

@@ -1,12 +1,18 @@
 //! What a private node checks before it searches: that a transfer is signed, and how far its key may see.
 
+use std::collections::BTreeSet;
+
 use tollway_core::{access::Privacy, key_history::Standing};
 use tollway_node::Tip;
-use tollway_protocol::{Code, Question, SignedTransfer, stream::Refusal};
+use tollway_protocol::{
+    Code, Question, SignedTransfer,
+    stream::{Event, Refusal},
+};
 
-use super::{Asked, Findings, Lookup, expiry_of, have_present_keys};
+use super::{Asked, Findings, Located, Lookup, expiry_of, have_present_keys};
 use crate::{
     history::Finding,
+    limits::READ_WAIT_MAX,
     signers::{Asker, Screened, sender_of},
 };
 
@@ -28,6 +34,38 @@ impl Lookup {
             }
         }
         Some((findings.refused, senders.end))
+    }
+
+    /// For a node that has no state, and so can check no key: where these very bytes are stored, and the other rows.
+    ///
+    /// Unless it finds them all, it always takes equally long. Otherwise the time would tell whether a guessed id was paid.
+    pub async fn locate_exactly(&self, mut rows: Vec<Asked>) -> (Vec<Located>, Vec<Asked>) {
+        let search = async {
+            let (mut findings, mut located) = (Findings::default(), Vec::new());
+            self.locate_on_disk(&rows, &mut findings).await;
+            for mut part in Located::all(findings.candidates) {
+                let mut certified = BTreeSet::new();
+                for event in self.compare(part.height, &part.candidates).await.certified {
+                    if let Event::Certified { rows, .. } = event {
+                        certified.extend(rows);
+                    }
+                }
+                part.candidates.retain(|candidate| certified.contains(&candidate.asked.0));
+                located.push(part);
+            }
+            located.retain(|part| !part.candidates.is_empty());
+            located
+        };
+        let host = &self.node.host;
+        let began = host.clock();
+        let located = host.timeout(READ_WAIT_MAX, search).await.unwrap_or_default();
+        let found = located.iter().flat_map(|part| &part.candidates);
+        let found = BTreeSet::from_iter(found.map(|candidate| candidate.asked.0));
+        rows.retain(|(row, _)| !found.contains(row));
+        if !rows.is_empty() {
+            host.sleep(READ_WAIT_MAX.saturating_sub(host.since(began))).await;
+        }
+        (located, rows)
     }
 
     /// Fails unless the transfer is signed, by a key that may ask where exactly these bytes are.

@@ -12,9 +12,11 @@ use tollway_core::sync::{
 };
 use tollway_host::{Host, Watch, watch::or_never};
 use tollway_p2p::{PeerId, Peers, Request, Response};
-use tollway_protocol::{ChainSpec, Hash, Nonce, SecretKey, SignedHeight, Survey, merkle::Tree};
+use tollway_protocol::{
+    ChainSpec, Hash, Height, Nonce, SecretKey, SignedHeight, Survey, merkle::Tree,
+};
 
-use super::Freshness;
+use super::{Freshness, ProvedSlice};
 use crate::limits;
 
 #[derive(Clone)]
@@ -24,6 +26,7 @@ pub struct Surveys {
     pub spec: Arc<ChainSpec>,
     pub identity: SecretKey,
     pub freshness: Freshness,
+    pub newest_slice: Watch<Option<ProvedSlice>>,
     /// Reads for which nobody has been asked yet. While there are any, a round is about to begin.
     pub waiting: Watch<Vec<(Nonce, oneshot::Sender<Survey>)>>,
 }
@@ -76,7 +79,7 @@ impl Surveys {
         let (mut round, mut heights) =
             (ReadRound::new(peers.epoch().quorum(), peers.epoch().faults()), Vec::new());
         let tighten = async {
-            while !round.is_tight() || round.bound().is_some_and(|it| self.freshness.awaits(it)) {
+            while !round.is_tight() || round.bound().is_some_and(|it| self.awaits(it)) {
                 select! {
                     answer = answers.next() => {
                         let Some(signed) = answer else { break };
@@ -93,6 +96,12 @@ impl Surveys {
         heights.truncate(peers.epoch().quorum());
         heights.sort_by_key(|signed| signed.validator);
         Some(heights)
+    }
+
+    /// Whether nothing at this height is final here. No further answer can bring the bound below a final slice.
+    fn awaits(&self, height: Height) -> bool {
+        let sliced = self.newest_slice.read(|it| it.as_ref().map(|it| it.finality.header.height));
+        self.freshness.awaits(height) && sliced < Some(height)
     }
 
     /// One false signature would spoil the proof, and clients would blame this node.
@@ -115,7 +124,7 @@ mod tests {
     use futures::future::join_all;
     use tollway_host::testing::Testbed;
     use tollway_p2p::testing::ScriptedPeers;
-    use tollway_protocol::{Height, ValidatorSecret};
+    use tollway_protocol::ValidatorSecret;
 
     use super::*;
 
@@ -157,7 +166,7 @@ mod tests {
         let freshness =
             Freshness::new(host.clone(), peers.clone(), spec.clone(), || Some(Height(50)));
         let (identity, waiting) = (identity(FOLLOWER.0), Watch::default());
-        Surveys { host, peers, spec, identity, freshness, waiting }
+        Surveys { host, peers, spec, identity, freshness, newest_slice: Watch::default(), waiting }
     }
 
     #[test]

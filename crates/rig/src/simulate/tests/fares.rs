@@ -114,3 +114,22 @@ fn a_flood_of_the_heaviest_transfers_is_ordered_through_a_validator_or_a_followe
         assert_eq!(world.record.lock().disconnections.len(), 0);
     });
 }
+
+#[test]
+fn every_gateway_declines_a_second_capture_once_a_slice_has_the_first() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        world.sleep(world.plan.rules.batch_lifetime()).await;
+        assert_eq!(scene.submit(0, scene.hold()).await, Said::Certified);
+        let held_at = scene.last_final(0).height.0;
+        assert!(scene.within(LIMIT, || scene.height(0) > held_at + world.plan.rules.k).await);
+        let [hold] = scene.holds(0).await[..] else { panic!("there is no hold") };
+        let capture = || scene.signed(GATE, hold.capture(), 300);
+        assert_eq!(scene.submit(0, capture()).await, Said::Certified);
+        let slice = scene.last_final(0);
+        world.sleep(Duration::from_millis(20)).await;
+        for node in 0..4 {
+            assert_eq!(scene.submit(node, capture()).await, Said::Refused(Code::UnknownHold));
+            assert!(scene.height(node) < slice.height.0, "the block was closed meanwhile");
+        }
+    });
+}

@@ -242,6 +242,42 @@ fn a_private_node_shows_an_open_blocks_transfer_only_to_whoever_has_its_bytes() 
     });
 }
 
+#[test]
+fn a_lone_private_node_proves_the_bytes_that_it_has_and_answers_all_guesses_alike() {
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        let (closed, open) = (scene.open_a_block().await, scene.open_a_block().await);
+        scene.start_on([(0, scene.cut_all_power().remove(0))]).await;
+        let gateway = scene.gateway(0).with_privacy(Privacy::Private);
+        let ask = async |rows: Vec<SignedTransfer>| {
+            let (began, count) = (world.elapsed(), rows.len());
+            let said = Said::of_each(gateway.look_up(rows, Duration::ZERO).await, count).await;
+            (said, (world.elapsed() - began).as_millis() / 10)
+        };
+        assert_eq!(ask(vec![closed.signed, open.signed]).await.0, [Said::Certified; 2]);
+
+        let guess = |transfer: Transfer| transfer.sign(&world.spec, &SecretKey::from_seed([9; 32]));
+        let unpaid = ask(vec![closed.signed, guess(scene.fare().transfer)]).await;
+        assert_eq!(unpaid.0, [Said::Certified, Said::Refused(Code::NotReady)]);
+        for paid in [&closed, &open].map(|paid| guess(paid.signed.transfer)) {
+            assert_eq!(ask(vec![closed.signed, paid]).await, unpaid);
+            let alone = gateway.look_up(vec![paid], Duration::ZERO).await;
+            assert_eq!(alone.err().map(|rejection| rejection.code), Some(Code::NotReady));
+        }
+    });
+}
+
+#[test]
+fn a_fresh_slice_is_proved_at_once_though_a_validator_does_not_answer() {
+    Scene::play(sliced(0), async |scene @ Scene(world)| {
+        let Paid { header, .. } = scene.open_a_block().await;
+        let ([asked, .., silent], nonce) = (scene.by_turn(), Nonce([7; 16]));
+        world.machines[silent].ailments.lock().pauses += 1;
+        let fresh = scene.gateway(asked).freshness(FreshnessQuery { nonce, slices: true }).await;
+        assert_eq!(fresh.unwrap().proof.0.verify_prefix(&world.spec, nonce), Ok(&header));
+        assert!(scene.height(asked) < header.height.0, "it waited for the close");
+    });
+}
+
 /// The payment cannot leave its gateway, so the cancel or the decline is sure to come first.
 #[test]
 fn a_payment_that_waits_hears_of_its_cancel_from_the_slice_that_has_it() {
