@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollway_core::{chain::Chain, voter::Saved};
+use tollway_core::{chain::Chain, sync::Progress, voter::Saved};
 use tollway_p2p::{Channel, Numbered, Response};
 use tollway_protocol::{Hash, Header, Height, decode, encode};
 
@@ -12,6 +12,17 @@ use crate::check::Act;
 
 /// No answer about progress is longer, and longer answers are dear to decode.
 const PROGRESS_BYTES_MAX: usize = 64;
+
+/// The message, if it is a validator's answer about its progress.
+pub fn progress_in(channel: Channel, bytes: &[u8]) -> Option<Progress> {
+    if channel != Channel::Responses || bytes.len() > PROGRESS_BYTES_MAX {
+        return None;
+    }
+    let Numbered { body: Response::Progress(answer), .. } = decode(bytes).ok()? else {
+        return None;
+    };
+    Some(answer)
+}
 
 /// Honest machines are named by their numbers.
 #[derive(Default)]
@@ -103,10 +114,7 @@ impl Grounds {
             self.failures.extend(self.missing_proof(process, &header));
             self.savers.entry(header.hash()).or_default().insert(machine);
         }
-        if channel == Channel::Responses
-            && bytes.len() <= PROGRESS_BYTES_MAX
-            && let Ok(Numbered { body: Response::Progress(answer), .. }) = decode(bytes)
-        {
+        if let Some(answer) = progress_in(channel, bytes) {
             let votes = self.finalized.get(&machine).into_iter().flatten().rev();
             let denied = votes.take_while(|(height, _)| *height > answer.voted);
             self.denials.extend(denied.map(|&(_, block)| (block, (machine, answer.voted))));

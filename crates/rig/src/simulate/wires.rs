@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tollway_p2p::{Channel, Directory, Link, Outbox, PeerId, To, limits::PEER_BAN};
 
-use super::process::{Process, Step};
+use super::{
+    grounds::progress_in,
+    process::{Process, Step},
+};
 use crate::{check::Act, tap::act_of};
 
 /// Machines, by number.
@@ -42,6 +45,8 @@ pub enum Traffic {
     On(Channel),
     NotarizeVotes,
     FinalizeVotes,
+    /// What validators say of how far they have got, which confirms a read or a refusal.
+    ProgressAnswers,
 }
 
 pub struct Wires {
@@ -193,6 +198,7 @@ impl Outbox for Plug {
             Some(Act::Notarize { .. }) => Traffic::NotarizeVotes,
             Some(Act::Finalize { .. }) => Traffic::FinalizeVotes,
             _ if channel == Channel::SealedVotes => Traffic::FinalizeVotes,
+            _ if progress_in(channel, &bytes).is_some() => Traffic::ProgressAnswers,
             _ => Traffic::All,
         };
         // Whatever stops votes stops the sealed ones too.

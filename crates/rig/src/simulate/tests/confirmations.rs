@@ -16,9 +16,9 @@ const FOLLOWER: usize = 4;
 
 impl Scene {
     /// The node's questions get no quorum of answers.
-    fn silence_quorum(&self, node: usize) {
+    fn silence_quorum(&self, node: usize, lost: Traffic) {
         let [_, second, third, _] = self.by_turn();
-        self.lose(9, [second, third], [node], Traffic::On(Channel::Responses));
+        self.lose(9, [second, third], [node], lost);
     }
 
     fn overdraft(&self) -> SignedTransfer {
@@ -45,7 +45,7 @@ fn certificates_wait_for_no_answers_if_they_cover_every_row_or_come_by_the_own_l
             let gateway = if is_follower { FOLLOWER } else { scene.by_turn()[3] };
             scene.0.sleep(Duration::from_secs(5)).await;
             assert!(scene.pays_within(PATIENCE, gateway).await);
-            scene.silence_quorum(gateway);
+            scene.silence_quorum(gateway, Traffic::On(Channel::Responses));
             let second = if has_overdraft { scene.overdraft() } else { scene.fare() };
             let said = scene.submit_all(gateway, vec![scene.fare(), second]).await;
             assert_eq!(said, expected, "follower: {is_follower}, overdraft: {has_overdraft}");
@@ -79,7 +79,8 @@ fn an_old_certificate_of_one_row_confirms_no_refusal_by_a_node_whose_clock_had_s
         world.sleep(stalled_at + stall - world.elapsed()).await;
 
         assert!(scene.height(stale) < opened_by);
-        scene.silence_quorum(stale);
+        // It still gets its blocks, whichever peer it asks first.
+        scene.silence_quorum(stale, Traffic::ProgressAnswers);
         let opened = AccountId(world.plan.accounts());
         let payment = world.new_transfer(opened, Payee::Account(AccountId(3)), 1, 1);
         let said = scene.submit_all(stale, vec![opening, payment.sign(&world.spec, &key)]).await;

@@ -196,7 +196,7 @@ fn last_holder_gets_its_proof(plan: Plan) {
         };
         let ((header, fare), ()) = futures::join!(certify_unsaved(scene, turns), deafen_holder);
         // The journal keeps a finalization from its next sync on.
-        world.sleep(STUCK / 2).await;
+        world.sleep((STUCK / 2).max(world.interval())).await;
         assert!([holder, stuck].iter().all(|&node| scene.last_final(node).view < header.view));
         let disks = scene.cut_power();
 

@@ -103,7 +103,9 @@ fn an_export_from_a_log_that_has_lost_its_slice_says_that_it_falls_short() {
     let (slice, disk) = (&outage.last().header, &outage.disks[FOLLOWER]);
     let disk = disk.clone().cut_before("blocks", &tollway_protocol::encode(slice));
     let found = outage.export(&disk, None, None).unwrap();
-    let last = outage.export(&disk, None, Some(found.committed_height)).unwrap();
+    assert_eq!(found.committed_height, slice.height);
+    let (held, _) = *found.later_blocks.last().expect("some blocks are not settled");
+    let last = outage.export(&disk, None, Some(held)).unwrap();
     assert!(!outage.has_every_fare(&last) && last.lacks_later_block);
 }
 

@@ -1,0 +1,65 @@
+# Turning slices on
+
+**Problem.** [Slices](slices.md) ran only in the rig, so every other test had whole blocks. With protocol version 6 as the default, 21 of 2,054 tests failed. The groups `timed` and `large` were not in that run.
+Python's, TypeScript's, the dashboard's and the API's tests passed as they were. No failure was a loss or a wrong position.
+
+## What the failures showed
+
+| Test | Cause | Remedy |
+|---|---|---|
+| A follower finds expired payments | `/v1/transfers` said `unknown` of a payment whose certificate the caller held | **Product.** It looks in the final slice |
+| A second capture, and `mandate --show` | Gateways judged by the last whole block, so a used hold or cap seemed free until the close | **Product.** Transfers with terms are also judged by the reserve after the slice |
+| An export after the log is cut | `committed_height` left out a slice that only `data/open` proved. The export did say that it fell short | **Product** |
+| A far validator returns | See below | **Product** |
+| Two exports, and two tests of following | They cut a *block* from the disk, and a slice still had the payment | They run with whole blocks and with slices |
+| A statement's periods | Five payments now shared blocks, and so times | It waits for each block's close |
+| A stale node's old certificate | It silenced all answers of two peers, and passed only if a fetch asked the third first | It silences only answers about progress |
+| Eight of leaders | The rig's timed liars and its check of terms knew only whole blocks | Changed with [the deadlines](../docs/design/leaders.md) |
+
+**A far node never got level.** With blocks of 100 ms and a round trip of 500, it stayed 6 or 7 blocks behind after a restart, where it had been 2 or 3. A node gets level by deriving: each commit lets it derive the next block with no round trip.
+But it passed over slices while it was behind, and a close cannot be derived until its slice is known to be final. It now takes a final slice that it has derived itself.
+Two changes went in with that and were not measured alone: it keeps 128 past cuts and not 16, and it takes a slice's parent from what it has prefetched.
+
+## Nothing that a client waits for needs the close
+
+| Answer | Before | Now |
+|---|---|---|
+| A proved balance | Only a whole block carried a fresh root | A slice does too. It is given unasked, since clients of 0.3.0 verify it as they do a certificate |
+| `/v1/freshness?slices=true`, with one validator silent | The survey listened for a lower bound until the block was whole | It stops at a final slice |
+| A payment that a cancel overtakes | Its request heard `duplicate` at the close | From the slice |
+
+`spendable` still goes by whole blocks, since A6 names a block's reserve. So do an absence, `/v1/blocks/n`, the feed, and the first payment by a key that has replaced another.
+A plain transfer from a card that another gateway has just emptied is accepted, and declined only after the close. Judging every transfer twice would cost the main path, and was not tried.
+
+## A vote that came twice
+
+With slices the simulations cost several times as much. A profile of one among 31 had 30% of its time in `Finalize::eq`. Each vote to finalize arrives sealed and then in the open, and the engine compared the two by decoding both signatures, with a subgroup check each.
+Real nodes did the same, in the one task that also counts the next view's votes: 16% of the CPU of 25 validators on one machine. `RepeatedVotes` now drops the copy.
+One simulation among 13 went from 29.6 to 24.8 CPU seconds, with the same waits. Our wrong guess had been that pairings dominated. They are 16% among 31, and 31% among four.
+
+## Limits that count views
+
+| Limit | With slices | Verdict |
+|---|---|---|
+| `CUT_VIEWS_AWAY_MAX`, 16 | 1 s | Past cuts are kept eight times as long. Those ahead are not, since liars could fill them |
+| `VOTE_VIEWS_AWAY_MAX`, 4 | 250 ms | Kept. A validator's view jumps with each certificate, and no view passes without it when its vote is needed |
+| `VIEWS_RETAINED`, 8 | 0.5 s | Kept. A second vote that comes later leaves no proof, and changes nothing |
+| `ENGINE_MAILBOX`, 8 | An eighth of the time | Kept. It makes a slow disk skip old views, which is now needed sooner |
+| `PREFETCHED_MAX`, 128 | 16 blocks | Kept. Beyond it a node fetches headers in bulk |
+| Views between committees, 2^29, and choices, 2^40 | | Kept. The first is counted from the last view, and the second lasts 2,000 years |
+
+Those verdicts are reasoned. `a_far_node_returns_while_every_block_has_all_its_slices` tries them at a round trip of 800 ms.
+
+**Disk.** Among four at 1,000 transfers a second, the vote journal stayed at 143,360 bytes. The block log grew by 129 bytes a transfer before the raise and 209 after it, which is about 40 kB more a block, on a follower too.
+Among 100 at the peak, the repeated outlines should add about 8% (reasoned). Shares hold no slice, so T18 changes only by the smaller batches, at 40 bytes an entry. That was not measured.
+
+## From 0.3.0
+
+Four validators and a follower of 0.3.0 took 1,000 transfers a second from 0.3.0's load tool. Each node was replaced in turn by a `dev` build, and the network was then raised from version 4 to 6.
+All 88,478 transfers were certified, none expired, the longest wait was 898 ms, and 0.3.0's audit was clean. The p99 of a second went from about 520 ms to about 90, with no delay between the nodes and no burn.
+0.3.0's `pay`, `verify`, `resolve`, `balance` and `statement` then worked while blocks had slices.
+
+## A private node that is alone
+
+It has no state until it has met a quorum, so it can check no key, and it used to refuse every look-up. That broke A19, with or without slices.
+It now proves rows whose very bytes it has stored. Searching by id would let the time tell whether a guessed id was paid, so an answer with any other row always takes 2 s.
