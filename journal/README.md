@@ -41,6 +41,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [certificates-confirm.md](certificates-confirm.md) | Letting a request's own certificates stand in for the quorum's round |
 | [slices.md](slices.md) | Committing each block in slices, so that a certificate comes before the block is whole |
 | [slices-speed.md](slices-speed.md) | Making slices quick among 100: the leader's policy, the first slice, busy lanes and the cores |
+| [slices-on.md](slices-on.md) | Making slices the default: what broke, reads that no longer wait, limits in views, and the upgrade |
 | [open-blocks.md](open-blocks.md) | Power cuts, exports, choices, halts and look-ups while a block has only slices |
 | [round-beside-the-batch.md](round-beside-the-batch.md) | Sending a transfer on before a quorum has shown that its gateway is fresh |
 | [shares-by-name.md](shares-by-name.md) | Weights for credentials, and which older rules they could not replace |
