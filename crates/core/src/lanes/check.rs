@@ -1,7 +1,7 @@
 //! The two steps of checking a batch. *Opening* it shows that its gateway signed these bytes, and is cheap.
 //! *Verifying* it shows that its senders signed every transfer, and is not.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tollway_ledger::{DamagedKey, State, Verification, Verified};
 use tollway_protocol::{Batch, ChainSpec, LaneTip, PublicKey, SignedBatchHeader, ValidatorIndex};
@@ -16,6 +16,13 @@ pub struct Checkers {
     pub threads: usize,
     /// The signatures in a full check, which is fewer on a slower processor.
     pub size: u64,
+}
+
+impl Checkers {
+    /// About how many signatures they verify in this time. A full check takes 10 ms.
+    pub(super) fn signatures_in(self, time: Duration) -> u64 {
+        self.threads as u64 * self.size * time.as_millis() as u64 / 10
+    }
 }
 
 impl Default for Checkers {

@@ -77,8 +77,8 @@ impl Lanes {
         }
         self.unopened += opening;
         let is_round_due =
-            is_to_verify && self.join_round(weight, now).is_due(self.check_size, now);
-        let is_urgent = is_sought || is_round_due || self.unopened >= self.check_size;
+            is_to_verify && self.join_round(weight, now).is_due(self.checkers.size, now);
+        let is_urgent = is_sought || is_round_due || self.unopened >= self.checkers.size;
         let latest = if is_urgent { now } else { self.opening_at(now) };
         self.check_at = Some(self.check_at.map_or(latest, |at| at.min(latest)));
         None
@@ -90,10 +90,10 @@ impl Lanes {
         now + whole_milliseconds(self.frame_pause(now) / 2 - self.limits.tick() / 4)
     }
 
-    /// Adds so many signatures to the next round. That waits a third of the time until the block is due, which
+    /// Adds so many signatures to the next round. That waits a third of the time until the vouches are due, which
     /// leaves the rest for verifying and for the vouches to travel. A block that is overdue may be cut at any time.
     fn join_round(&mut self, signatures: u64, now: SystemTime) -> Round {
-        let latest = match self.next_cut_in(now) {
+        let latest = match self.vouches_due_in(now) {
             Duration::ZERO => self.opening_at(now),
             left => now + whole_milliseconds((left / 3).min(self.limits.frame_pause_max())),
         };
@@ -111,11 +111,12 @@ impl Lanes {
     pub(super) fn start_check(&mut self, now: SystemTime) {
         let load = self.load_to_receive(now);
         let size = match self.lanes.iter().map(Lane::sought_unstarted).sum::<u64>() {
-            0 => self.check_size,
+            0 => self.checkers.size,
             sought => u64::div_ceil(sought + self.unopened, self.checks_free as u64)
-                .clamp(CHECK_APART_TRANSFERS, self.check_size),
+                .max(CHECK_APART_TRANSFERS)
+                .min(self.checkers.size),
         };
-        let round = self.round.filter(|round| round.is_due(self.check_size, now));
+        let round = self.round.filter(|round| round.is_due(self.checkers.size, now));
         let is_verifying = round.is_some() || self.is_about_to_cut(now);
         let (mut jobs, mut transfers) = (Vec::new(), 0);
         for depth in [Depth::Sought, Depth::Reachable { load: &load, is_verifying }] {

@@ -195,6 +195,8 @@ pub struct Lanes {
     is_slow: bool,
     /// Whether frames are kept few, to spare the cores.
     is_crowded: bool,
+    /// Whether verifying all of the last block would have taken too much of the cores.
+    is_verifying_costly: bool,
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
@@ -204,7 +206,7 @@ pub struct Lanes {
     junk_until: Timestamp,
 
     checks_free: usize,
-    check_size: u64,
+    checkers: Checkers,
     /// The clock of the fair queue of checks, in transfers.
     check_turn: u64,
     verified: Arc<Verified>,
@@ -333,6 +335,7 @@ impl Lanes {
             is_budget_a_guess: false,
             is_slow: false,
             is_crowded: false,
+            is_verifying_costly: false,
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),
@@ -340,7 +343,7 @@ impl Lanes {
             slicing: Default::default(),
             junk_until: Timestamp(0),
             checks_free: checkers.threads,
-            check_size: checkers.size,
+            checkers,
             verified: Arc::default(),
             vouched_at: now,
             claimed_at: now - limits.report_pause(),
@@ -423,7 +426,7 @@ impl Lanes {
             self.began_at = now.checked_sub(age).unwrap_or(now);
             self.settle(&block, now);
             self.note_crowding(&block, now);
-            self.review_duties(block.compact());
+            self.review_duties(&block);
             self.ahead.note_commit(accounts, self.spec.k() as usize);
             for (number, lane) in self.lanes.iter_mut().enumerate() {
                 let tip = block.compact().lane(number);

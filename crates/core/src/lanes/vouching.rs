@@ -8,9 +8,9 @@
 //! a lane's gateway are *on duty* for it. Each goes by the vouches that it sees from those before it, so
 //! the duty passes over validators that are down, slow or lying.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use tollway_protocol::{CompactBlock, LaneTip, ValidatorIndex};
+use tollway_protocol::{Block, LaneTip, ValidatorIndex};
 
 use super::{
     Lane, Lanes, Vouch,
@@ -78,16 +78,20 @@ impl Lanes {
     /// duty for a lane unless enough of those before it vouched for most of what the block took,
     /// or it is too slow to execute.
     ///
-    /// An eighth more are on duty than are needed, so that nobody waits for the slowest.
-    pub(super) fn review_duties(&mut self, block: &CompactBlock) {
+    /// An eighth more are on duty than are needed, so that nobody waits for the slowest. Slices have less time
+    /// to wait, and so a quarter more.
+    pub(super) fn review_duties(&mut self, block: &Block) {
+        let affordable = self.checkers.signatures_in(self.limits.interval / 10);
+        self.is_verifying_costly = self.is_crowded || block.weight() > affordable;
         let (count, needed) = (self.lanes.len(), self.vouchers_needed());
+        let wanted = needed + needed / if self.cuts_await_vouches() { 4 } else { 8 };
         for (gateway, Lane { log, duty, .. }) in self.lanes.iter_mut().enumerate() {
-            let (first, last) = (log.committed().number + 1, block.lane(gateway).number);
+            let (first, last) = (log.committed().number + 1, block.compact().lane(gateway).number);
             let Some(middle) = log.slot(first.midpoint(last)) else { continue };
             let rank = |validator: usize| (validator + count - gateway) % count;
             let own_rank = self.own_lane.map_or(count, |own| rank(own.index()));
             let before = middle.vouchers.ones().filter(|&voucher| rank(voucher) < own_rank);
-            duty.is_on = !self.is_slow && before.count() < needed + needed / 8;
+            duty.is_on = !self.is_slow && before.count() < wanted;
         }
     }
 
@@ -121,9 +125,23 @@ impl Lanes {
     }
 
     /// With slices a cut is always near, so without this everyone would verify everything. Where one vouch is
-    /// enough, it costs a batch only one more hop. The last of many takes longer than a slice.
+    /// enough, it costs a batch only one more hop. The last of many takes about a slice, which is worth it only
+    /// to spare much of the cores.
     fn cuts_await_vouches(&self) -> bool {
-        self.lanes.len() > 1 && self.vouchers_needed() == 1 && self.slice_spacing().is_some()
+        let is_worth_it = self.vouchers_needed() == 1 || self.is_verifying_costly;
+        is_worth_it && self.lanes.len() > 1 && self.slice_spacing().is_some()
+    }
+
+    /// A lone voucher sends a frame when it is done. Many have to wait for their next.
+    fn cuts_await_frames(&self) -> bool {
+        self.cuts_await_vouches() && self.vouchers_needed() > 1
+    }
+
+    pub(super) fn vouches_due_in(&self, now: SystemTime) -> Duration {
+        match self.timed_frame_pause(now) {
+            Some(pause) if self.cuts_await_frames() => pause,
+            _ => self.next_cut_in(now),
+        }
     }
 
     /// The last batch of the lane that a cut may name without making voters verify it, or that has waited long enough.
@@ -143,7 +161,8 @@ impl Lanes {
 
     /// Takes a check that has verified something. The next frame might be too late for the cut that awaits its vouch.
     pub(super) fn vouch_promptly(&mut self, now: SystemTime) {
-        if self.is_current && self.cuts_await_vouches() && self.is_cut_near(now) {
+        let is_awaited = self.cuts_await_vouches() && self.vouchers_needed() == 1;
+        if is_awaited && self.is_current && self.is_cut_near(now) {
             self.send_frame(None, now);
         }
     }
@@ -178,7 +197,8 @@ impl Lanes {
     }
 
     /// The vouches that are due. They go once in each pause, and the pauses are laid out so that one begins
-    /// two ticks before the block. Those vouches reach the voters about when the cut does.
+    /// two ticks before the block. Those vouches reach the voters about when the cut does. Those that a slice
+    /// awaits go with every frame.
     ///
     /// A slow node sends none, even for what it has had to verify. Those after it in the ring would take it to
     /// be on duty, and stay off. Too few would then vouch in time, and everyone would verify the lane.
@@ -188,7 +208,8 @@ impl Lanes {
             Ok(after) => after.div_duration_f64(self.limits.report_pause()).floor(),
             Err(before) => -before.duration().div_duration_f64(self.limits.report_pause()).ceil(),
         };
-        if self.is_slow || pauses_to(now) == pauses_to(self.vouched_at) {
+        let is_due = self.cuts_await_frames() || pauses_to(now) != pauses_to(self.vouched_at);
+        if self.is_slow || !is_due {
             return Vec::new();
         }
         let mut vouches = Vec::new();

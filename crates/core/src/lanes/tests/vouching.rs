@@ -372,7 +372,7 @@ fn a_node_that_is_behind_takes_over_no_lane_whose_vouches_are_only_late() {
         network.send(1, 0, &batches);
         network.run(50);
         if is_behind {
-            network.peers[0].machine.check_size = 2 * LONGEST as u64;
+            network.peers[0].machine.checkers.size = 2 * LONGEST as u64;
             network.held_checks = Some(Vec::new());
             let own_duty = network.batches(2, 6, LONGEST);
             network.send(2, 0, &own_duty);
@@ -383,5 +383,17 @@ fn a_node_that_is_behind_takes_over_no_lane_whose_vouches_are_only_late() {
         }
         let is_left_to_others = is_behind && are_vouches_coming;
         assert_eq!(network.peers[0].machine.lanes[1].duty.is_on, !is_left_to_others);
+    }
+}
+
+#[test]
+fn with_slices_a_large_committee_shares_the_verifying_only_where_that_is_costly() {
+    for (check_size, verifiers) in [(2048, 15.0), (16, 6.0)] {
+        let mut network = Network::with_slices(16);
+        network.verifiers_of_a_block();
+        network.peers.iter_mut().for_each(|peer| peer.machine.checkers.size = check_size);
+        network.verifiers_of_a_block();
+        network.seek(0, 0, &network.cut_to(&[]));
+        assert_eq!(network.verifiers_of_a_block(), verifiers);
     }
 }
