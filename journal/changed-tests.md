@@ -622,11 +622,6 @@ It found no test that had gone, and no assertion that had been eased, without an
 | The end of the day of keyless riders in `operating/mandates.rs` | `export-state` counts 4 mandates, and `mandates.csv` has one rider's row | A genesis from that export has 4 live mandates, and the same terms and controller for that rider | [A new genesis keeps mandates](new-genesis.md), so that file, which no release had, is gone | Accepted. The same count, terms and controller are demanded, of the genesis that now carries them |
 | `the_command_the_status_and_the_log_name_one_version` | `--version` prints exactly the release | `-V` does, and `--version` prints exactly the release and the commit | `--version` names the commit | Accepted. Both texts are compared exactly |
 | `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | **Rejected.** It was changed after it failed. With whole blocks that read showed a certified draw, and an older test demands the same. Put the line back beside the new one, and have the gateway count a final slice |
-| `slices_stop_within_a_block_of_views_slowing…`, now `slices_thin_out_within_a_block…`, and the unit tests of the leader's tempo | No slice once the second round of votes takes 240 ms | Two to four views a block at 240 ms, and no slice at 500 ms. Each fare must also beat a whole block's wait, and two commits and a slice | [Stopping at 250 ms gave the worst wait with a third down](slices-speed.md) | |
-| `a_first_slice_waits_until_its_parent_is_committed…`, and the simulation's check of the same | The parent's proof had to be on disk before a vote to notarize a first slice | It has to be there before a vote to finalize any slice, and before the word that one is saved | [Only a finalization could make a slice the proof of a block](slices-speed.md) | |
-| The end of the day of keyless riders in `operating/mandates.rs` | `export-state` counts 4 mandates, and `mandates.csv` has one rider's row | A genesis from that export has 4 live mandates, and the same terms and controller for that rider | [A new genesis keeps mandates](new-genesis.md), so that file, which no release had, is gone | Not yet checked |
-| `the_command_the_status_and_the_log_name_one_version` | `--version` prints exactly the release | `-V` does, and `--version` prints exactly the release and the commit | `--version` names the commit | Not yet checked |
-| `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | Not yet checked |
 | Nine tests in `simulate/tests/leaders.rs`: the leaders that stall, are late, censor, leave empty blocks (two tests), are just in time, make up a quorum at the last moment or backdate, and the term that runs out | They ran at the newest protocol version, which was 5 | They run at version 5, with the same bounds. A new test bounds six of those lies with slices | Their lies and assertions are about one view a block | |
 | The verdict that an honest leader keeps its term (`simulate/terms.rs`) | A term had to reach its last view with a whole block | A final slice in that view also counts. With slices, so does a term of 158 intervals | With slices a term ends after 160 intervals, and mostly in the middle of a block | |
 | `an_export_has_the_block_that_only_the_journal_of_votes_proves`, `an_export_names_no_block_whose_header_alone…`, and the two tests in `following.rs` of what three finalized unsaved | One run, with whole blocks | That run at version 5, and a second with slices, in which the slice stands for the block | [A slice still has the payment when its block is cut from the disk](slices-on.md) | |
