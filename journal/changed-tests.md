@@ -606,7 +606,7 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_proposal_is_followed_only_on_its_own_parent_and_once_its_time_has_come`, and the model of the vote guard | The grafted proposal had another parent's hash | It has another parent's view too | [No header names the slice that it goes on from](slices.md), so a follower counts votes by the parent's view | Accepted. The engine takes the hash from the view, and a view has one notarized block, so a graft cannot differ in the hash alone. An honest one of the majority has still compared the hashes |
 | The end of a simulated run with slices | Read the last sliced height before the last writes | Reads it after them, and demands that its block is closed | Seed 379 with `--slices --fares 3` failed P1: a liar gave a certificate in the last moment, and the ledger was cut off before that block's close | Accepted. The test was wrong, no verdict changed, and runs without slices are the same. A block that is never closed still fails |
 | `after_a_full_block_a_follower_queues_one_block_of_what_it_is_served`, now `after_a_full_block_a_follower_whose_queue_is_empty_takes_two_blocks_of_what_it_is_served` | A follower took 30, 20, 140 and 160 of a burst, after an interval in which no validator offered room | It takes 60, 20, 160 and 160, and has not waited for room. A new test bounds a queue that has | [A queue that stands is bounded by its measured rate](follower-queue.md), which replaces the rule for doubling | Accepted, as a changed rule. The values are still exact, and the new test bounds the case that did harm. It is looser for one burst at an empty follower, which [the known issues](../docs/known-issues.md#deep-follower) say |
-| `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | **Rejected as a replacement.** The first bounds were not wrong, and the code does not meet them. The eased tests may stay, since no earlier test is weaker and the old client fails them, but they only guard today's figures. **Open:** the client's first bounds are back as [known bugs](../docs/known-issues.md#kept-fares). The simulation's 6 blocks are not, and that seed was not traced |
+| `a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares`, and two tests in `scripted/backlog.rs`, all new with the change that they test | As first written: 6 blocks over first in, first out; 4 and 5 s beside liars that serve four tenths; a p99 and a worst wait of 8 and 8.5 s beside those that keep the pace | 8 blocks; 6 and 7 s; 8.5 and 10 s. Each was eased after it had failed. The client before the change gave 12 blocks, 17.5 s and 14.4 s | [The first rule took honest followers' shares](measured-gateways.md), which older tests forbid, so it was made more patient. Why liars that drop everything cost 6.2 blocks in one seed was not traced | **Rejected as a replacement.** The first bounds were not wrong, and the code does not meet them. The eased tests may stay, since no earlier test is weaker and the old client fails them, but they only guard today's figures. **Closed:** the client now [meets the first bounds](lanes-under-lies.md#the-client), and all three tests have them again, or stricter ones |
 | `the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note` | `25,100 Main Street` under `amount,note` was paid | It is paid only with quotes around 25, and `12,50 Swedish kronor` is refused | The two have one shape, and the second paid 12 | Accepted as stricter. The row that was paid has two readings, and a sound note that begins with digits still has a case |
 
 ## When new networks got slices

@@ -6,6 +6,75 @@
 An honest lane got 612 a block of its equal part of 750, and a liar's about 1,030.
 
 **The cause.** A gateway filled its lane 125 ms ahead of time, and a cut takes only what is ready. With 33 denying what they hold, that waits for the slowest honest machine.
-A lane so gets 750 × (1.25 − delay / 500 ms), which is 612 at a delay of 217 ms. The liars write six parts ahead, so theirs were always ready, and they got the rest.
+A lane so gets 750 × (1.25 − delay / 500 ms), which is 612 at a delay of 217 ms. That delay is inferred, not measured. The liars write six parts ahead, so theirs were always ready, and they got the rest.
+A leader now logs what each lane had and was given, under `tollway::steps::lanes`.
 
-**Two changes.** A gateway fills its lane as far ahead as its oldest batch that is not ready has waited. And a leader always cuts a burst beyond readiness if 56 of 100 hold it, where it did so only while validators were silent.
+## The lanes
+
+1. **A measured head start.** A gateway fills its lane as far ahead as its oldest batch that is not ready has waited.
+2. **Fewer holders.** A leader always cuts one burst beyond readiness if 56 of 100 hold it. It did so only while validators were silent, and liars that deny are not.
+3. **The same level.** A gateway counted all that other lanes held against the allowance, so beside deep lanes it kept to its equal part. Whatever a slow or idle honest lane left went to the liars alone. It now counts other lanes only as deep as its own, as the cut does.
+
+Simulated among 16, of which five tell those lies from second 6. Blocks hold 2,400, and one client offers nine tenths of the honest lanes' parts. One honest machine takes 80 ms over each check and 40 over each sync, and the leader is cut off for a second.
+One seed each, and each row has the changes above it. Waits are in seconds, by when the fares were offered.
+
+| | Mean | Worst | p99, seconds 16 to 18 | 20 to 22 | 26 to 28 |
+|---|---|---|---|---|---|
+| Before | 1.4 | 6.4 | 2.5 | 3.5 | 1.9 |
+| The head start | 0.9 | 5.9 | 3.1 | 1.5 | 1.2 |
+| Fewer holders | 0.95 | 6.1 | 2.0 | 1.7 | 1.0 |
+| The same level | 0.6 | 4.8 | 1.05 | 0.86 | 0.86 |
+
+The gap at the onset differs from run to run: first in, first out would have given 2.5, 1.9, 2.2 and 1.8 s. So the second change shows no gain of its own here, and the third's is overstated.
+Two later runs with all three had gaps of 2.4 and 2.7 s, and came down to 1 s only at second 24.
+
+**What fewer holders cost.** Only 23 of the 56 need be honest, which is too few to start a repair. `bare-spread` shows a liar's batches to just those, so that every cut waits for a repair of up to 300 transfers a lane.
+Among 10 it left the p99 at 0.87 s, against 0.76 without it. The simulation charges nothing for the bytes or the signatures.
+
+## What can bound liars that pay
+
+Nothing can give the honest more than two thirds of a full block. Liars can run the honest code with clients of their own, and then nothing tells their lanes from the rest. So 90,000 honest transfers a second
+need machines that carry 134,000, and a backlog drains at two thirds of the capacity less the load. At 150,000 that is 10,000 a second: **each second of gap takes nine to drain.** These were reasoned through, and not built:
+
+| Rule | The liars' answer |
+|---|---|
+| More for the lanes with the oldest fares | They choose their expiries, and can write early |
+| More for cold senders than for hot | They pay from many accounts. Three million cost as much as 100 minutes of the flood, once. An honest hot sender would pay for it |
+| Credit for lanes that used less than their part | Before the onset all used the same, and a gap credits all alike |
+| No lane without votes | [Built once, and turned against honest lanes](bugs/bug-liars-vote-to-a-few.md) |
+| No more than an equal part once a block is three quarters full | It would take blocks from 75,000 to 70,000. But honest lanes average 672 of their 750, and each that overshoots would miss a block |
+| No more than the f + 1st busiest lane gets | That is the busiest honest lane, so it saves under 5%. Voters would have to judge a full block in the same way |
+| Larger blocks after a gap | Execution has about 0.3 s to spare within k = 3, which is a third of the backlog. A new leader's first block would be its largest |
+
+Slices are shared in the same way as blocks: slice j keeps to j eighths of the budget. Without that, deep lanes would fill a block in its first slice.
+
+## The client
+
+[It left fares at lying gateways](measured-gateways.md) for four to eight blocks after their turn, unless the gateway delivered under half of the usual pace. Now, in a full network, a request that has been overtaken is late:
+
+- after one block, if its gateway has missed a block that most served, or would take ten times the usual wait over what it holds;
+- after two, if its gateway has served a rider's fare that was sent later and expires later;
+- after two, if its turn has passed at most gateways, and its own is slow or would not reach it in the usual wait.
+
+A short backlog goes only to trusted gateways, and so does the scout. The rule for a moving queue is gone. In `tests/scripted/backlog.rs`, where first in, first out would give 2.7 to 3 s, or 3.5 and 4 in the last two rows:
+
+| The liars | Before: p99; worst | Now | Ordered twice, in 1,000: before; now |
+|---|---|---|---|
+| Accept all, serve nothing | 3.5; 4.5 | 3.3; 3.9 | 0; 0 |
+| Serve a tenth | 3.7; 4.9 | 3.7; 4.3 | 40; 39 |
+| Serve four tenths | 4.6; 5.3 | 4.0; 4.5 | 45; 51 |
+| Serve eight tenths | 5.7; 6.6 | 4.9; 6.2 | 0; 27 |
+| Keep the pace with the newest | 7.6; 8.9 | 4.6; 5.0 | 38; 11 |
+| Drop one fare in seven | 6.1; 6.8 | 4.7; 5.7 | 4; 4 |
+| Serve and hoard by turns | 5.4; 6.2 | 4.4; 5.3 | 60; 63 |
+
+In the simulated backlog among 10 the worst wait is back within six blocks of first in, first out, which had been eased to eight.
+
+| Also tried | Result |
+|---|---|
+| One block in place of two | 0.3 s less beside most liars. But an honest follower's fares wait twice, and were copied: blocks 89 to 91% full against 93, and a share of 0.79 |
+| Counting any later certificate as passing over | A hot sender's queue rightly passes the riders'. Among 85 honest gateways the worst wait rose to 15 s |
+| Taking what a gateway would reach only after twice the usual wait, before its turn | 554 honest fares were copied among 85. At four times none were, and it then gained nothing |
+| Fixed times, in blocks | They fail where five clients make the usual wait ten blocks |
+
+**Wrong guesses.** The head of a silent gateway's queue was first left to it, since its remembered pace seemed to cover that. Those fares were the worst. And the surplus looked like the liars' gain alone, to be capped, when honest lanes need it for their own unevenness.

@@ -40,7 +40,7 @@ where the liars also accept everything and drop it. **No real network has been r
 | Serve and drop by turns of 3 s | 5.9; 8.0 | 4.5; 5.4 | 7; 1 |
 | Keep the pace, and drop one fare in seven | 6.6; 7.3 | 6.1; 6.8 | 4; 4 |
 
-The tests' bounds were set for the first version, and three were eased after they had failed. That was [not accepted](changed-tests.md), so the first bounds stay an open issue. Two of them are tests of known bugs. The third, of the simulated backlog, has no such test.
+The tests' bounds were set for the first version, and three were eased after they had failed. That was [not accepted](changed-tests.md), so the first bounds stay an open issue. Two of them are tests of known bugs. The third, of the simulated backlog, has no such test. [All three hold again now](lanes-under-lies.md#the-client).
 
 ### Each part, and what else was tried
 

@@ -113,14 +113,11 @@ pub const SLACK_INTERVALS: f32 = 0.2;
 /// The slack grows while most gateways are late. What it has gained decays over about this long.
 pub const SLACK_MEMORY: Duration = Duration::from_secs(60);
 
-/// The longest queue that a gateway is believed to have.
+/// The longest queue that a gateway is believed to have. Its word about its queue counts for as long.
 pub const QUEUE_WAIT_MAX_INTERVALS: u32 = 8;
 
 /// The least queue that `overloaded` stands for.
 pub const QUEUE_FULL_INTERVALS: u32 = 2;
-
-/// How long a gateway's word about its queue counts.
-pub const QUEUE_MEMORY_INTERVALS: u32 = 8;
 
 /// What a gateway has certified is remembered for about this many intervals. One block that leaves its
 /// lane out must not halve that.
@@ -129,6 +126,9 @@ pub const PACE_MEMORY_INTERVALS: u32 = 2;
 /// In a full network, a gateway's share of the rows under way is at most so many times its share of the
 /// certificates.
 pub const HOLDING_OVER_SHARE_MAX: f32 = 1.5;
+
+/// A gateway that would take so many times the usual wait over what it holds loses all of that, even before its turn.
+pub const STALLED_USUAL_WAITS: f32 = 10.0;
 
 /// The pause after a refusal, which doubles each time.
 pub const BACKOFF_INTERVALS: RangeInclusive<f32> = 0.25..=4.0;

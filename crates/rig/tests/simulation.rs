@@ -229,7 +229,7 @@ fn a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares() {
     simulate([queuing, dropping].into_iter(), None, |Outcome { service, failures, .. }| {
         assert!(failures.is_empty(), "{failures:#?}");
         let backlog = service.as_ref().and_then(|service| service.backlog).expect("the run ended");
-        assert!(backlog.worst_wait <= backlog.fifo_wait + 8.0, "{backlog:?}");
+        assert!(backlog.worst_wait <= backlog.fifo_wait + 6.0, "{backlog:?}");
     });
 }
 

@@ -20,8 +20,7 @@ use super::{
 use crate::{
     limits::{
         BALANCERS_MAX, PENALTY_ROUNDS, PENALTY_TIME_MAX, PREFERRED_MIN, PREFERRED_ONE_IN,
-        QUEUE_FULL_INTERVALS, QUEUE_MEMORY_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK,
-        WINDOW_MEMORY,
+        QUEUE_FULL_INTERVALS, QUEUE_WAIT_MAX_INTERVALS, SLACK_MEMORY, TICK, WINDOW_MEMORY,
     },
     timing::Timing,
 };
@@ -95,6 +94,16 @@ pub(super) struct Turn {
     pub room: Vec<usize>,
 }
 
+impl Turn {
+    /// Gives a risky gateway's turn to one that is trusted, if any has room.
+    pub fn avoid_risk(&mut self) {
+        if self.is_risky && self.room[self.trusted_first[0]] > 0 {
+            self.is_risky = self.order[0] == self.trusted_first[0];
+            self.order.clone_from(&self.trusted_first);
+        }
+    }
+}
+
 impl Gateways {
     pub fn new(count: usize, epoch: &Epoch, rng: &mut impl Rng) -> Self {
         let lane_part = epoch.rules().block_transfers_floor as usize / epoch.validators().len();
@@ -129,7 +138,7 @@ impl Gateways {
 
     /// Once a tick.
     pub fn tick(&mut self, now: Duration) {
-        let memory = self.timing.interval * QUEUE_MEMORY_INTERVALS;
+        let memory = self.timing.interval * QUEUE_WAIT_MAX_INTERVALS;
         for gateway in self.gateways.iter_mut().filter(|gateway| now > gateway.stated_at + memory) {
             gateway.queue_wait = Duration::ZERO;
         }
@@ -179,7 +188,9 @@ impl Gateways {
     }
 
     pub fn next_for_scout(&mut self, now: Duration) -> Vec<usize> {
-        self.turn(vec![1; self.count()], None, false, now).expect("all have room").order
+        let turn = self.turn(vec![1; self.count()], None, false, now).expect("all have room");
+        // There nobody sits out, and at least half are trusted.
+        if self.is_network_full() { turn.trusted_first } else { turn.order }
     }
 
     fn turn(

@@ -198,14 +198,13 @@ impl<T: Ticket> Submitter<T> {
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
-                request.served_at = Some(now.elapsed);
                 let header = &certificate.inclusion.finality.header;
                 if (kind, request.purpose, request.is_late) == (Kind::Submit, Purpose::First, false)
                 {
                     self.gateways.waits.on_certified(header, now.elapsed - request.sent_at);
                 }
                 if !request.is_late {
-                    self.gateways.paces.on_certified(request.node, rows.len());
+                    self.gateways.paces.on_certified(request.node, rows.len(), now.elapsed);
                     self.gateways.on_certified_in_time(request.node);
                 }
                 let (mut own_height, mut held_back) = (None, Vec::new());
@@ -215,8 +214,11 @@ impl<T: Ticket> Submitter<T> {
                     self.queue.remove(key);
                     self.taps.remove(&transfer.signed.transfer, transfer.serial);
                     held_back.extend(transfer.sent_for);
+                    if transfer.senders == Senders::Riders && transfer.copies == 1 {
+                        self.gateways.paces.on_rider_certified(request);
+                    }
                     if request.is_late && transfer.copies == 1 {
-                        self.gateways.paces.on_certified(request.node, 1);
+                        self.gateways.paces.on_certified(request.node, 1, now.elapsed);
                     }
                     if kind == Kind::Submit && transfer.submissions == 1 {
                         own_height = Some(position.height);
@@ -409,7 +411,7 @@ impl<T: Ticket> Submitter<T> {
         self.gateways.tick(now.elapsed);
         let submissions =
             self.requests.values().filter(|it| it.kind == Kind::Submit && !it.is_late);
-        self.gateways.paces.tick(submissions, self.overtaking.overtaken_before, now.elapsed);
+        self.gateways.paces.tick(submissions, self.overtaking.overtaken_before);
         self.link_time = self.gateways.link_patience(now.elapsed);
         self.hot.tick(now.elapsed, self.timing.interval);
         let evidence = Evidence {

@@ -10,7 +10,10 @@ use tollway_protocol::Timestamp;
 
 use super::{gateways::median, request::Request};
 use crate::{
-    limits::{HOLDING_OVER_SHARE_MAX, PACE_MEMORY_INTERVALS, QUEUE_FULL_INTERVALS, TICK},
+    limits::{
+        HOLDING_OVER_SHARE_MAX, PACE_MEMORY_INTERVALS, QUEUE_FULL_INTERVALS, STALLED_USUAL_WAITS,
+        TICK,
+    },
     timing::Timing,
 };
 
@@ -32,8 +35,13 @@ struct Gateway {
     /// The oldest request that it holds, or else the last that it held. What it last certified would often be
     /// a new fare that had found room.
     front: Rank,
-    /// The oldest request of which it has lately certified some, and still holds some.
-    serving: Option<Rank>,
+    /// The first request that it would not reach in the usual wait.
+    beyond_usual: Option<Rank>,
+    /// Whether it holds far more than it delivers, or has delivered nothing of the last block.
+    is_stalled: bool,
+    /// When it last certified anything, and the newest request of which it has certified a rider's fare.
+    served_at: Duration,
+    newest_served: Rank,
     /// The rows that it has yet to answer.
     held: usize,
     /// Whether a later request has overtaken any of those. Until then, a low pace may only mean that it
@@ -51,7 +59,6 @@ impl Paces {
         &mut self,
         submissions: impl Iterator<Item = &'a Request> + Clone,
         overtaken_before: Duration,
-        now: Duration,
     ) {
         let kept = 1.0 - TICK.div_duration_f32(self.timing.interval * PACE_MEMORY_INTERVALS);
         for gateway in &mut self.gateways {
@@ -59,7 +66,9 @@ impl Paces {
                 pace: gateway.pace * kept,
                 held: 0,
                 is_overtaken: false,
-                serving: None,
+                beyond_usual: None,
+
+                is_stalled: false,
                 ..*gateway
             };
         }
@@ -67,14 +76,11 @@ impl Paces {
         for request in submissions.clone() {
             let gateway = &mut self.gateways[request.node];
             gateway.held += request.unanswered();
-            if request.served_at.is_some_and(|at| now < at + self.timing.hedge_delay) {
-                gateway.serving = gateway.serving.into_iter().chain([request.rank()]).min();
-            }
             gateway.is_overtaken |= request.sent_at < overtaken_before;
         }
         // Copies of late transfers are out of turn. Each wave of them would hold up the next.
         let mut fronts = vec![None; self.gateways.len()];
-        for request in submissions.filter(|request| !request.has_copies) {
+        for request in submissions.clone().filter(|request| !request.has_copies) {
             let front = fronts[request.node].get_or_insert(request.rank());
             *front = request.rank().min(*front);
         }
@@ -83,6 +89,50 @@ impl Paces {
         }
         self.usual_pace = median(self.gateways.iter().map(|gateway| gateway.pace as u32));
         self.usual_held = median(self.gateways.iter().map(|gateway| gateway.held));
+        if self.usual_pace > 0 {
+            self.note_reaches(submissions);
+        }
+    }
+
+    /// Supposes that each gateway keeps its pace, and serves the oldest first. Copying only what it would
+    /// not reach wastes nothing, where the copies of a whole queue would race with it.
+    fn note_reaches<'a>(&mut self, submissions: impl Iterator<Item = &'a Request>) {
+        // In the time that a pace is remembered for, and no less than that.
+        let usual_wait = (self.usual_held as f32 / self.usual_pace as f32).max(1.0);
+        let usually_served_at = median(self.gateways.iter().map(|gateway| gateway.served_at));
+        let mut held = Vec::from_iter(submissions.map(|it| (it.node, it.rank(), it.unanswered())));
+        held.sort_unstable();
+        for requests in held.chunk_by(|one, other| one.0 == other.0) {
+            let gateway = &mut self.gateways[requests[0].0];
+            let has_missed_block =
+                gateway.served_at + self.timing.interval / 2 <= usually_served_at;
+            let pace = if has_missed_block { 0.0 } else { gateway.pace };
+            let mut ahead = 0;
+            let first_beyond = requests.iter().find(|&&(.., rows)| {
+                ahead += rows;
+                (ahead - rows / 2) as f32 > usual_wait * pace
+            });
+            gateway.is_stalled = gateway.held as f32 >= STALLED_USUAL_WAITS * usual_wait * pace;
+            gateway.beyond_usual = first_beyond.map(|&(_, rank, _)| rank);
+        }
+    }
+
+    pub fn is_stalled(&self, node: usize) -> bool {
+        self.gateways[node].is_stalled
+    }
+
+    /// In a full network: whether its gateway shows no sign of serving it in its turn.
+    pub fn is_left_behind(&self, request: &Request, has_turn_passed: bool) -> bool {
+        let Gateway { beyond_usual, newest_served: (expiry, sent_at), .. } =
+            self.gateways[request.node];
+        let is_passed_over =
+            expiry > request.rank().0 && sent_at > request.sent_at + self.timing.slack;
+        // A hot sender has a queue of its own, which riders rightly pass.
+        if !has_turn_passed {
+            return is_passed_over && !request.has_hot_sender;
+        }
+        let is_slow = self.usual_pace > 0 && !self.keeps_pace(request.node);
+        is_slow || is_passed_over || beyond_usual.is_some_and(|first| first <= request.rank())
     }
 
     pub fn on_submitted(&mut self, node: usize, rows: usize) {
@@ -90,8 +140,15 @@ impl Paces {
     }
 
     /// Only for rows that no other gateway has been sent since. A liar can pass on the others' certificates.
-    pub fn on_certified(&mut self, node: usize, rows: usize) {
-        self.gateways[node].pace += rows as f32;
+    pub fn on_certified(&mut self, node: usize, rows: usize, now: Duration) {
+        let gateway = &mut self.gateways[node];
+        (gateway.pace, gateway.served_at) = (gateway.pace + rows as f32, now);
+    }
+
+    /// A hot sender's transfers show nothing of the order, since they have a queue of their own.
+    pub fn on_rider_certified(&mut self, request: &Request) {
+        let newest = &mut self.gateways[request.node].newest_served;
+        *newest = request.rank().max(*newest);
     }
 
     /// About how many rows a block certifies.
@@ -104,22 +161,9 @@ impl Paces {
         self.usual_pace > 0 && 2.0 * self.gateways[node].pace >= self.usual_pace as f32
     }
 
-    /// Whether it delivers less than that, and would take so many `times` as long as usual over what it holds.
-    /// An honest follower delivers little, but it mostly holds little too.
-    pub fn is_slow(&self, node: usize, times: f32) -> bool {
-        let Gateway { pace, held, .. } = self.gateways[node];
-        let usual_wait = self.usual_held as f32 / self.usual_pace as f32;
-        self.usual_pace > 0 && !self.keeps_pace(node) && held as f32 >= times * usual_wait * pace
-    }
-
     /// How far most gateways have come through a backlog.
     pub fn usual_rank(&self) -> Rank {
         median(self.gateways.iter().map(|gateway| gateway.front))
-    }
-
-    /// Whether the request's gateway is certifying it, or an older one.
-    pub fn is_serving(&self, request: &Request) -> bool {
-        self.gateways[request.node].serving.is_some_and(|serving| serving <= request.rank())
     }
 
     pub fn front(&self, node: usize) -> Rank {

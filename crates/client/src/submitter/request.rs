@@ -8,6 +8,7 @@ use super::{
     Kind, Now,
     pace::{Paces, Rank},
     pending::{Key, Pending},
+    queue::Senders,
 };
 use crate::{
     limits::{BACKLOG_LIFE_MIN_INTERVALS, TICK},
@@ -28,14 +29,13 @@ pub(super) struct Request {
     pub is_referred: bool,
     /// Whether another gateway may still have some of its transfers.
     pub has_copies: bool,
+    pub has_hot_sender: bool,
     pub is_heard: bool,
     /// Once it is late, it is kept only for any proof that it may yet bring.
     pub is_late: bool,
     pub sent_at: Duration,
     /// When its first answer came, if it `is_heard`.
     pub heard_at: Duration,
-    /// When it last brought a certificate.
-    pub served_at: Option<Duration>,
     /// The earliest of its transfers' deadlines.
     pub deadline: Duration,
     /// The earliest of its transfers' expiries.
@@ -48,7 +48,7 @@ pub(super) struct Request {
     /// For how long it has been overtaken, with its turn past at most gateways. It is counted in
     /// ticks, so a client that is itself held up does not blame the gateways.
     overtaken_for: Duration,
-    /// For how long it has been overtaken while its gateway was slow, whether or not its turn has come.
+    /// For how long it has been overtaken while its gateway seemed unable to serve it in time.
     stalled_for: Duration,
     /// The most that queues have been allowed since it was sent.
     pub queue_patience: Duration,
@@ -107,11 +107,11 @@ impl Request {
             keys: keys.iter().copied().map(Some).collect(),
             is_referred: transfers.clone().any(|pending| pending.is_referred),
             has_copies: transfers.clone().any(|pending| pending.copies > 0),
+            has_hot_sender: transfers.clone().any(|pending| pending.senders == Senders::Hot),
             is_heard: false,
             is_late: false,
             sent_at: now.elapsed,
             heard_at: now.elapsed,
-            served_at: None,
             deadline: deadlines.min().expect("it has a transfer"),
             expires_at,
             patient_until: now.elapsed + (life / 2).min(spare_life),
@@ -124,7 +124,7 @@ impl Request {
 
     /// For one that takes over from `earlier` at the same node, which gains no time by that.
     pub fn follow(&mut self, earlier: &Self) {
-        (self.patient_until, self.served_at) = (earlier.patient_until, earlier.served_at);
+        self.patient_until = earlier.patient_until;
     }
 
     /// It has only now arrived, so its node has yet to have time for it.
@@ -187,27 +187,32 @@ impl Request {
         if self.sent_at >= evidence.overtaken_before {
             return false;
         }
-        // No queue explains a gateway that delivers next to nothing for a whole block. One that delivers a
-        // little gets three, since copies would waste that.
-        if paces.is_slow(self.node, 10.0) {
+        // A gateway serves the earliest expiry first, so it rightly lets older transfers go ahead.
+        let has_turn_passed = evidence.usual_rank.map(|usual| usual > self.rank());
+        let is_left_behind = has_turn_passed.is_some_and(|has| paces.is_left_behind(self, has));
+        // A cut can leave any lane out once. A gateway that does deliver gets a block more, since a follower's
+        // fares wait twice, and what it has passed on would be ordered twice.
+        if paces.is_stalled(self.node) {
             self.stalled_for += TICK;
-        } else if paces.is_slow(self.node, 2.0) {
-            self.stalled_for += TICK / 3;
+        } else if is_left_behind {
+            self.stalled_for += TICK / 2;
+        } else {
+            self.stalled_for = self.stalled_for.saturating_sub(TICK);
         }
         if self.stalled_for > evidence.slack + evidence.timing.interval {
             return true;
         }
         let may_be_queued = now < self.patient_until;
-        // A gateway serves the earliest expiry first, so it rightly lets older transfers go ahead.
-        let waits_its_turn = evidence.usual_rank.is_some_and(|usual| usual <= self.rank());
-        if may_be_queued && self.is_heard && waits_its_turn {
+        if may_be_queued && self.is_heard && has_turn_passed == Some(false) {
             return false;
         }
-        // Copies of a queue that is moving race with it, and both take places in blocks. So it gets twice the time.
-        let is_moving = evidence.usual_rank.is_some() && paces.is_serving(self);
-        self.overtaken_for += if is_moving { TICK / 2 } else { TICK };
-        let is_excused = may_be_queued && self.sent_at >= evidence.scouted_before;
-        self.overtaken_for
-            > evidence.slack + if is_excused { self.queue_patience } else { Duration::ZERO }
+        self.overtaken_for += TICK;
+        let patience = match evidence.usual_rank {
+            _ if !may_be_queued || self.sent_at < evidence.scouted_before => Duration::ZERO,
+            // Its gateway is about to reach it, and in a full network a copy would take another fare's place.
+            Some(_) => 2 * self.queue_patience,
+            None => self.queue_patience,
+        };
+        self.overtaken_for > evidence.slack + patience
     }
 }

@@ -15,8 +15,8 @@ use super::{
 use crate::{
     declines::is_decline,
     limits::{
-        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, PROBE_ROWS, REQUEST_ROWS_MAX, STEADY_ROWS_MAX,
-        SUBMISSION_WAIT,
+        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, PROBE_ROWS, QUEUE_FULL_INTERVALS, REQUEST_ROWS_MAX,
+        STEADY_ROWS_MAX, SUBMISSION_WAIT,
     },
 };
 
@@ -59,9 +59,15 @@ impl<T: Ticket> Submitter<T> {
             // A retry goes round all, since the quickest may be the very ones that fail it.
             let wanted =
                 self.gateways.wanted(self.pending.len()).filter(|_| NEW.contains(&lines[0]));
-            let Some(turn) = self.gateways.next_turn(needs, wanted, may_try, now.elapsed) else {
+            let Some(mut turn) = self.gateways.next_turn(needs, wanted, may_try, now.elapsed)
+            else {
                 break;
             };
+            // Even the newest of a short backlog would lose its turn there.
+            let full_queues = self.gateways.paces.rows_in_a_block() * QUEUE_FULL_INTERVALS as usize;
+            if lines == BACKLOG && self.queue.len_of(lines) < full_queues {
+                turn.avoid_risk();
+            }
             let rows = turn.room[turn.order[0]].min(REQUEST_ROWS_MAX).min(rows_max - sent);
             let rows = self.take(now, (kind, &turn), lines, rows);
             match self.dispatch(now, kind, turn, &rows) {

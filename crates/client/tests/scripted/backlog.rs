@@ -61,18 +61,10 @@ fn gateways_that_deliver_a_good_part_are_not_given_more_than_they_deliver() {
 fn gateways_that_keep_the_pace_with_newer_fares_lose_the_older_ones() {
     let cases: [(&[_], _); _] =
         [(&[NewestFirst(6)], 6), (&[NewestFirst(10)], 10), (&[Censor(7)], 8)];
-    assert_waits(&cases, [8500, 10_000]);
+    assert_waits(&cases, [6000, 7000]);
 }
 
-/// A client that copies sooner meets these bounds, but takes honest followers' shares: `journal/measured-gateways.md`.
 #[test]
-#[should_panic(expected = "Hoard(4)")]
-fn known_bug_gateways_that_deliver_four_tenths_lose_the_rest_within_a_few_blocks() {
+fn gateways_that_deliver_four_tenths_lose_the_rest_within_a_few_blocks() {
     assert_waits(&[(&[Hoard(4)], 4)], [4000, 5000]);
-}
-
-#[test]
-#[should_panic(expected = "NewestFirst(10)")]
-fn known_bug_gateways_that_keep_the_pace_hold_no_fare_for_over_eight_and_a_half_seconds() {
-    assert_waits(&[(&[NewestFirst(10)], 10)], [8000, 8500]);
 }
