@@ -233,6 +233,22 @@ fn a_backlog_drains_nearly_oldest_first_while_a_third_flood_and_keep_fares() {
     });
 }
 
+/// Liars pay for all the room that they can get. The second lot make each cut wait for a repair, and the third
+/// swallow what clients and forwarders give them.
+#[test]
+fn no_backlog_builds_beside_a_third_that_fill_their_lanes_and_deny_the_others() {
+    let plans = [&[][..], &[Lie::BareSpread], &[Lie::FalseRoom, Lie::DropAll]].map(|more| {
+        let mut plan = known_bug_plan("rush-hour-beside-liars");
+        plan.lies.extend(more);
+        plan
+    });
+    simulate(plans.into_iter(), None, |Outcome { service, failures, .. }| {
+        assert!(failures.is_empty(), "{failures:#?}");
+        let backlog = service.as_ref().and_then(|service| service.backlog).expect("the run ended");
+        assert!(backlog.last_p99_wait <= 2.5 && backlog.worst_wait <= 8.0, "{backlog:?}");
+    });
+}
+
 /// The same plan as in the next, but the riders send all of the load.
 #[test]
 fn no_fare_expires_in_an_outages_backlog_that_the_blocks_can_carry() {

@@ -73,6 +73,8 @@ pub struct Backlog {
     pub worst_wait: Wait,
     /// The worst wait if the same certificates had gone to the transfers oldest first.
     pub fifo_wait: Wait,
+    /// Of the last eighth that were offered, which shows whether the backlog had gone.
+    pub last_p99_wait: Wait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -173,12 +175,15 @@ impl Backlog {
             waits.sort_by(f64::total_cmp);
             waits
         };
-        let waits = sorted(payments);
+        let mut by_offer = payments.to_vec();
+        by_offer.sort_by_key(|payment| payment.offered_at);
+        let (waits, last_waits) = (sorted(payments), sorted(&by_offer[payments.len() * 7 / 8..]));
         Some(Self {
             worst_wait: *waits.last()?,
             fifo_wait: *sorted(&oldest_first(payments)).last()?,
             mean_wait: waits.iter().sum::<f64>() / waits.len() as f64,
             p99_wait: waits[waits.len() * 99 / 100],
+            last_p99_wait: last_waits[last_waits.len() * 99 / 100],
         })
     }
 }
@@ -241,8 +246,13 @@ impl fmt::Display for Service {
         if let Some(fill) = self.fill {
             write!(formatter, ", blocks were {:.0}% full", 100.0 * fill)?;
         }
-        if let Some(Backlog { mean_wait, p99_wait, worst_wait, fifo_wait }) = self.backlog {
-            write!(formatter, "; bulk waits: mean {mean_wait:.1}, p99 {p99_wait:.1}, ")?;
+        if let Some(Backlog { mean_wait, p99_wait, worst_wait, fifo_wait, last_p99_wait }) =
+            self.backlog
+        {
+            write!(
+                formatter,
+                "; bulk waits: mean {mean_wait:.1}, p99 {p99_wait:.1} ({last_p99_wait:.1} at the end), "
+            )?;
             write!(formatter, "worst {worst_wait:.1} (FIFO {fifo_wait:.1})")?;
         }
         self.bulk.iter().try_for_each(|BulkService { share, worst_wait, fifo_wait }| {

@@ -35,8 +35,8 @@ const SIMULATED_ADOPTION: [Lie; 3] = [FalseEndorsements, FalseWriteSets, StallWr
 const SIMULATED: [Lie; 8] =
     [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize, BareMajority];
 const SIMULATED_LEADING: [Lie; 2] = [LeaveOut, LeaveOutForGood];
-const SIMULATED_SHARING: [Lie; 5] =
-    [PaidFlood, HalfPaidFlood, OverfillSlightly, NoCapacity, FalseLacking];
+const SIMULATED_SHARING: [Lie; 7] =
+    [PaidFlood, HalfPaidFlood, OverfillSlightly, NoCapacity, BareSpread, FalseRoom, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =
     [HalfVote, SkipVotes, Desert, EarlyVotes, LateVotes, ForgedVotes, NarrowVotes, SparseVotes];
 
