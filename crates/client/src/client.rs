@@ -22,6 +22,7 @@ use crate::{
     pipeline::{Handle, Report, Timeout},
     reader::Reader,
     submitter::Kind,
+    timing::Timing,
 };
 
 /// Cheap to clone. Within one Tokio runtime, clones share connections, batches and what is known of
@@ -306,7 +307,13 @@ impl Client {
         }
         let read = |node: Node| async move { node.latest(wanted).await };
         let (asked_at, left) = (Instant::now(), timeout.saturating_sub(began_at.elapsed()));
-        let header = self.ask_any(left, read).await?;
+        let timing = Timing::new(self.spec.newest_epoch().rules());
+        let patience = match wanted {
+            crate::node::Latest::Whole => timing.interval,
+            // It waits for a quorum's word, and at most for one slice to be committed.
+            crate::node::Latest::OrSlice => 2 * timing.slice,
+        };
+        let header = self.reader.any_with_patience(patience, left, None, read).await?;
         *latest = Some(Latest { asked_at, header: header.clone() });
         Ok(header)
     }
@@ -328,7 +335,7 @@ impl Client {
         timeout: Duration,
     ) -> Updates<Outcome> {
         let (intake, mut outcomes) = self.open(kind, timeout);
-        let intake = intake.with_declines(self, SignedBy::Caller, Belief::FirstRefusal);
+        let intake = intake.with_declines(self, SignedBy::Caller, Belief::OneNode);
         let (sender, updates) = Updates::channel(transfers.len());
         tokio::spawn(async move {
             let send = async move { intake.send((0..).zip(transfers)).await };

@@ -21,18 +21,18 @@ pub(crate) enum SignedBy {
     Caller,
 }
 
-/// Which refusal is taken for a decline.
+/// Whose refusal is taken for a decline.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Belief {
-    FirstRefusal,
-    /// Retries go round the nodes, so one liar is not enough. The other node's certificate then exposes it.
-    SecondRefusal,
+    OneNode,
+    /// One liar is then not enough, and another node's certificate exposes it.
+    TwoNodes,
 }
 
 /// Waits for one transfer's first decline.
 pub(crate) struct DeclineWatch {
     signed_by: SignedBy,
-    belief: Belief,
+    pub belief: Belief,
     is_declined: bool,
     grant: Option<Arc<AwaitedGrant>>,
 }
@@ -77,17 +77,10 @@ impl DeclineWatch {
                     decline();
                 }
             });
-            return;
-        }
-        let is_about_payment =
-            is_decline(code) || (code, self.signed_by) == (Code::FeeRaised, SignedBy::Caller);
-        match self.belief {
-            _ if !is_about_payment => {}
-            Belief::SecondRefusal => self.belief = Belief::FirstRefusal,
-            Belief::FirstRefusal => {
-                self.is_declined = true;
-                decline();
-            }
+        } else if is_decline(code) || (code, self.signed_by) == (Code::FeeRaised, SignedBy::Caller)
+        {
+            self.is_declined = true;
+            decline();
         }
     }
 }

@@ -192,6 +192,10 @@ impl Ticket for Caller {
         self.declines.as_ref().is_some_and(DeclineWatch::is_waiting)
     }
 
+    fn wants_second_opinion(&self) -> bool {
+        self.declines.as_ref().is_some_and(|it| it.belief == Belief::TwoNodes && it.is_waiting())
+    }
+
     fn on_refusal(&mut self, code: Code) {
         let Some(declines) = &mut self.declines else { return };
         // The channel must close with the last outcome.

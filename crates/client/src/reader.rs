@@ -56,12 +56,26 @@ impl Reader {
         T: Send + 'static,
         Reading: Future<Output = Result<T, Error>> + Send + 'static,
     {
+        self.any_with_patience(self.timing.interval, timeout, denial, read).await
+    }
+
+    /// As [`Self::any`], for a read that is slow once it has taken `patience`.
+    pub async fn any_with_patience<T, Reading>(
+        &self,
+        patience: Duration,
+        timeout: Duration,
+        denial: Option<Code>,
+        read: impl Fn(Node) -> Reading,
+    ) -> Result<T, Error>
+    where
+        T: Send + 'static,
+        Reading: Future<Output = Result<T, Error>> + Send + 'static,
+    {
         let count = self.nodes.len();
         let mut deniers = vec![false; count];
         let mut failure = Error::TimedOut;
         let search = async {
-            let mut race =
-                Race::new(count, self.first.load(Relaxed), self.faults, self.timing.interval);
+            let mut race = Race::new(count, self.first.load(Relaxed), self.faults, patience);
             let (mut readings, mut asked) = (JoinSet::new(), BTreeMap::new());
             for turn in 1.. {
                 if let Some(number) = race.ask() {
@@ -82,7 +96,7 @@ impl Reader {
                 race.on_end(number);
                 let error = match result {
                     // Otherwise a liar could keep every read, and answer each as late as it dares.
-                    Ok(answer) if took > self.timing.interval => return Some((number + 1, answer)),
+                    Ok(answer) if took > patience => return Some((number + 1, answer)),
                     Ok(answer) => return Some((number, answer)),
                     Err(error) => error,
                 };

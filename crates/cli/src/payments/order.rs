@@ -95,13 +95,8 @@ async fn offer(client: &Client, order: &Order, options: &Options) -> Result<Upda
         return Ok(client.pay_within(order, key, or_cancel, left).await);
     }
     let key = options.key(client).await?;
-    let pay = async {
-        if options.key.is_given() {
-            client.learn_keys(&[(order.payer(), &key)], timeout / 10).await;
-        }
-        let left = timeout.saturating_sub(began_at.elapsed());
-        telling_of_decline(client.pay_each_with(vec![(*order, key)], or_cancel, left)).await
-    };
+    let left = timeout.saturating_sub(began_at.elapsed());
+    let pay = telling_of_decline(client.pay_each_with(vec![(*order, key)], or_cancel, left));
     Ok(Update::Done(explaining_delay(pay, format!("transfer {}", order.transfer_id())).await))
 }
 

@@ -120,8 +120,8 @@ pub async fn run(
     // Every replica signs the same attempts, and each only after the absence of the one before.
     let (intake, outcomes) = client.as_sole_signer().open(Kind::Submit, timeout);
     let belief = match goal {
-        Goal::PayAtGate(..) => Belief::SecondRefusal,
-        _ => Belief::FirstRefusal,
+        Goal::PayAtGate(..) => Belief::TwoNodes,
+        _ => Belief::OneNode,
     };
     let intake = intake.with_declines(&client, SignedBy::Client, belief);
     let (to_sign, unsigned) = mpsc::unbounded_channel();

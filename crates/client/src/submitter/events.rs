@@ -27,6 +27,11 @@ pub trait Ticket {
         false
     }
 
+    /// Whether the caller is to hear of a decline only once a second node gives one. Others are then asked at once.
+    fn wants_second_opinion(&self) -> bool {
+        false
+    }
+
     /// A node has refused this very transfer.
     fn on_refusal(&mut self, _code: Code) {}
 }

@@ -48,7 +48,6 @@ use self::{
 };
 use crate::{
     Answer, Outcome, Policy,
-    declines::is_decline,
     limits::{
         BACKLOG_LIFE_MIN_INTERVALS, GATHERED_ROWS_MAX, REQUEST_ROWS_MAX, SUBMISSION_WAIT, TICK,
     },
@@ -532,18 +531,20 @@ impl<T: Ticket> Submitter<T> {
         // A hint speaks for its node alone. While others have room and bring certificates, waiting
         // it out would only let a liar delay every transfer that it refuses.
         let follows_hint = is_network_full || !self.gateways.is_any_delivering_besides(node);
-        let (mut referred, mut held_back) = (Vec::new(), Vec::new());
+        let (mut referred, mut held_back, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for &Refusal { row, code, retry_after_ms } in refusals {
             let request = self.requests.get_mut(&id).expect("it was just read");
             let Some(key) = request.take(row) else { continue };
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if kind == Kind::Submit {
+                if transfer.pass_on_refusal((node, self.gateways.count()), code) {
+                    doubted.push(key);
+                }
                 transfer.note_refusal(code);
                 self.taps.on_refusal(&transfer.signed.transfer, transfer.serial, code, now.clock);
                 held_back.extend(transfer.sent_for.take().map(|newer| (newer, code)));
             }
             transfer.note_failure(id, request);
-            let awaits_second_opinion = is_decline(code) && transfer.ticket.awaits_decline();
             // These rest on what one node has seen of the sender, so no other is likely to agree.
             let is_local = matches!(code, Code::SenderThrottled | Code::IdPending);
             let refers = kind == Kind::Submit && matches!(code, Code::Duplicate | Code::Expired);
@@ -559,8 +560,7 @@ impl<T: Ticket> Submitter<T> {
             } else if refers || fails_over {
                 transfer.is_referred = refers;
                 self.retry_now(now, key);
-            } else if (is_local || awaits_second_opinion || !follows_hint) && transfer.failures == 0
-            {
+            } else if (is_local || !follows_hint) && transfer.failures == 0 {
                 // A second opinion comes before the first pause.
                 transfer.failures = 1;
                 self.pause(now, key, now.elapsed);
@@ -570,6 +570,7 @@ impl<T: Ticket> Submitter<T> {
             }
         }
         self.follow_refused(now, node, &held_back);
+        self.ask_second_opinion(now, node, doubted);
         referred.retain(|&key| !self.end_if_cancelled(key));
         if !referred.is_empty() {
             self.open(now, (node, Kind::LookUp, Purpose::Extra), &referred);

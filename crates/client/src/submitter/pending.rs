@@ -12,6 +12,7 @@ use super::{
 };
 use crate::{
     Outcome,
+    declines::is_decline,
     limits::{REVISIT_ONE_IN, VACANCY_PAUSE_PARTS},
 };
 
@@ -50,6 +51,8 @@ pub(super) struct Pending<T> {
     /// A node kept it queued through a whole wait, and may still have it, whatever it says of a repeat.
     was_kept: bool,
     last_refusal: Option<Code>,
+    /// The node whose decline awaits a second opinion.
+    first_to_decline: Option<u16>,
     /// So many nodes have said so that it is the reason to give, whatever the others say.
     agreed_refusal: Option<Code>,
     /// With the node that gave each.
@@ -103,6 +106,7 @@ impl<T: Ticket> Pending<T> {
             copies: 0,
             was_kept: false,
             last_refusal: None,
+            first_to_decline: None,
             agreed_refusal: None,
             denials: Vec::new(),
             fruitless: 0,
@@ -243,9 +247,21 @@ impl<T: Ticket> Pending<T> {
         self.forget_copy();
     }
 
+    /// Tells the caller that one of so many `nodes` has refused it, unless that takes a second opinion. Returns
+    /// whether others should now be asked for one.
+    pub fn pass_on_refusal(&mut self, (node, nodes): (usize, usize), code: Code) -> bool {
+        if nodes > 1 && is_decline(code) && self.ticket.wants_second_opinion() {
+            let is_first = self.first_to_decline.is_none();
+            if *self.first_to_decline.get_or_insert(node as u16) == node as u16 {
+                return is_first;
+            }
+        }
+        self.ticket.on_refusal(code);
+        false
+    }
+
     /// A node refused a submission of it.
     pub fn note_refusal(&mut self, code: Code) {
-        self.ticket.on_refusal(code);
         self.is_turned_away = true;
         if code.rules_out_this_copy() {
             self.forget_copy();

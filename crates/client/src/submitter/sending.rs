@@ -200,6 +200,16 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
+    /// `node` has declined these. Two others are asked, since one may be silent.
+    pub(super) fn ask_second_opinion(&mut self, now: Now, node: usize, mut keys: Vec<Key>) {
+        keys.retain(|&key| self.pending.get(key).is_some_and(|it| !it.is_given_up(now)));
+        if keys.is_empty() {
+            return;
+        }
+        let others = self.gateways.next_for_scout(now.elapsed).into_iter().filter(|&it| it != node);
+        others.take(2).for_each(|it| self.open(now, (it, Kind::Submit, Purpose::Extra), &keys));
+    }
+
     /// The older transfer that went in its turn is paid, so it need not wait out that one's pause.
     pub(super) fn follow_certified(&mut self, now: Now, key: Key) {
         if self.pending.get(key).is_some_and(|transfer| transfer.ticket.awaits_decline())

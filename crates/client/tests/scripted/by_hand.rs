@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use tollway_client::{Answer, Outcome, Policy, submitter::*};
 use tollway_protocol::{
     Absence, AccountId, Amount, Certificate, ChainSpec, Code, Height, Position, Question,
-    SignedTransfer, Timestamp,
+    SignedTransfer, Timestamp, Version,
     stream::{Refusal, Row},
 };
 
@@ -42,12 +42,16 @@ impl ByHand {
 
     /// It knows only so many `nodes` of the `validators`.
     pub fn knowing(nodes: usize, validators: u16, seed: u64) -> Self {
+        Self::at_version(Version::FIRST, nodes, validators, seed)
+    }
+
+    pub fn at_version(version: Version, nodes: usize, validators: u16, seed: u64) -> Self {
         let mut chain = Chain::new(validators);
         let signed = chain.payment(AccountId(1), Timestamp(0));
         chain.commit(Timestamp(0), vec![(vec![signed], vec![])]);
         let (position, mut genesis) =
             (chain.position(&signed).unwrap(), chain.spec.genesis().clone());
-        genesis.rules.block_interval_ms = 500;
+        (genesis.rules.block_interval_ms, genesis.rules.version) = (500, version);
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
         let submitter = Submitter::new(spec, nodes, &Policy::default(), seed);
         let proof = (position, chain.certificate(position).into());

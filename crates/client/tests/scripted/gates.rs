@@ -44,7 +44,19 @@ async fn an_empty_card_is_declined_on_the_word_of_two_nodes() {
     let answer = stage.client().pay_within(&order, SEED.account_key(RIDER), None, PLENTY).await;
     assert_eq!(answer, Update::Declined(Code::InsufficientReserve));
     let submitted = stage.world().submitted.clone();
-    assert_ne!(submitted[0].0, submitted[1].0);
+    assert!(submitted.iter().any(|&(node, _)| node != submitted[0].0));
+}
+
+#[tokio::test]
+async fn one_node_is_not_taken_for_two() {
+    let liar = Script::Refuse(Code::InsufficientReserve, 0);
+    let stage = Stage::new(&[liar, Script::Dead, Script::Dead, Script::Dead]).await;
+    let (client, order) = (stage.client(), fare(&stage, "fare"));
+    let is_asked_often = stage.until(|world| world.submitted.len() >= 4);
+    tokio::select! {
+        answer = client.pay_within(&order, SEED.account_key(RIDER), None, PLENTY) => panic!("{answer:?}"),
+        () = is_asked_often => {}
+    }
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_client::submitter::{End, Kind, RequestId};
-use tollway_protocol::{Height, stream::Row};
+use tollway_protocol::{Height, Version, stream::Row};
 
 use self::Conduct::*;
 use crate::by_hand::{ByHand, Sent};
@@ -246,6 +246,22 @@ fn with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices
     let rescued = Vec::from_iter(waits.into_iter().filter(|&wait| wait > 250));
     println!("{copies} copies in calm, and then {rescued:?}");
     assert!(rescued.len() >= 10 && rescued[rescued.len() / 2] <= 500, "{rescued:?}");
+}
+
+/// A command makes a new client for each payment.
+#[test]
+fn with_slices_a_first_payment_leaves_silent_gateways_within_a_few_slices() {
+    let first_payment = |seed, conduct| {
+        let client = ByHand::at_version(Version::SLICES, GATEWAYS, GATEWAYS as u16, seed);
+        let mut sites = Sites { client, ..with_slices() };
+        third(true).into_iter().for_each(|node| sites.conduct[node] = conduct);
+        sites.run(2, 1);
+        (sites.waits(0)[0], sites.rows.iter().sum::<usize>())
+    };
+    assert!((0..20).all(|seed| first_payment(seed, Honest).1 == 1), "one was copied in calm");
+    let waits = Vec::from_iter((0..100).map(|seed| first_payment(seed, Paused).0));
+    let over = |ms| waits.iter().filter(|&&wait| wait > ms).count();
+    assert!(over(250) >= 20 && over(500) <= 20 && over(750) <= 3, "{waits:?}");
 }
 
 #[test]
