@@ -189,7 +189,8 @@ impl Certificate {
         }))
     }
 
-    fn row_at(&self, position: Position) -> Option<usize> {
+    /// Its place among [`Self::transfers`].
+    pub fn row_at(&self, position: Position) -> Option<usize> {
         let Inclusion { finality, entry, slots, .. } = &self.inclusion;
         let slot = u16::try_from(position.index.checked_sub(entry.first_index)?).ok()?;
         slots.binary_search(&slot).ok().filter(|_| position.height == finality.header.height)

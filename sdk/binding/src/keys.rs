@@ -1,15 +1,16 @@
 //! The keys that requests hold. One that is kept outside signs through the caller's event loop.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
+    convert::Infallible,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
 };
 
-use futures::future::join_all;
+use quick_cache::sync::Cache;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::oneshot;
-use tollway_client::{Key, off_thread};
+use tollway_client::Key;
 use tollway_protocol::{PublicKey, Signature};
 
 use crate::{
@@ -17,11 +18,8 @@ use crate::{
     values::{Bytes, Seed},
 };
 
-/// The keys that one thread derives from their seeds. Each costs as much as a signature.
-const KEYS_PER_THREAD: usize = 4096;
-
-/// So many outside keys are remembered. Calls that share one share its signer's batches.
-const OUTSIDE_KEYS_MAX: usize = 4096;
+/// So many keys are remembered. A seed's is then derived once, and an outside one's calls share its signer's batches.
+const KNOWN_KEYS_MAX: usize = 1 << 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(untagged, expecting = "a key")]
@@ -46,55 +44,43 @@ type Ask = Box<dyn Fn(i64, String) + Send + Sync>;
 
 pub struct Keys {
     ask: Option<Ask>,
+    known: Cache<KeyFields, Key>,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    outside: HashMap<u64, Key>,
     last_question: i64,
     asked: HashMap<i64, oneshot::Sender<Reply>>,
 }
 
 impl Keys {
     pub fn new(ask: impl Fn(i64, String) + Send + Sync + 'static) -> Arc<Self> {
-        Self { ask: Some(Box::new(ask)), state: Mutex::default() }.into()
+        Self {
+            ask: Some(Box::new(ask)),
+            known: Cache::new(KNOWN_KEYS_MAX),
+            state: Mutex::default(),
+        }
+        .into()
     }
 
     /// For an operation that has no event loop, and so cannot have anything signed outside.
     pub fn without_loop() -> Arc<Self> {
-        Self { ask: None, state: Mutex::default() }.into()
+        Self { ask: None, known: Cache::new(1), state: Mutex::default() }.into()
     }
 
     pub fn get(self: &Arc<Self>, fields: KeyFields) -> Key {
-        let (public, number) = match fields {
-            KeyFields::Seed(seed) => return seed.secret().into(),
-            KeyFields::Outside { public_key, number } => (public_key, number),
+        let make = || {
+            Ok::<_, Infallible>(match fields {
+                KeyFields::Seed(seed) => seed.secret().into(),
+                KeyFields::Outside { public_key, number } => {
+                    let keys = Arc::downgrade(self);
+                    Key::outside(public_key, move |messages| sign(keys.clone(), number, messages))
+                }
+            })
         };
-        let outside = &mut self.state().outside;
-        if outside.len() >= OUTSIDE_KEYS_MAX {
-            outside.clear();
-        }
-        let keys = Arc::downgrade(self);
-        let sign = move |messages| sign(keys.clone(), number, messages);
-        outside.entry(number).or_insert_with(|| Key::outside(public, sign)).clone()
-    }
-
-    /// Derives each distinct key once, on several threads.
-    pub async fn get_all(
-        self: &Arc<Self>,
-        all: impl Iterator<Item = KeyFields>,
-    ) -> HashMap<KeyFields, Key> {
-        let distinct = Vec::from_iter(all.collect::<HashSet<_>>());
-        if let [only] = distinct[..] {
-            return [(only, self.get(only))].into();
-        }
-        let derive = |part: &[KeyFields]| {
-            let (keys, part) = (self.clone(), part.to_vec());
-            off_thread(move || Vec::from_iter(part.into_iter().map(|it| (it, keys.get(it)))))
-        };
-        let threads = Vec::from_iter(distinct.chunks(KEYS_PER_THREAD).map(derive));
-        join_all(threads).await.into_iter().flatten().collect()
+        let Ok(key) = self.known.get_or_insert_with(&fields, make);
+        key
     }
 
     pub fn on_reply(&self, question: i64, reply: &str) -> Result<(), Failure> {

@@ -6,14 +6,14 @@ use std::{
 };
 
 use serde::Deserialize;
-use tollway_client::{Canceller, Client, NewAccount};
+use tollway_client::{Canceller, Client, NewAccount, off_thread};
 use tollway_protocol::{AccountId, Amount, Height, Position, PublicKey, Timestamp, api};
 
 use crate::{
     Failure, answer,
     keys::{KeyFields, Keys},
     network::signed,
-    updates::{Batch, Causes, relay},
+    updates::{Batch, Causes, Detail, relay},
     values::{MandateFields, OrderFields, header},
 };
 
@@ -30,6 +30,8 @@ enum Request {
     Pay {
         orders: Vec<(OrderFields, KeyFields)>,
         or_cancel: Option<CancelAs>,
+        #[serde(default)]
+        detail: Detail,
     },
     PayWithin {
         order: Box<OrderFields>,
@@ -124,16 +126,20 @@ impl Call {
     ) -> Result<String, Failure> {
         let (began_at, timeout) = (Instant::now(), Duration::from_millis(self.timeout_ms));
         match self.request {
-            Request::Pay { orders, or_cancel } => {
-                let by_fields = keys.get_all(orders.iter().map(|&(_, key)| key)).await;
-                let with_key = |(order, key): (OrderFields, _)| {
-                    order.checked().map(|order| (order, by_fields[&key].clone()))
+            Request::Pay { orders, or_cancel, detail } => {
+                let (is_bulk, known) = (orders.len() > 1, keys.clone());
+                let check = move || {
+                    let with_key =
+                        |(order, key): &(OrderFields, _)| Ok((order.checked()?, known.get(*key)));
+                    orders.iter().map(with_key).collect::<Result<Vec<_>, Failure>>()
                 };
-                let orders = orders.into_iter().map(with_key).collect::<Result<_, _>>()?;
-                let outside = by_fields.into_values().filter(|key| key.secret().is_none());
-                let causes = Causes { client, keys: outside.collect() };
+                // To derive a key costs as much as a signature.
+                let orders = if is_bulk { off_thread(check).await } else { check() }?;
+                let outside =
+                    orders.iter().map(|(_, key)| key).filter(|key| key.secret().is_none());
+                let causes = Causes { client, keys: outside.cloned().collect() };
                 let or_cancel = or_cancel.map(|by| by.canceller(keys));
-                relay(&causes, client.pay_each_with(orders, or_cancel, timeout), post).await
+                relay(&causes, client.pay_each_with(orders, or_cancel, timeout), detail, post).await
             }
             Request::PayWithin { order, key, or_cancel } => {
                 let (key, or_cancel) = (keys.get(key), or_cancel.map(|by| by.canceller(keys)));
@@ -142,7 +148,13 @@ impl Call {
             }
             Request::Deliver { transfers, sole_signer } => {
                 let client = if sole_signer { &client.as_sole_signer() } else { client };
-                relay(&client.into(), client.deliver_each(signed(transfers), timeout), post).await
+                relay(
+                    &client.into(),
+                    client.deliver_each(signed(transfers), timeout),
+                    Detail::Transfers,
+                    post,
+                )
+                .await
             }
             // Boxed, so that a payment that waits does not hold the room of the largest read.
             other => match Box::pin(answer_whole(other, client, keys, timeout)).await {

@@ -2,7 +2,7 @@
 
 use std::{cell::OnceCell, collections::HashMap, sync::Arc};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tollway_client::{Client, Holder, Key, OrderOutcome, Outcome, Payment, Update, Updates};
 use tollway_protocol::{
     Certificate, Code, Position,
@@ -30,6 +30,9 @@ pub struct Line {
     cause: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     transfer: Option<api::Transfer>,
+    /// In place of `transfer`: its place among the certificate's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     position: Option<Position>,
     /// The place of `proof` among the batch's certificates.
@@ -37,6 +40,16 @@ pub struct Line {
     certificate: Option<usize>,
     #[serde(skip)]
     proof: Option<Arc<Certificate>>,
+}
+
+/// How an outcome gives the transfer that the ledger has.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Detail {
+    #[default]
+    Transfers,
+    /// For a language in which reading a transfer costs more than signing it.
+    Rows,
 }
 
 /// What may explain an outcome that is not known.
@@ -61,10 +74,11 @@ impl Causes<'_> {
 pub async fn relay<T: Into<Line>>(
     causes: &Causes<'_>,
     mut updates: Updates<T>,
+    detail: Detail,
     post: impl Fn(String),
 ) -> Result<String, Failure> {
     while let Some(updates) = updates.next().await {
-        post(answer(Batch::new(causes, updates))?);
+        post(answer(Batch::with_detail(causes, updates, detail))?);
     }
     answer(())
 }
@@ -78,6 +92,14 @@ impl Batch {
         causes: &Causes<'_>,
         updates: impl IntoIterator<Item = (usize, Update<T>)>,
     ) -> Self {
+        Self::with_detail(causes, updates, Detail::Transfers)
+    }
+
+    fn with_detail<T: Into<Line>>(
+        causes: &Causes<'_>,
+        updates: impl IntoIterator<Item = (usize, Update<T>)>,
+        detail: Detail,
+    ) -> Self {
         let (mut certificates, mut places, cause) = (Vec::new(), HashMap::new(), OnceCell::new());
         let describe = |(index, update): (usize, Update<T>)| {
             let mut line = match update {
@@ -86,6 +108,11 @@ impl Batch {
             };
             if line.status == UNKNOWN {
                 line.cause = cause.get_or_init(|| causes.find()).clone();
+            }
+            if let (Detail::Rows, Some(proof), Some(position)) =
+                (detail, &line.proof, line.position)
+            {
+                line.row = line.transfer.take().and_then(|_| proof.row_at(position));
             }
             let certificate = line.proof.take().map(|proof| {
                 *places.entry(Arc::as_ptr(&proof)).or_insert_with(|| {

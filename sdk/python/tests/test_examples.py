@@ -76,14 +76,26 @@ async def test_a_gate_opens_refuses_and_falls_back_to_the_offline_tap(tmp_path: 
             for node in nodes:
                 os.kill(node["pid"], signal.SIGSTOP)
             offline = gate("2 2\n2 3\n3 1\n")
+            pipes: Any = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+            waiting = subprocess.Popen([*words, "--deadline", "60"], **pipes)
+            print("4 1", file=waiting.stdin, flush=True)
+            with closing(sqlite3.connect(tmp_path / "taps")) as taps:
+                while not taps.execute("SELECT 1 FROM taps WHERE card = 4").fetchall():
+                    await asyncio.sleep(0.01)
+            # It holds still, so that the timer meets a tap that is in flight.
+            waiting.send_signal(signal.SIGSTOP)
         finally:
             for node in nodes:
                 os.kill(node["pid"], signal.SIGCONT)
         assert offline == ["open: offline", "refuse: cannot be charged now", "open: offline"]
-        for _ in range(2):
+        try:
             assert gate("", "--settle") == ["0 left open"]
-        balances = [await final_balance(Folder(network), card) for card in (2, 3, PAUPER)]
-    assert balances == [BALANCE - 500, BALANCE - 250, 0]
+        finally:
+            waiting.send_signal(signal.SIGCONT)
+        assert waiting.communicate()[0] == "open\n"
+        assert gate("", "--settle") == ["0 left open"]
+        balances = [await final_balance(Folder(network), card) for card in (2, 3, 4, PAUPER)]
+    assert balances == [BALANCE - 500, BALANCE - 250, BALANCE - 250, 0]
 
 
 async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
-import { EventEmitter, on } from "node:events";
-import { type CallOptions, keyField, Session } from "./engine.js";
+import { setMaxListeners } from "node:events";
+import { setImmediate } from "node:timers/promises";
+import { type CallOptions, keyField, Session, TIMEOUT_MS } from "./engine.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import type {
@@ -80,6 +81,14 @@ export interface Openings {
 /** With its payment's place in the call. */
 export type Indexed<T> = T & { index: number };
 
+/** A request, and how many payments it holds. */
+type Part = [request: object, count: number];
+
+const PART_ORDERS = 4096;
+
+/** Enough for a few blocks at the rate that one process signs. */
+const UNANSWERED_MAX = 32 * PART_ORDERS;
+
 interface Batch {
   updates: { certificate?: number | Hex }[];
   certificates: Hex[];
@@ -155,11 +164,22 @@ export class Client {
     return updatesOf<Declined | OrderOutcome>(batch)[0] as Declined | OrderOutcome;
   }
 
-  /** As `pay`, for any number of orders. Yields each decline and outcome as it happens. */
+  /**
+   * As `pay`, for any number of orders. Yields each decline and outcome as it happens. It takes
+   * `orders` only as fast as they are paid, so a generator of any length needs little memory.
+   */
   payEach(orders: Iterable<[Order, Key]>, options: PayEachOptions = {}) {
-    const rows = Array.from(orders, ([order, key]) => row(order, key));
-    const pay = { orders: rows, orCancel: canceller(options.orCancel) };
-    return this.#updates<Declined | OrderOutcome>({ pay }, options);
+    function* parts(): Generator<Part> {
+      const orCancel = canceller(options.orCancel);
+      let rows = [];
+      for (const [order, key] of orders) {
+        if (rows.push(row(order, key)) < PART_ORDERS) continue;
+        yield [{ pay: { orders: rows, orCancel } }, rows.length];
+        rows = [];
+      }
+      yield [{ pay: { orders: rows, orCancel } }, rows.length];
+    }
+    return this.#updates<Declined | OrderOutcome>(parts(), options);
   }
 
   /** Ends the order, unless it is paid or has expired already. With `payeeKey` its payee pays the fee. */
@@ -187,10 +207,11 @@ export class Client {
 
   /** As `deliver`, but yields each decline and outcome as it happens. */
   deliverEach(transfers: SignedTransfer[], options: DeliverOptions = {}) {
-    return this.#updates<Declined | Outcome>(
+    const whole: Part = [
       { deliver: { transfers, soleSigner: options.soleSigner } },
-      patient(options),
-    );
+      transfers.length,
+    ];
+    return this.#updates<Declined | Outcome>([whole].values(), patient(options));
   }
 
   /** Finds out what became of each transfer, and submits none. It waits for any that may yet be ordered. */
@@ -283,19 +304,53 @@ export class Client {
     return outcomes;
   }
 
-  async *#updates<T>(request: object, options: CallOptions): AsyncGenerator<Indexed<T>> {
-    const [left, events] = [new AbortController(), new EventEmitter()];
+  /** A declined payment counts as answered, since it may stay open until the timeout. */
+  async *#updates<T extends { status: string }>(
+    parts: Iterator<Part>,
+    options: CallOptions,
+  ): AsyncGenerator<Indexed<T>> {
+    const [left, declined] = [new AbortController(), new Set<number>()];
     const signal = AbortSignal.any(options.signal ? [left.signal, options.signal] : [left.signal]);
-    const batches = on(events, "batch");
-    const post = (batch: Batch | null) => events.emit("batch", batch);
-    const ended = this.#session.ask(request, { ...options, signal }, post);
-    Promise.allSettled([ended]).then(() => post(null));
+    setMaxListeners(0, signal);
+    const deadline = performance.now() + (options.timeoutMs ?? TIMEOUT_MS);
+    const news: ([first: number, batch: Batch] | Promise<unknown>)[] = [];
+    let [begun, done, calls, wake] = [0, 0, 0, () => {}];
+    const post = (item: (typeof news)[number]) => {
+      news.push(item);
+      wake();
+    };
     try {
-      for await (const [batch] of batches) {
-        if (!batch) break;
-        for (const update of updatesOf<T>(batch)) yield update;
+      for (;;) {
+        const item = news.shift();
+        if (Array.isArray(item)) {
+          for (const update of updatesOf<T>(item[1])) {
+            update.index += item[0];
+            if (update.status === "declined") declined.add(update.index);
+            else {
+              declined.delete(update.index);
+              done++;
+            }
+            yield update;
+          }
+          continue;
+        }
+        if (item) {
+          calls--;
+          await item;
+          continue;
+        }
+        const part = begun - done - declined.size < UNANSWERED_MAX ? parts.next() : undefined;
+        if (part && !part.done) {
+          const [[request, count], first] = [part.value, begun];
+          const timed = { signal, timeoutMs: deadline - performance.now() };
+          const call = this.#session.ask(request, timed, (batch: Batch) => post([first, batch]));
+          void Promise.allSettled([call]).then(() => post(call));
+          [begun, calls] = [begun + count, calls + 1];
+          // Other work gets a turn, and outcomes come in.
+          await setImmediate();
+        } else if (calls === 0) return;
+        else await new Promise<void>((resolve) => (wake = resolve));
       }
-      await ended;
     } finally {
       left.abort();
     }

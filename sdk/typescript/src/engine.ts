@@ -57,6 +57,7 @@ export function keyField(key: Key): string | OutsideKey {
   return key;
 }
 
+export const TIMEOUT_MS = 60_000;
 const TIMEOUT_MAX_MS = 2 ** 31 - 1;
 
 export const native: Native = createRequire(import.meta.url)("../tollway.node");
@@ -101,7 +102,7 @@ export class Session {
   }
 
   async ask<T>(request: object, options: CallOptions, part?: (value: never) => void): Promise<T> {
-    const { signal, timeoutMs = 60_000 } = options;
+    const { signal, timeoutMs = TIMEOUT_MS } = options;
     signal?.throwIfAborted();
     if (this.#isClosed) throw new TollwayError("value", "the client is closed");
     const id = ++this.#lastId;

@@ -21,8 +21,7 @@ const MONEY = new Set([
 function remembering(convert: (name: string) => string): (name: string) => string {
   const known = new Map<string, string>();
   return (name) => {
-    if (!known.has(name)) known.set(name, convert(name));
-    return known.get(name) as string;
+    return known.get(name) ?? (known.set(name, convert(name)).get(name) as string);
   };
 }
 
@@ -38,7 +37,8 @@ export function toJson(value: unknown, name = ""): unknown {
   if (value === null || typeof value !== "object") return value;
   if (Array.isArray(value)) return value.map((item) => toJson(item));
   const fields: Record<string, unknown> = {};
-  for (const [key, field] of Object.entries(value)) fields[snake(key)] = toJson(field, key);
+  for (const key of Object.keys(value))
+    fields[snake(key)] = toJson(value[key as keyof object], key);
   return fields;
 }
 
@@ -47,9 +47,9 @@ export function fromJson<T>(value: unknown, name = ""): T {
   if (value === null || typeof value !== "object") return value as T;
   if (Array.isArray(value)) return value.map((item) => fromJson(item)) as T;
   const fields: Record<string, unknown> = {};
-  for (const [key, field] of Object.entries(value)) {
+  for (const key of Object.keys(value)) {
     const renamed = camel(key);
-    fields[renamed] = fromJson(field, renamed);
+    fields[renamed] = fromJson(value[key as keyof object], renamed);
   }
   return fields as T;
 }

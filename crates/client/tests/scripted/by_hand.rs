@@ -16,6 +16,7 @@ const DEBIT_LIFE_MS: u64 = 30_000;
 
 pub struct ByHand {
     pub submitter: Submitter<u64>,
+    pub spec: Arc<ChainSpec>,
     pub ms: u64,
     /// The fares that are known to have expired.
     pub expired: Vec<u32>,
@@ -53,10 +54,11 @@ impl ByHand {
             (chain.position(&signed).unwrap(), chain.spec.genesis().clone());
         (genesis.rules.block_interval_ms, genesis.rules.version) = (500, version);
         let spec = Arc::new(ChainSpec::new(genesis).unwrap());
-        let submitter = Submitter::new(spec, nodes, &Policy::default(), seed);
+        let submitter = Submitter::new(spec.clone(), nodes, &Policy::default(), seed);
         let proof = (position, chain.certificate(position).into());
         Self {
             submitter,
+            spec,
             ms: 0,
             expired: vec![],
             unknown: vec![],

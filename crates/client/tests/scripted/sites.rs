@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tollway_client::submitter::{End, Kind, RequestId};
+use tollway_client::{
+    Policy,
+    submitter::{End, Kind, RequestId, Submitter},
+};
 use tollway_protocol::{Height, Version, stream::Row};
 
 use self::Conduct::*;
@@ -251,12 +254,16 @@ fn with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices
 /// A command makes a new client for each payment.
 #[test]
 fn with_slices_a_first_payment_leaves_silent_gateways_within_a_few_slices() {
-    let first_payment = |seed, conduct| {
-        let client = ByHand::at_version(Version::SLICES, GATEWAYS, GATEWAYS as u16, seed);
-        let mut sites = Sites { client, ..with_slices() };
+    let client = ByHand::at_version(Version::SLICES, GATEWAYS, GATEWAYS as u16, 0);
+    let mut sites = Sites { client, ..with_slices() };
+    let mut first_payment = |seed, conduct| {
+        let spec = sites.client.spec.clone();
+        sites.client.submitter = Submitter::new(spec, GATEWAYS, &Policy::default(), seed);
+        sites.rows.fill(0);
         third(true).into_iter().for_each(|node| sites.conduct[node] = conduct);
+        let from_ms = sites.client.ms;
         sites.run(2, 1);
-        (sites.waits(0)[0], sites.rows.iter().sum::<usize>())
+        (sites.waits(from_ms)[0], sites.rows.iter().sum::<usize>())
     };
     assert!((0..20).all(|seed| first_payment(seed, Honest).1 == 1), "one was copied in calm");
     let waits = Vec::from_iter((0..100).map(|seed| first_payment(seed, Paused).0));

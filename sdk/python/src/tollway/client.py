@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
 
+from ._bulk import in_parts
 from ._engine import call
 from ._session import OnPart, Sessions
 from .access import Signer
@@ -131,10 +132,15 @@ class Client:
     ) -> AsyncGenerator[tuple[int, Declined | OrderOutcome], None]:
         """As `pay`, for any number of orders, each with its payer's key.
 
-        Yields each decline and outcome as it happens, with its order's index.
+        Yields each decline and outcome as it happens, with its order's index. It takes `orders`
+        only as fast as they are paid, so a generator of any length needs little memory.
         """
-        rows = [(order.to_json(), key._field) for order, key in orders]
-        return self._updates({"pay": {"orders": rows, "or_cancel": _canceller(or_cancel)}}, timeout)
+
+        def start(rows: list[object], seconds: float, hear: OnPart) -> asyncio.Future[Any]:
+            pay = {"orders": rows, "or_cancel": _canceller(or_cancel), "detail": "rows"}
+            return self._start({"pay": pay}, seconds, hear)
+
+        return in_parts(((order._row(), key._field) for order, key in orders), timeout, start)
 
     async def cancel(
         self, order: Order, key: Key, timeout: float = 60, payee_key: Key | None = None

@@ -19,10 +19,7 @@ class SecretKey:
         if len(seed) != 32:
             raise ValueError(f"a seed must be 32 bytes, and is {len(seed)}")
         self._seed = seed.hex()
-
-    @property
-    def _field(self) -> object:
-        return self._seed
+        self._field: object = self._seed
 
     @cached_property
     def public(self) -> bytes:

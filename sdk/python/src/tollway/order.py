@@ -63,5 +63,10 @@ class Order:
             "amount": str(self.amount),
         }
 
+    def _row(self) -> object:
+        """As `to_json`, without the names."""
+        payee = payee_to_json(self.payee)
+        return self.order_id, self.placed_at, self.sender, payee, str(self.amount)
+
     def _listed(self, spec: ChainSpec) -> list[object]:
         return list(call("attempts", spec.native, order=self.to_json()))

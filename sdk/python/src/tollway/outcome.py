@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from .codes import Code
 from .proofs import Certificate, Position
@@ -76,8 +76,21 @@ class Declined:
     provisional: bool = field(default=True, init=False)
 
 
+class _InCertificate:
+    """Reads `signed` from the certificate when it is first wanted, which in bulk it seldom is."""
+
+    __slots__ = ("_row",)
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name):
+            if name != "signed":
+                raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
+            return self.certificate.transfers[self._row]
+
+
 @dataclass(frozen=True, slots=True)
-class _Payment:
+class _Payment(_InCertificate):
     #: The one transfer that the ledger has for the order. All three are verified against genesis.
     signed: SignedTransfer
     position: Position
@@ -102,7 +115,7 @@ class Cancelled(_Payment):
 Outcome = Certified | Duplicate | Refused | Expired | Unknown
 OrderOutcome = Paid | Conflict | Cancelled | Refused | Expired | Unknown
 
-_WITH_TRANSFER = {
+_WITH_TRANSFER: dict[str, Any] = {
     "paid": Paid,
     "conflict": Conflict,
     "cancelled": Cancelled,
@@ -125,4 +138,10 @@ def _read(line: Any, certificates: list[Certificate]) -> object:
     proof = Position.from_json(line["position"]), certificates[line["certificate"]]
     if status == "certified":
         return Certified(*proof)
+    if "row" in line:
+        payment = object.__new__(_WITH_TRANSFER[status])
+        object.__setattr__(payment, "position", proof[0])
+        object.__setattr__(payment, "certificate", proof[1])
+        object.__setattr__(payment, "_row", line["row"])
+        return payment
     return _WITH_TRANSFER[status](SignedTransfer.from_json(line["transfer"]), *proof)
