@@ -22,8 +22,10 @@ Everything that the client signs goes through `key::sign_each`, whose `Key` is a
 
 The marks of used `--save` names are named after a hash of the terms and the secret key, so that other users of the machine cannot confirm guesses at a payment. With `--sign-with` there is no secret, and the public key takes its place.
 A signature would be secret, but may differ each time, and the mark would then be missed and a stalled run pay twice. So there a user who knows the public key and the file's name can confirm a guess.
-For the same reason a `--resume` code, or a mark, from a run with `--key` does not serve one with `--sign-with`. The code is refused. Unfinished payments are found either way.
+An outside check then paid twice under one name, once with `--key` and once with `--sign-with`. So a run with a file looks for both marks, and leaves a second one that has the public key and no terms. A name that `--key` has used is thus closed to that key's `--sign-with` on any terms.
+A `--resume` code serves only the form that printed it, and is refused by the other. Unfinished payments are found either way.
 
+A command that is given up is killed with its process group, unless there is a terminal, where it may need to ask for a PIN.
 A signer that hangs holds up that key's later calls until everyone who waits for it has reached their deadline.
 
 ## Tests

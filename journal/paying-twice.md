@@ -69,6 +69,12 @@ Removing a claim removes its drafts too. Otherwise a run that stalled in its fir
 A claim has no age limit, since any limit pays twice just beyond it. So a command that was interrupted last week is finished by today's equal one, which says so.
 A run that is killed after it has removed its claim, and before it exits, has printed its result.
 
+### On another machine
+
+A `pay` with no order that is retyped where no note can be found still pays again. The ledger cannot tell it from a second, equal fare, since the two commands have the same inputs.
+An id that is derived from the terms and the time merges two true fares within a period, and still pays twice across a period's end. A search of the payer's recent transfers refuses every second equal fare, misses one that is pending, and needs a credential.
+The only sound cure is to refuse a payment that has neither an order nor `--save`, which would break every first example.
+
 ## The rules in full at 0.3.0
 
 The manual has the main rules. These are all of them, as they stood in that release.

@@ -31,9 +31,26 @@ There is still one path: every transfer goes through the same queue.
 The aim of 1.2 µs was missed. No function but copying takes over 0.12 µs, and about a third of the time is in a long tail that is probably paid for each request.
 A transfer is 320 bytes, and is kept twice while it is under way, by the submitter and by the request that verifies its certificate. Sharing those, and keeping one record for a request's rows until one of them fails, is the next step. It is a rewrite of the submitter.
 
-Paying by order is bound by signing, and in Python and TypeScript also by deriving each payer's public key from its seed, which costs as much again. Neither was changed or timed, nor was their memory.
+Paying by order is bound by signing, and in Python and TypeScript also by deriving each payer's public key from its seed, which costs as much again. [See below](#paying-by-order-from-python-and-typescript).
 
 ## A bounded load
 
 `tollway-rig load --under-way ROWS`, and `bench` likewise, keep at most so many funded payments under way. Offered far more than the network carries, the load is then a closed loop, as other systems' benchmarks are, and nobody pays for refusals.
 Waits are still counted from when a row was due, so they mean nothing in such a run. A little over two blocks' worth should do. The option has not been run.
+
+## Paying by order from Python and TypeScript
+
+`pay_each` turned all its orders into one request, and every outcome into a checked object. It now hands the engine 4,096 at a time, with at most 32 such parts unanswered. A session remembers 65,536 derived keys.
+Python reads a paid transfer from the certificate only if `signed` is asked for, which took its own thread from 24 µs an order to 9 or 10.
+
+Orders from 100,000 riders, of whom a few pay most, on one core against a lone validator, with a release build of the engine. Both columns have the new engine, so the remembered keys are in both.
+
+| | Before | Now |
+|---|---|---|
+| Python, 100,000: µs an order, in turn | 52.5; 51.7 | 28.4; 31.2 |
+| Python, a million: µs an order; MB | 58.2; 1,251 | 38.6; 342 |
+| TypeScript, 100,000: µs an order, in turn | 34.6; 34.8 | 31.0; 31.5 |
+| TypeScript, a million: µs an order; MB | 33.2; 1,802 | 31.9; 402 |
+
+So Python pays 1.5 to 1.8 times as many, and TypeScript a tenth more at best: neither is doubled. The memory includes the caller's own riders and keys.
+Signing and deriving keys are now 45% of the time, and over a third of that is one field inversion for each. Those could be shared by a batch, but only by an Ed25519 of our own. In TypeScript, converting to and from JSON is most of the rest.

@@ -2,9 +2,10 @@
 //!
 //! It is run once for each batch, and its input is then closed. So it need not flush, or stay alive.
 
-use std::{process::Stdio, sync::Arc, time::Duration};
+use std::{fs::File, process::Stdio, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     process::{Child, Command},
@@ -37,6 +38,11 @@ pub fn key(command: &str, public: PublicKey, limit: Duration) -> Key {
 async fn run(command: &str, messages: Vec<Vec<u8>>) -> Result<Vec<Signature>> {
     let mut shell = Command::new("sh");
     shell.args(["-c", command]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    // In a group of its own it could not ask for a PIN at the terminal.
+    let has_group = File::open("/dev/tty").is_err();
+    if has_group {
+        shell.process_group(0);
+    }
     let mut child = shell.kill_on_drop(true).spawn().context("cannot start `sh`")?;
     let mut errors = child.stderr.take().expect("it is piped");
     let complaint = tokio::spawn(async move {
@@ -48,7 +54,7 @@ async fn run(command: &str, messages: Vec<Vec<u8>>) -> Result<Vec<Signature>> {
         }
         String::from_utf8_lossy(&complaint).trim().to_owned()
     });
-    let error = match exchange(child, messages).await {
+    let error = match exchange(child, has_group, messages).await {
         Ok(signatures) => return Ok(signatures),
         Err(error) => error,
     };
@@ -60,7 +66,23 @@ async fn run(command: &str, messages: Vec<Vec<u8>>) -> Result<Vec<Signature>> {
     }
 }
 
-async fn exchange(mut child: Child, messages: Vec<Vec<u8>>) -> Result<Vec<Signature>> {
+/// Ends all that a shell has started, if it is given up. A signer that hangs would leave a process for each payment.
+struct Group(Option<Pid>);
+
+impl Drop for Group {
+    fn drop(&mut self) {
+        if let Some(leader) = self.0 {
+            _ = kill_process_group(leader, Signal::KILL);
+        }
+    }
+}
+
+async fn exchange(
+    mut child: Child,
+    has_group: bool,
+    messages: Vec<Vec<u8>>,
+) -> Result<Vec<Signature>> {
+    let mut group = Group(child.id().filter(|_| has_group).and_then(|id| Pid::from_raw(id as i32)));
     let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("they are piped");
     let lines: String = messages.iter().map(|message| hex::encode(message) + "\n").collect();
     // One that stops reading shows that by its exit code, or by the signatures that it lacks.
@@ -80,6 +102,7 @@ async fn exchange(mut child: Child, messages: Vec<Vec<u8>>) -> Result<Vec<Signat
         line.clear();
     }
     let status = child.wait().await?;
+    group.0 = None;
     ensure!(status.success(), "it ended with {status}");
     Ok(signatures)
 }

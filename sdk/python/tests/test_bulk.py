@@ -1,5 +1,7 @@
 """Many payments, accounts and reads in one call."""
 
+import pickle
+from collections.abc import Iterator
 from contextlib import aclosing
 
 import pytest
@@ -34,6 +36,30 @@ async def test_a_decline_comes_as_provisional_and_holds_up_no_other_fare(folder:
         alone = Certificate.decode(payment.certificate.only(payment.position).encode())
         assert alone.transfers == (payment.signed,)
         assert alone.verify(folder.spec) == [payment.position]
+
+
+async def test_orders_are_taken_only_as_fast_as_they_are_answered(
+    folder: Folder, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("tollway._bulk._PART_ORDERS", 10)
+    monkeypatch.setattr("tollway._bulk._UNANSWERED_ORDERS_MAX", 30)
+    # The declined ones alone would fill that.
+    riders, placed_at, taken = [PAUPER] * 40 + [4740] * 95, ago(0), list[int]()
+
+    def orders() -> Iterator[tuple[Order, SecretKey]]:
+        for n, rider in enumerate(riders):
+            taken.append(n)
+            yield Order(f"part {n}", placed_at, rider, 4741, n + 1), folder.test_key(rider)
+
+    async with folder.client() as client, aclosing(client.pay_each(orders())) as updates:
+        heard = {}
+        for answered in range(len(riders)):
+            index, heard[index] = await anext(updates)
+            assert len(taken) < answered + 40
+    assert all(isinstance(heard[n], Declined) for n in range(40))
+    amounts = [it.signed.transfer.amount for _, it in sorted(heard.items()) if isinstance(it, Paid)]
+    assert amounts == list(range(41, 136))
+    assert pickle.loads(pickle.dumps(heard[40])) == heard[40]
 
 
 async def test_accounts_are_opened_once_and_funded(folder: Folder) -> None:

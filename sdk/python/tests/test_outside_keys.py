@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import runpy
+import select
 import subprocess
 import sys
 import threading
@@ -212,6 +213,31 @@ async def test_every_command_that_signs_takes_a_signing_command(
     assert "insufficient_reserve" in tollway(private, dear, payer, code=8)["error"]
     assert "cancelled" in tollway(private, f"{dear} --or-cancel", payer, code=3)["error"]
     assert await received(private, 21) == 1 + 10 + 2000 + 100 + 10_000 - 2
+
+
+async def test_a_saved_name_pays_once_across_a_key_file_and_a_signing_command(
+    private: Folder, tmp_path: Path
+) -> None:
+    private.test_key(24).save(tmp_path / "key")
+    forms = [["--key", str(tmp_path / "key")], ["--sign-with", signing_command(private, 24)]]
+    for name, turns in ("a", forms), ("b", forms[::-1]):
+        pay = f"{PROGRAM} pay --from 24 --to 25 --amount 5 --dir {private.path}".split()
+        for form, code in zip(turns, (0, 4), strict=True):
+            words = [*pay, "--save", str(tmp_path / name), *form]
+            assert subprocess.run(words, capture_output=True).returncode == code
+            (tmp_path / name).unlink(missing_ok=True)
+    assert await received(private, 25) == 10
+
+
+def test_nothing_of_a_signing_command_that_is_given_up_goes_on(private: Folder) -> None:
+    """A process that was left would hold the pipe open."""
+    reading, writing = os.pipe()
+    pay = f"pay --from 26 --to 27 --amount 5 --order a --placed-at {ago(0)} --deadline 2s"
+    words = [PROGRAM, *pay.split(), "--dir", str(private.path), "--sign-with", "sleep 600; true"]
+    ran = subprocess.run(words, capture_output=True, pass_fds=[writing], start_new_session=True)
+    os.close(writing)
+    assert ran.returncode == 4 and select.select([reading], [], [], 60)[0]
+    os.close(reading)
 
 
 async def test_a_faulty_signing_command_is_named_and_nothing_is_paid(private: Folder) -> None:

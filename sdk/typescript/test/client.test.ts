@@ -85,6 +85,19 @@ test("a key that is kept outside pays, cancels and reads, and its failure is nam
   assert.equal(balance, BALANCE - 252n);
 });
 
+test("a long run of orders is paid in parts, each outcome with its own index", async () => {
+  const [count, indexes] = [5000, new Set<number>()];
+  function* orders() {
+    for (let n = 0; n < count; n++) yield order(`part ${n}`, 42, 43, BigInt(1 + (n % 97)));
+  }
+  for await (const update of client.payEach(orders())) {
+    assert(update.status === "paid");
+    assert.equal(update.transfer.amount, BigInt(1 + (update.index % 97)));
+    indexes.add(update.index);
+  }
+  assert.equal(indexes.size, count);
+});
+
 test("a decline comes at once, and holds up no other order", async () => {
   const orders = Array.from({ length: 100 }, (_, n) => order(`${n}`, 5, 6, BigInt(n + 1)));
   const [declined, paid] = [[] as unknown[], [] as SignedTransfer[]];

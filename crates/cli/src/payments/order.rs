@@ -88,6 +88,10 @@ async fn offer(client: &Client, order: &Order, options: &Options) -> Result<Upda
     let (began_at, timeout) = (Instant::now(), *options.connection.timeout);
     let or_cancel = options.or_cancel.then_some(Canceller::Payer);
     if let Some(deadline) = options.deadline {
+        ensure!(
+            !order.attempt(client.spec(), 0).opens_account(),
+            "a new account's number takes several blocks, so give --timeout in place of --deadline"
+        );
         let key = tokio::time::timeout(*deadline, options.key(client)).await;
         let key =
             key.context("no node gave the account's key in time").context(Exit::Unknown)??;

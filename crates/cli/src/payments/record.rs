@@ -72,13 +72,21 @@ impl Record {
 
     /// It has no signature yet, and serves to look for earlier runs with the same terms.
     pub fn unsigned(spec: &ChainSpec, transfer: Transfer, key: &Key) -> Self {
-        let Transfer { from, to, amount, .. } = transfer;
+        let blank = SignedTransfer { transfer, signature: Signature([0; 64]) };
+        let record = Self::new(spec, blank, Some(key.public()));
         // A signer's signature cannot stand in for the secret, since it may differ each time.
         let secret = key.secret().map_or(key.public().0, SecretKey::seed);
-        let sealed = (secret, spec.id(), from, to.with_key(None), amount);
-        let seal = Some(Hash::tagged("tollway/seal", &sealed));
-        let blank = SignedTransfer { transfer, signature: Signature([0; 64]) };
-        Self { seal, ..Self::new(spec, blank, Some(key.public())) }
+        Self { seal: Some(record.seal_by(secret)), ..record }
+    }
+
+    /// The seal that the same terms get under `--sign-with`.
+    pub fn public_seal(&self) -> Option<Hash> {
+        self.signer.map(|signer| self.seal_by(signer.0))
+    }
+
+    fn seal_by(&self, secret: [u8; 32]) -> Hash {
+        let Transfer { from, to, amount, .. } = self.signed().transfer;
+        Hash::tagged("tollway/seal", &(secret, self.network, from, to.with_key(None), amount))
     }
 
     pub async fn sign(mut self, spec: &ChainSpec, key: &Key) -> Result<Self> {

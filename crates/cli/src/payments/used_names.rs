@@ -7,6 +7,9 @@
 //! One mark is beside the file, where every run that shares the file finds it. The others are with the notes of
 //! unfinished payments, and stay when the file's whole folder is moved. Each user writes in a folder of its own,
 //! and looks in those of all users. A mark is named after the record's seal, so it confirms no guess at the terms.
+//!
+//! A run with `--sign-with` has no secret to seal with, and cannot find the marks of a run with a key's file. So
+//! those leave a second mark, of the public key alone.
 
 use std::{
     fs,
@@ -33,6 +36,11 @@ const FOLDER_MODE: Mode = Mode::RWXU.union(Mode::XGRP).union(Mode::XOTH);
 /// Call it before the payment in `file` is given an outcome, after which its owner may move it.
 pub fn mark(trust: &Trust, file: &Path, record: &Record) -> Result<()> {
     let Some(seal) = record.seal().filter(|_| record.certificate.is_none()) else { return Ok(()) };
+    let by_file = sign_of_key_file(record).filter(|_| Some(seal) != record.public_seal());
+    [seal].into_iter().chain(by_file).try_for_each(|seal| mark_with(trust, file, seal))
+}
+
+fn mark_with(trust: &Trust, file: &Path, seal: Hash) -> Result<()> {
     let (by_name, by_path) = names(file, seal)?;
     leave(durable::folder_of(file), &by_name)?;
     state_folders::keep_owner(trust);
@@ -49,6 +57,19 @@ pub fn mark(trust: &Trust, file: &Path, record: &Record) -> Result<()> {
 /// Only the terms and the key of `record` count.
 pub fn is_marked(trust: &Trust, file: &Path, record: &Record) -> Result<bool> {
     let Some(seal) = record.seal() else { return Ok(false) };
+    let of_other_form = match record.public_seal() {
+        Some(public) if public == seal => sign_of_key_file(record),
+        public => public,
+    };
+    let has_mark = |seal| has_mark(trust, file, seal);
+    Ok(has_mark(seal)? || of_other_form.map_or(Ok(false), has_mark)?)
+}
+
+fn sign_of_key_file(record: &Record) -> Option<Hash> {
+    record.signer().map(|signer| Hash::tagged("tollway/key-file", &signer))
+}
+
+fn has_mark(trust: &Trust, file: &Path, seal: Hash) -> Result<bool> {
     let (by_name, by_path) = names(file, seal)?;
     let meant = state_folders::meant(trust, STATE_FOLDER).into_iter();
     let mut places = meant.chain(state_folders::users(STATE_FOLDER));
