@@ -19,7 +19,11 @@ pub async fn follow(recorder: Arc<Recorder>) {
 /// The ledger up to the highest block that an honest node now knows, or as far as any shows it.
 pub async fn complete(recorder: &Recorder) -> Vec<LedgerBlock> {
     let statuses = join_all(recorder.honest_nodes().map(|node| recorder.node(node).status())).await;
-    let known = statuses.into_iter().flatten().map(|status| status.ordered_height);
+    let known = statuses.into_iter().flatten().map(|status| match status.open_slice {
+        // A slice of it may have settled a balance that was read.
+        Some(_) => status.ordered_height.next(),
+        None => status.ordered_height,
+    });
     let top = known.fold(recorder.notebook.highest_certified(), Height::max);
     if timeout(CONVERGENCE, copy_until(recorder, top)).await.is_err() {
         let missing = recorder.ledger.lock().len() + 1;
