@@ -64,7 +64,9 @@ impl Lanes {
 
         let first_lane = parent.header.height.next().0 as usize % count;
         let equal_part = budget.shared.div_ceil(self.sharers(now));
-        let budget = slice.map_or(budget, |slice| budget.of_slice(slice));
+        // What earlier slices refused takes no room.
+        let refused = sliced.iter().sum::<u64>() - stem.weight();
+        let budget = slice.map_or(budget, |slice| budget.of_slice(slice)).beside_junk(refused);
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
             let too_long = next.map(|slot| slot.batch.weight()).filter(|&it| it > equal_part);
             let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));

@@ -142,6 +142,22 @@ fn no_slice_follows_a_full_block() {
     assert!(views.len() >= 5 && views.iter().all(|&views| views == 1), "{views:?}");
 }
 
+/// The fares leave blocks just empty enough to have slices, and the junk would more than fill the rest.
+#[test]
+fn junk_takes_no_room_from_fares_in_blocks_that_have_slices() {
+    let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
+    let clients = vec![Bulk { address: 0, senders: 40, rate: 840 }];
+    let overload = Some(Overload { during: ms(5000)..ms(13_000), clients });
+    let (liars, lies) = ([3].into(), vec![JunkFlood]);
+    let outcome = run(Plan { liars, lies, flood_rate: 1600, overload, ..calm_network(0, rules) });
+    assert_eq!(outcome.failures, [""; 0]);
+    let busy = Vec::from_iter(outcome.headers.iter().filter(|header| header.transfers > 400));
+    let (first, last) = (busy[0], busy[busy.len() - 1]);
+    let blocks = last.height.above(first.height);
+    assert!(blocks <= 16, "the fares of 16 blocks were spread over {}", blocks + 1);
+    assert!(last.view - first.view >= 4 * blocks, "{} views", last.view - first.view);
+}
+
 #[test]
 fn a_dead_leaders_block_is_closed_with_the_time_and_the_fare_of_its_slice() {
     Scene::play(slicing(0), async |scene @ Scene(world)| {
