@@ -5,7 +5,7 @@ only short batches lean on. And the counters of [the trace among 100](runs/where
 
 Unless it says otherwise, a figure is from 7 cores of a Xeon with IFMA whose other cores were building code. The traffic is the rig's rush hour.
 
-**Without IFMA the rounds do harm, and that is not mended:** among 4 at the peak, the p99 rose from 560 to 730 ms. [The measurement](runs/where-the-time-goes.md#on-one-box-without-ifma-a-regression) came after the figures below.
+**Without IFMA the rounds did harm, [until checks were sized by the processor](vouching-with-slices.md):** among 4 at the peak, the p99 rose from 560 to 730 ms. [The measurement](runs/where-the-time-goes.md#on-one-box-without-ifma-a-regression) came after the figures below.
 
 ## What a check costs
 
