@@ -52,6 +52,14 @@ On the full network each validator verified 97% of all signatures. That took 2.5
 
 So with IFMA no gain showed through the noise. It was first done among up to 11. Among seven, beside a validator with late frames, a test then found too few cuts that went ahead of readiness.
 
+| The quiet box, in turn, with the rule against the cliff too: p99 in ms / µs a transfer | With slices | 0.3.0 |
+|---|---|---|
+| 90,000/s with the burn | 134 / 46.6, 136 / 46.1, 136 / 45.5 | 559 / 45.2, 554 / 44.7, 550 / 43.7 |
+| 250,000/s with no burn | 216 / 19.9, 204 / 18.7, 245 / 20.9 | 612 / 18.1, 648 / 18.4, 607 / 17.8 |
+| 350,000/s. In a run with *, the load tool fell behind | 1,577* / 21.2, 846 / 19.2, 512 / 19.3 | 1,032* / 18.7, 9,839* / 26.2, 872 / 20.2 |
+
+Before, the p99 there was 141 to 158 ms at the peak, and 870 to 3,581 at 250,000/s. A transfer still costs about a tenth more than in 0.3.0 at that rate.
+
 **Among more** the last of f vouches comes about a slice later. So a slice waits only if verifying the last block would have taken a tenth of the threads, or if blocks are nearly full. On 8 cores the first is 20,000 transfers without IFMA,
 and 82,000 with it. Vouches then go in every frame, and not once in 72 ms. A quarter more are on duty than are needed: if one machine in ten is late, five of 37 are in a third of the lanes, and nine of 41 in one of fifty.
 
