@@ -221,6 +221,8 @@ async fn a_follower_that_lost_its_blocks_keeps_no_statements_of_another_chain() 
     nodes.network.until("the payment is entered", async || lines(&nodes).await == Some(2)).await?;
     nodes.network.terminate(FOLLOWER).await?;
     fs::remove_dir_all(nodes.network.data_path(FOLLOWER).join("blocks"))?;
+    // It would halt for the proof of a slice too. There is none if the payment came just in time for a close.
+    _ = fs::remove_dir_all(nodes.network.data_path(FOLLOWER).join("open"));
     nodes.restore_validators(copies)?;
     nodes.start_and_reach(0..FOLLOWER + 1, Height(1)).await?;
     let has_answered = async || {
