@@ -30,7 +30,7 @@ pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 /// longer, takes it that its votes do not get through either.
 pub const UNHEARD_AFTER: Duration = Duration::from_secs(10);
 
-/// The least time between two rounds for reads, for each validator that a round asks. It holds a
+/// The least average time between two rounds for reads, for each validator that a round asks. It holds a
 /// node to 1,000 such requests a second, however many reads it serves.
 pub const READ_GAP_A_VALIDATOR: Duration = Duration::from_millis(1);
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollway_core::sync::limits::READ_GAP_A_VALIDATOR;
 use tollway_p2p::Channel;
 use tollway_protocol::{AccountId, Code, Payee, Rules, SecretKey, SignedTransfer};
 
@@ -112,5 +113,32 @@ fn a_decline_waits_no_longer_than_a_read() {
         }
         let [reads, declines] = waits;
         assert!(declines < reads * 3 / 2, "reads took {reads:?}, and declines {declines:?}");
+    });
+}
+
+#[test]
+fn a_rare_read_does_not_wait_behind_the_round_before_and_many_reads_do() {
+    let plan = Plan {
+        validators: 16,
+        latency: Duration::from_millis(1),
+        ..calm_network(0, Rules::default())
+    };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let (node, gap) = (scene.gateway(0).node, READ_GAP_A_VALIDATOR * 16);
+        let time_reads = async |count| {
+            world.sleep(gap * 3).await;
+            let began = world.elapsed();
+            for _ in 0..count {
+                node.certified_bound().await.unwrap();
+            }
+            world.elapsed() - began
+        };
+        let mut pairs = Vec::new();
+        for _ in 0..9 {
+            pairs.push(time_reads(2).await);
+        }
+        pairs.sort();
+        assert!(pairs[4] < gap, "{pairs:?}");
+        assert!(time_reads(20).await >= gap * 18);
     });
 }
