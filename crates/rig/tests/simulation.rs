@@ -288,7 +288,18 @@ fn clients_are_served_fairly_under_overload_while_validators_come_and_go() {
 
 #[test]
 fn f_liars_hold_up_no_commit_and_no_payment_for_five_seconds() {
-    let plans = (0..ATTACKS.len() as u64).map(|seed| Attack::default().plan(seed));
+    run_attacks(|lies| !lies.contains(&Lie::Bury));
+}
+
+/// It has more validators than the others and takes four times as long, so `scripts/test` gives it a core.
+#[test]
+fn f_liars_that_bury_forwarded_fares_hold_up_no_commit_and_no_payment_for_five_seconds() {
+    run_attacks(|lies| lies.contains(&Lie::Bury));
+}
+
+fn run_attacks(is_chosen: fn(&[Lie]) -> bool) {
+    let seeds = (0..ATTACKS.len() as u64).filter(|&seed| is_chosen(ATTACKS[seed as usize]));
+    let plans = seeds.map(|seed| Attack::default().plan(seed));
     let tally = simulate(plans, None, |outcome| {
         if let Some(waits) = outcome.waits {
             println!("{:?}: {waits}", ATTACKS[outcome.seed as usize]);
