@@ -31,6 +31,26 @@ Two later runs with all three had gaps of 2.4 and 2.7 s, and came down to 1 s on
 **What fewer holders cost.** Only 23 of the 56 need be honest, which is too few to start a repair. `bare-spread` shows a liar's batches to just those, so that every cut waits for a repair of up to 300 transfers a lane.
 Among 10 it left the p99 at 0.87 s, against 0.76 without it. The simulation charges nothing for the bytes or the signatures.
 
+**Among 100,** with these three, honest lanes got 49,300 to 50,900 of each block of 75,000 from the third second after the onset's gap, and all but the least tenth got 700 or more.
+Those machines lacked IFMA and could execute only about 45,000 a block, so that run shows the shares and no waits.
+
+## Forwarding as the lies begin
+
+In the ten seconds after the onset, honest gateways among 100 forwarded 350,000 and 415,000 fares in two runs, and took back 147,000 and 201,000. Blocks refused 100,000 copies, which is ten seconds of draining.
+Every gateway without room saw the same few offers, and each took them whole, with its oldest fares. Now they divide an offer by their number, less f, since liars can feign the need.
+
+Simulated among 16 with four clients, up to second 15. One seed, and each row is one change.
+
+| | Taken back | Copies | Worst wait, s |
+|---|---|---|---|
+| Before | 2,607 | 1,555 | 5.3 |
+| **Offers are divided** | 482 | 1,039 | 4.4 |
+| A forwarder counts a batch that 56 of 100 hold as ready | 2,179 | 1,354 | 5.5 |
+| In a stall, lanes fill a block deeper while a block is open | 1,843 | 1,582 | 5.8 |
+
+The last two are in [a patch](trials/lanes-after-a-gap.patch), behind `HELD` and `OPEN`. The simulation cannot show what they are for. Among 100, readiness trailed what a cut could take by up to 17,000 transfers.
+And after the gap three blocks came within 0.6 s, so the leader had verified only 43,000 of the 86,000 honest transfers that it had, and liars got over half of two blocks. The cores had been idle during the gap.
+
 ## What can bound liars that pay
 
 Nothing can give the honest more than two thirds of a full block. Liars can run the honest code with clients of their own, and then nothing tells their lanes from the rest. So 90,000 honest transfers a second

@@ -108,14 +108,23 @@ impl Forwarder {
         let mut failed =
             Vec::from_iter(self.losses.iter().map(|(&lane, &losses)| (Reverse(losses), lane)));
         failed.sort_unstable();
-        failed.truncate((load.limits.lanes as usize - 1) / 3);
+        let faults = (load.limits.lanes as usize - 1) / 3;
+        failed.truncate(faults);
         let is_avoided = |offer: &Offer| failed.iter().any(|&(_, lane)| lane == offer.lane);
         let without_lanes =
             1 + offers.iter().filter(|offer| offer.room == Room::Closed).count() as u64;
+        // Every validator with no room of its own sees the same offers. If each took them whole, the receivers
+        // would drop most of it. Liars can feign that need, so f are not counted.
+        let in_need =
+            1 + offers.iter().filter(|offer| !matches!(offer.room, Room::Spare(_))).count();
+        let rivals = in_need.saturating_sub(faults).max(1) as u64;
         let with_room = |offer: Offer| {
             let (unordered, unseen) = handed[offer.lane.index()];
             let room = match (offer.room, role) {
-                (Room::Spare(room), _) | (Room::Turns(room), Role::Follower) => {
+                (Room::Spare(room), Role::Validator | Role::ValidatorWithoutLane) => {
+                    u64::from(room).min(load.paced()).div_ceil(rivals).saturating_sub(unseen)
+                }
+                (Room::Spare(room) | Room::Turns(room), Role::Follower) => {
                     u64::from(room).min(load.paced()).saturating_sub(unseen)
                 }
                 (Room::Turns(_), Role::ValidatorWithoutLane) => {

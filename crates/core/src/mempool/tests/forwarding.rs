@@ -1,7 +1,7 @@
 //! What a gateway hands to other validators, and what it does when they fail it.
 
 use super::{network::STEPS_A_BLOCK, *};
-use crate::PeerId;
+use crate::{PeerId, lanes::Room};
 
 impl Network {
     /// Offers a gateway ten fares in each step of an interval. Returns the size of the block after it.
@@ -56,6 +56,22 @@ fn a_validator_forwards_only_what_its_own_lane_cannot_send_soon() {
     let own = usize::from(own.sum::<u16>());
     assert_eq!((block.header().transfers, own + network.forwarded.len()), (3000, 3000));
     assert!(own >= soon as usize && network.spread == 3000 + soon as usize);
+}
+
+/// Of 16 validators five may lie about their need.
+#[test]
+fn validators_that_all_lack_room_divide_an_offer_between_them() {
+    for (others_in_need, handed) in [(0, 40), (5, 40), (6, 20), (14, 4)] {
+        let mut network = Network::with_window(16, 1000);
+        assert_eq!(network.offer(0, TILL, &network.fares(10..1010)), []);
+        let rooms = [Room::Spare(40)].into_iter().chain(vec![Room::Turns(1); others_in_need]);
+        let offer = |(lane, room)| Offer { lane: ValidatorIndex(lane), room, end: 0 };
+        let (load, now) = (network.load(0), network.now);
+        let forwarded =
+            network.gateways[0].forward(&load, now, || (1..).zip(rooms).map(offer).collect());
+        let transfers = forwarded.iter().flat_map(|(_, forwarded)| forwarded.transfers());
+        assert_eq!(transfers.count(), handed, "{others_in_need} others");
+    }
 }
 
 #[test]
