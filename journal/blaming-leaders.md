@@ -38,10 +38,10 @@ A new leader now has the whole bound, and the pause is gone. Each liar after the
 
 In the third seed of `bare-majority` the first liar still led after 4 s, where the old rules had evicted all three. Over 22 s both did. The p99 was 900 under `just-in-time`, and 830 under `leave-out`.
 
-**Taking the pause out was wrong, and the product still has that fault.** The scenes above ended 4 s after the lies began. In a run of 20 s an honest successor lost its term, in one seed of two. Its block was backed in time and 30 of 31 validators had voted to finalize it.
+**Taking the pause out was wrong, and [another rule](#an-inherited-block-again) has since mended it.** The scenes above ended 4 s after the lies began. In a run of 20 s an honest successor lost its term, in one seed of two. Its block was backed in time and 30 of 31 validators had voted to finalize it.
 The last honest one could not: it was still fetching the liar's block, and a term's first block is finalized unsaved only on a committed parent. Its complaint ended everyone's patience.
-[A patch](trials/inherited-block.patch) brings the pause back, and has it last after the new leader's block is notarized. With it that seed passed, and so did six more of 16 s, 30 simulated tests and the unit tests. It is off with slices.
-**It is not applied.** It needs the drawn seeds and a whole run of CI, and a sentence in the manual's rule 5. The scene is `bare` of `scripts/leader-scenes`, among 31 with seed 1 and a storm of 20 s.
+A patch brought the pause back, and had it last after the new leader's block is notarized. With it that seed passed, and so did six more of 16 s, 30 simulated tests and the unit tests. It is off with slices.
+**It was not applied.** The scene is `bare` of `scripts/leader-scenes`, among 31 with seed 1 and a storm of 20 s.
 
 **`bare-majority` keeps its term longer than it did.** Those left to follow are one short of a majority, and the rest complain only if a commit is late, which it now seldom is. In those six seeds, with the patch, 0 to 3 of the three liars had gone after 13 s.
 Meanwhile the followers' gaps were 1.2 to 1.45 s and the p99 1.1 to 1.3 s, since they ask for the block one peer at a time, 80 ms apart, and the liars stall. Under the old rules all three went in both seeds of 17 s, with a p99 of 1.1 and 1.2 s.
@@ -194,3 +194,14 @@ a batch that just misses a cut waits a notarization and a commit, which took 400
 - The rule at first went by what the open block had admitted. Junk fills a slice's budget and is not admitted, so a lane of junk had an honest leader evicted. It now goes by what the slices have named.
 - It at first asked for a majority's votes within one spacing and the bound. When every sync suddenly took 250 ms, the first leader lost its term a view sooner, and two blocks were dated 4.2 s apart where a test allows 4.
   The time with no commit was much the same either way, 5.8 s against 5.6. Both are long because the bound learns of slow disks only by evictions. Adding a validator's own time for a sync to its bound should cure that, and was not tried.
+- **Among 100, the honest successor of three liars was evicted at its second block.** It had closed the block that the first liar began, whose date was 1.6 s old, and the beat took that for backdating. A term's first block now counts as on time.
+  No simulated scene had shown it, since there the next block committed within the new leader's bound. The gap at that onset was 1,574 ms, before the rule for slices: 660 for the first liar, 340 for each other, and 210 for the commit.
+- On those machines blocks were nearly full, so no slice was owed. So a close is now due as well, once the rest of its slices have had their time.
+
+**Left open.** A full block restarts only the clocks of lanes that got about as much as any other. If a slice gave one lane far more before an overload began, an honest leader can lose its term once. That is read from the code, and was not seen.
+
+## An inherited block, again
+
+A voter that lacks a block now stays patient if that block's parent is an earlier leader's, or if the view is already final. That stops no clock, as the rejected patch did, so the test that it had failed is unchanged, and the patch is deleted.
+The price is that those whom `bare-majority` leaves to follow no longer complain of a late commit once it is final. Among 31 with whole blocks, in one seed, the first liar now kept its term with a p99 of 1,090 ms, where all three had gone with one of 1,030.
+With slices it kept its term with a p99 of 546. Neither run with whole blocks evicted an honest leader, so the test of this is a scripted scene.

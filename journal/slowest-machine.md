@@ -74,5 +74,5 @@ So no row is one change's own gain, though most can have only one cause.
 | The grace before an eviction, and its exceptions | [Deleted](blaming-leaders.md) |
 | The pause of sealing | Deleted |
 | Resting, and leaving the signature duty | Kept. A follower needs the state, and 16 of the 67 honest machines adopted over two thirds of all blocks under the flood. The slowest one's threads for votes queued 3 s a second for a core, so whatever else it runs delays every commit |
-| Putting a write set off until the next commit | Kept. It was not run without |
+| Putting a write set off until the next commit | Kept then, and [since deleted](two-cores.md) |
 | [The first vote's sync](following.md#the-first-votes-sync) | Kept. It costs the slowest machine up to 40 ms a commit. Promise D3 says that votes are synced first. The patch's other obstacle, going back to 0.3.0, went with data format 6 |

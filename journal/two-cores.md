@@ -36,3 +36,46 @@ That is 665 ms for a block of 500, with cores idle in between. And it went on do
 
 A gateway's own claim was enough to ask for a batch, and a dead gateway's last claim stood for ever. Once its batch had expired, each of 67 nodes asked each of 33 dead gateways twice a second, which makes 4,400.
 It took a gap of a batch's lifetime to begin, and it did not feed itself. A claim now counts only while its gateway is heard.
+
+## Among 100 again
+
+One run with 33 killed, on other machines, with every change above and no control. So it shows that the rules act, and not what each gains. These machines had no IFMA, 3 million accounts and 72,000 transfers a second, and the worst had lost only 1.5 cores until second 40.
+
+| | |
+|---|---|
+| The gap at the onset, with three dead leaders | **666 ms,** where it had been 1,050 to 1,350 with four. The second and third terms took 64 and 109 ms |
+| Live leaders evicted | None |
+| p99 with whole blocks; with slices; while the 33 returned | 738; **529;** 783 ms |
+| A machine that then lost 4.5 cores | Commits took up to 400 ms for five seconds, and the chain did not stop |
+| Signatures that three slow machines verified in 20 s of a calm run | None, where the median one verified 1.8 million |
+| The 33 voted again after | 6.0 to 8.1 s, and two after 9.4 and 11.2 |
+
+## What stands in the way
+
+**A commit's hops.** These are means in ms over 50 blocks, from two earlier runs with 33 killed, whose slowest machines had lost 3.7 and 5.0 cores:
+
+| Until | | |
+|---|---|---|
+| A majority has voted | 50 | 48 |
+| The last voter has heard that | 57 | 61 |
+| It has synced its first vote | 27 | 39 |
+| The others have the notarization | 31 | 25 |
+| The last voter has it | 19 | 19 |
+| It has synced its second vote | 27 | 32 |
+| The others have the finalization | 45 | 42 |
+| They have committed | 10 | 12 |
+
+A separate process on those machines took 28 ms longer than its least over a round trip of one packet. So most of each hop is the host's delay in waking a core, and no hop was removed.
+
+| Not built | Why |
+|---|---|
+| [No sync before the first vote](following.md#the-first-votes-sync) | It would gain those 27 to 39 ms, an eighth of a commit. But promise D3 says that votes are synced first |
+| Sync the first vote while it waits for a majority | The journal would then hold a vote for a block that nobody has judged, which a restart could send |
+| Sync on the engine's own thread | It would save two wake-ups of about four. The library's files can be written only from its own threads, and one machine cannot show the gain |
+| A slow node derives nothing, and fetches every block's outline | If over 16 of the 67 did so, no majority would vote |
+| A slow node serves less to those that return | Slow machines sent 60 MB/s then, as the others did. It is the next thing to try for the p99 of those five seconds |
+
+**The last to return.** The one that took 22 s had a snapshot after 7, and then needed 15 to fetch and commit the blocks whose ids it must know, while the chain ordered up to 195,000 a second. It was a slow machine too: it had lost 4.4 cores in another run.
+The others took 4.2 to 7.3 s for those 300 MB, where their links need 2.4. Only a validator that follows before it has the ids could be much quicker.
+
+**A slow machine's own clients** waited for its commits, and it still got two thirds of the median gateway's transfers. Three such machines of 67 are more than 1% of the traffic.

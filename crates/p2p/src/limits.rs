@@ -37,9 +37,6 @@ pub const UNASKED_BURST_BYTES: usize = 16 << 20;
 pub const UNSENT_BYTES: usize = 800 << 20;
 pub const UNSENT_BYTES_A_PEER: RangeInclusive<usize> = 16 << 20..=64 << 20;
 
-/// Messages up to this length are bounded only by their number. No vote or certificate is longer.
-pub const UNCOUNTED_BYTES_MAX: usize = ENGINE_MESSAGE_BYTES_MAX;
-
 /// The least that a message is charged as, since a short one costs a wake-up too.
 pub const MESSAGE_COST_BYTES: usize = 4 << 10;
 

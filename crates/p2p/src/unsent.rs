@@ -49,7 +49,8 @@ impl<O> BoundedOutbox<O> {
 
 impl<O: Outbox> Outbox for BoundedOutbox<O> {
     fn send(&self, to: To, channel: Channel, bytes: Bytes) {
-        if bytes.len() <= limits::UNCOUNTED_BYTES_MAX {
+        // Votes and whatever is as short are bounded only by their number.
+        if bytes.len() <= limits::ENGINE_MESSAGE_BYTES_MAX {
             return self.transport.send(to, channel, bytes);
         }
         let peers = match to {

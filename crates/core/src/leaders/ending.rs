@@ -13,7 +13,7 @@ pub enum Grievance {
     NoCommit,
     /// The oldest work that is overdue is a batch of this lane.
     Overdue(ValidatorIndex),
-    /// Work has waited with nothing under way, where a slice could have taken it.
+    /// Work has waited with nothing under way, where a slice or the close could have taken it.
     NoSlice,
     ChangeOmitted,
     /// The term has lasted as long as one with slices may. That is nobody's fault.

@@ -41,9 +41,9 @@ pub struct Facts {
     pub holds_block: bool,
     /// Whether it has yet to commit something that is final, or that an earlier leader left.
     pub lags: bool,
-    /// Whether the next block may be committed in slices, and whether one of those is.
+    /// Whether the next block may be committed in slices, and the number of the last of those that is.
     pub may_slice: bool,
-    pub is_block_open: bool,
+    pub final_slice: Option<u8>,
     /// See [`crate::lanes::Lanes::slice_owed_since`].
     pub slice_owed_since: Option<SystemTime>,
     /// Whether this node has yet to execute what it needs in order to judge the next block.

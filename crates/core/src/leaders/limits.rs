@@ -9,9 +9,6 @@ use tollway_protocol::Rules;
 /// this much to every wait. `journal/leaders.md` has the measurements.
 pub const ALLOWANCE: Duration = Duration::from_millis(150);
 
-/// A new leader that has to wait for its block's time spends this much of its allowance before that time.
-pub const HEAD_START: Duration = Duration::from_millis(75);
-
 /// A commit takes two round trips. The rest is for their variation, and for repair.
 pub const ROUND_TRIPS_ALLOWED: u32 = 3;
 

@@ -235,20 +235,26 @@ impl Watchdog {
     /// When the next whole block became owed.
     pub fn block_owed_since(&self, facts: &Facts, bound: Duration) -> SystemTime {
         // A close cannot be cut before the last slice is notarized, which waits for the slowest of a quorum.
-        self.beat.at + if facts.is_block_open { bound } else { Duration::ZERO }
+        self.beat.at + if facts.final_slice.is_some() { bound } else { Duration::ZERO }
     }
 
-    /// When a slice has to be proposed, if the chain waits for nobody but its leader. It runs from the last commit at
-    /// the earliest, so no voter's slowness counts in it.
+    /// When a slice, or the close after one, has to be proposed, if the chain waits for nobody but its leader. It
+    /// runs from the last commit at the earliest, so no voter's slowness counts in it.
     fn slice_due(&self, facts: &Facts, bound: Duration) -> Option<SystemTime> {
         let has_committed = Term::of(facts.committed_view) == self.tenure.term;
         if !has_committed || facts.has_proposal || facts.is_block_backed {
             return None;
         }
-        let since = facts.slice_owed_since?.max(self.committed_at);
+        let spacing = self.interval / u32::from(SLICES);
         // A term's first block may commit before its date, and no slice is due until then.
-        let since = self.tenure.first_dated.map_or(since, |date| date.max(since));
-        Some(since + self.interval * 2 / u32::from(SLICES) + bound + self.waits.since(since))
+        let earliest =
+            self.tenure.first_dated.map_or(self.committed_at, |at| at.max(self.committed_at));
+        let due = |since: SystemTime, spacings: u8| {
+            since + spacing * u32::from(spacings.max(2)) + bound + self.waits.since(since)
+        };
+        let slice = facts.slice_owed_since.map(|since| due(since.max(earliest), 0));
+        let close = facts.final_slice.map(|number| due(earliest, SLICES - number));
+        slice.into_iter().chain(close).min()
     }
 
     /// From when a validator counts as silent, unless it is heard again.
@@ -369,6 +375,10 @@ impl Watchdog {
             let blocks = facts.committed_height.above(height) as u32;
             at = at.min(last + pace * blocks + self.waits.since(last));
         } else if Term::of(facts.committed_view) == self.tenure.term {
+            // An earlier leader's slice may have fixed this block's date, however long ago.
+            if facts.may_slice {
+                at = now;
+            }
             let ahead = facts.committed_ahead.min(self.rules.clock_tolerance());
             self.tenure.first_dated = (now + ahead).checked_sub(facts.committed_age);
             at += ahead;

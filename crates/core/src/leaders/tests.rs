@@ -49,7 +49,7 @@ impl Validator {
             holds_block: true,
             lags: false,
             may_slice: false,
-            is_block_open: false,
+            final_slice: None,
             slice_owed_since: None,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
@@ -600,7 +600,8 @@ fn a_block_that_has_begun_gets_a_bound_more_for_its_close_but_none_for_a_batch_t
     ] {
         let mut validator = Validator::new(3);
         validator.see(|facts| {
-            (facts.is_block_open, facts.owed.since, facts.owed.lane) = (true, at(owed_ms), lane);
+            (facts.final_slice, facts.owed.since, facts.owed.lane) = (Some(7), at(owed_ms), lane);
+            facts.has_proposal = true;
         });
         assert_eq!(validator.complains_at(), Some(expected));
     }
@@ -631,4 +632,29 @@ fn while_blocks_have_room_a_slice_is_due_two_spacings_and_the_bound_after_its_wo
         validator.see(change);
         assert_eq!(validator.complains_at(), Some(expected));
     }
+}
+
+#[test]
+fn a_close_is_due_once_the_rest_of_its_slices_have_had_their_time_though_no_slice_is_owed() {
+    for (number, spacings) in [(4, 4), (6, 2), (7, 2)] {
+        let mut validator = Validator::new(3);
+        validator.see(|facts| facts.final_slice = Some(number));
+        assert_eq!(
+            validator.complains_at(),
+            Some((INTERVAL_MS * spacings / 8 + BOUND_MS, NoSlice))
+        );
+    }
+}
+
+/// Among 100, that cost the honest successor of three liars its term.
+#[test]
+fn a_new_leader_is_not_blamed_for_the_old_date_of_a_block_that_it_only_closes() {
+    let mut validator = Validator::new(3);
+    validator.see(|facts| facts.may_slice = true);
+    validator.wait(2000);
+    validator.skip_term();
+    validator.wait(2100);
+    validator.facts.committed_age = Duration::from_secs(2);
+    validator.commit();
+    assert_eq!(validator.complains_at(), Some((2100 + INTERVAL_MS + PART_MS, NoCommit)));
 }

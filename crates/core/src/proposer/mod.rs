@@ -10,7 +10,7 @@ pub use self::schedule::Schedule;
 use crate::{
     chain::{Chain, Stem},
     lanes::{Budget, Cut, CutKind, Reach, Salt},
-    leaders::limits::HEAD_START,
+    leaders::limits::ALLOWANCE,
     term::Term,
     voter::{Weights, earliest_time},
 };
@@ -207,11 +207,11 @@ pub fn awaited_view(chain: &Chain, view: u64, parent: Hash) -> u64 {
     oldest.map_or(0, |entry| entry.header().view)
 }
 
-/// How long until a new leader has to send its cut, from when its one bound runs. That is a little before
-/// its block can get a vote, so that voters derive the block meanwhile. A slow clock makes it no more than
+/// How long until a new leader has to send its cut, from when its one bound runs. That is half of the allowance
+/// before its block can get a vote, so that voters derive the block meanwhile. A slow clock makes it no more than
 /// an interval.
 pub fn first_block_wait(rules: &Rules, last: &Header, now: Timestamp) -> Duration {
     let time = if last.is_slice() { last.time } else { earliest_time(rules, last) };
-    let wait = time.since(now.plus(rules.clock_tolerance() + HEAD_START));
+    let wait = time.since(now.plus(rules.clock_tolerance() + ALLOWANCE / 2));
     wait.min(rules.block_interval())
 }

@@ -74,8 +74,15 @@ impl Deadlines {
         let heard = self.liar.leader.finalized.find(|it| it.filter(|it| it.0 >= parent_view));
         let final_at = host.timeout(ALLOWANCE, heard).await.map_or(cut_at, |(_, at)| at);
         host.sleep(self.time_until(final_at + MARGIN)).await;
-        let spacing = self.liar.epoch().rules().slice_spacing();
-        self.slice_from = Some(cut_at.max(final_at + spacing) + spacing);
+        let chain = self.node.blocks();
+        let last = chain.final_slice().map(|last| last.slice.compact());
+        let owed = |lanes: &Lanes, now| lanes.slice_owed_since(parent.weight(), last, now);
+        let since = self.node.lanes().read(owed).unwrap_or(cut_at).max(final_at);
+        let spacings = 2 * self.liar.epoch().rules().slice_spacing();
+        // After its last slice a block owes its close, whatever the work.
+        let closes = cut.slice().is_none() && cut.parent != parent.hash();
+        self.slice_from =
+            Some(if closes { cut_at.max(final_at + spacings) } else { since + spacings });
     }
 
     pub fn moments(&self) -> Moments {

@@ -4,9 +4,11 @@
 use std::time::Duration;
 
 use tollway_core::term::Term;
+use tollway_node::Leaders;
+use tollway_p2p::Channel;
 use tollway_protocol::Rules;
 
-use super::{between, calm_network};
+use super::{between, calm_network, scene::Scene};
 use crate::{
     lies::Lie,
     simulate::{
@@ -14,6 +16,7 @@ use crate::{
         plan::{Aim, Episode, Fate, Fault},
         run::run,
         start_time,
+        wires::{Group, Obstacle, Traffic},
     },
 };
 
@@ -98,4 +101,55 @@ fn leaders_that_leave_two_validators_out_get_no_patience() {
     let outcome = run(Plan { liars: plan.leaders().take(FAULTS).collect(), ..plan });
     assert_eq!(outcome.failures, [""; 0]);
     assert_eq!(outcome.events["lying_leader_replaced"], FAULTS as u64);
+}
+
+/// The last leader showed its block to all but one, and died before that block was final. The one that lacks it
+/// cannot vote to finalize the next until it has fetched it.
+#[test]
+fn with_f_down_a_voter_that_has_yet_to_fetch_an_inherited_block_costs_the_new_leader_nothing() {
+    Scene::play(ten(0), async |scene @ Scene(world)| {
+        let view = world.record.lock().view;
+        let turns = Vec::from_iter(Leaders::new(&world.spec).from(view).take(VALIDATORS));
+        let [leader, successor, lacking, .., dead, also_dead] =
+            Vec::from_iter(turns.iter().map(|it| it.index()))[..]
+        else {
+            unreachable!()
+        };
+        [dead, also_dead].into_iter().for_each(|node| drop(world.machines[node].stop(world, true)));
+        world.sleep(ms(2000)).await;
+        let height = scene.height(lacking);
+        assert!(scene.within(ms(1000), || scene.height(lacking) > height).await);
+        world.sleep(ms(100)).await;
+
+        let everyone = Group::from_iter(0..VALIDATORS);
+        scene.lose(0, [leader], [lacking], Traffic::On(Channel::Cuts));
+        // Slow answers about progress would raise its bound.
+        scene.lose(0, everyone.clone(), [lacking], Traffic::ProgressAnswers);
+        let (from, to, delay) = (everyone.clone(), [lacking].into(), ms(1500)..=ms(1500));
+        let traffic = Traffic::On(Channel::Responses);
+        world
+            .wires
+            .obstruct(0, Obstacle { from, to, traffic, loss: 0.0, delay, keeps_order: false });
+        for traffic in [Traffic::FinalizeVotes, Traffic::On(Channel::SealedVotes)] {
+            scene.lose(1, everyone.clone(), everyone.clone(), traffic);
+        }
+        let chain = || scene.gateway(successor).node.blocks();
+        let last = chain().ordered().expect("it has a block").clone();
+        assert!(
+            scene
+                .within(ms(1000), || chain().notarized_headers().any(|it| it.view > last.view))
+                .await
+        );
+        world.sleep(ms(50)).await;
+        drop(world.machines[leader].stop(world, true));
+        world.wires.clear(1);
+        let term = Term::of(last.view).next();
+        assert!(scene.within(ms(2000), || Term::of(world.record.lock().view) == term).await);
+        world.sleep(ms(900)).await;
+        assert_eq!(scene.height(successor), last.height.0, "the commit needs that voter");
+
+        world.wires.clear(0);
+        world.sleep(ms(3000)).await;
+        assert_eq!(Term::of(chain().ordered().expect("it has a block").view), term);
+    });
 }

@@ -286,10 +286,12 @@ fn with_slices_a_stalling_leader_costs_little_over_a_bound_and_no_lie_more_than_
 {
     for (lie, evicted, measured_ms) in [
         (Stall, LIARS, 685),
+        (Censor, LIARS, 1210),
+        (Late, 0, 445),
         (LeaveOutForGood, LIARS, 930),
         (SlowProposal, LIARS, 1255),
-        (Postpone, LIARS, 1255),
-        (JustInTime, 0, 595),
+        (Postpone, LIARS, 1385),
+        (JustInTime, 0, 615),
         (LeaveOut, 0, 695),
     ] {
         let mut plan = plan(lie, 0);
@@ -297,5 +299,23 @@ fn with_slices_a_stalling_leader_costs_little_over_a_bound_and_no_lie_more_than_
         let attacked = Attacked::by(plan);
         assert_eq!(attacked.count("lying_leader_replaced"), evicted as u64, "{lie}");
         assert_held_up(attacked.waits().payment, measured_ms);
+    }
+}
+
+#[test]
+fn with_slices_too_a_leader_that_keeps_its_term_cannot_let_the_chains_time_fall_behind() {
+    for lies in [vec![Backdate, Pad], vec![Lapse]] {
+        let storm = Duration::from_secs(40);
+        let plan = Plan { storm, ..plan(lies[0], 0) };
+        let attacked = Attacked::by(Plan { lies: lies.clone(), ..plan });
+        let leaps = attacked.0.headers[1..].array_windows();
+        let leap = leaps.map(|[parent, block]| block.time.since(parent.time)).max().unwrap();
+        assert_eq!(attacked.count("lying_leader_replaced"), 0, "{lies:?}");
+        let lag =
+            Timestamp::from(start_time() + storm).since(attacked.0.headers.last().unwrap().time);
+        assert!(lag < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {lag:?}");
+        assert!(leap < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {leap:?}");
+        let wait = attacked.waits().payment;
+        assert!(wait < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {wait:?}");
     }
 }
