@@ -279,10 +279,13 @@ fn a_restarted_validator_answers_for_a_slice_whose_finalization_it_had_saved() {
         world.sleep(JOURNAL_SAVED_WITHIN + ms(500)).await;
         let machine = &world.machines[victim];
         machine.start(world, machine.stop(world, true));
-        let voted = || machine.gateway()?.node.seat().freshness.voted.get().answer();
-        assert!(scene.within(ms(4000), || voted().is_some()).await);
+        assert!(scene.within(ms(20), || machine.gateway().is_some()).await);
+        let voted = scene.gateway(victim).node.seat().freshness.voted.clone();
+        assert_eq!(voted.get().answer(), None, "its first answer is yet to come");
+        // The node soon raises it to the last final height, so no poll would see a wrong one.
+        let first_answer = voted.find(|voted| voted.answer()).await;
         assert_eq!(scene.last_final(victim), slice);
-        assert_eq!(voted(), Some(slice.height), "an answer covers every vote to finalize");
+        assert_eq!(first_answer, slice.height, "an answer covers every vote to finalize");
     });
 }
 
