@@ -45,8 +45,8 @@ Any sign that the block was closed, or had a later slice, makes the export say t
 - **Look-ups** use an index of the slice that is built only when someone asks, and then only for the new entries. A row that had expired before the slice's time is left to whole blocks.
 - **A second submission** at another gateway would be admitted again, and wait for the close. The mempool asks the slices' summaries, and treats it as a repeat. It is not refused as a duplicate, which would cost a round trip.
   At first that came before the rule's verdict, so a stranger who named its own key could learn whether a guessed id was in the slice.
-- **Freshness** gives a slice only if asked. The Rust client asks when it needs only the fees, the committee, or that a key is its account's first. A proved balance and a key that has replaced another still wait for the close.
-- **`/v1/transfers/{from}/{id}`** says `pending` or `unknown` until the close, which is within the k blocks that it may lag.
+- **Freshness** gives a slice only if asked. The Rust client asks when it needs only the fees, the committee, or that a key is its account's first. A key that has replaced another still waits for the close.
+- **`/v1/transfers/{from}/{id}`** and proved balances at first waited for the close. They [no longer do](slices-on.md#nothing-that-a-client-waits-for-needs-the-close).
 
 `tollway pay --key` took a median of 107 ms and at most 140, from its start to its exit. That of 0.3.0, which waits for the close, took 307 and 1,024, and verified every certificate.
 Those were 15 payments each, in turn, at four validators that slice on one machine, with no delay between them, no burn and 300 other transfers a second. The new program was a `dev` build, and the machine was busy.

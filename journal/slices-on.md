@@ -14,6 +14,8 @@ Python's, TypeScript's, the dashboard's and the API's tests passed as they were.
 | Two exports, and two tests of following | They cut a *block* from the disk, and a slice still had the payment | They run with whole blocks and with slices |
 | A statement's periods | Five payments now shared blocks, and so times | It waits for each block's close |
 | A stale node's old certificate | It silenced all answers of two peers, and passed only if a fetch asked the third first | It silences only answers about progress |
+| A follower that lost its blocks | It failed only in a later run. It rightly halted for the slice in `data/open`, sometimes before it had answered | The test removes that too |
+| A test of liars, in the group `timed` | The recorded ledger ended before the open block whose slice had settled a balance | The record goes on to that block |
 | Eight of leaders | The rig's timed liars and its check of terms knew only whole blocks | Changed with [the deadlines](../docs/design/leaders.md) |
 
 **A far node never got level.** With blocks of 100 ms and a round trip of 500, it stayed 6 or 7 blocks behind after a restart, where it had been 2 or 3. A node gets level by deriving: each commit lets it derive the next block with no round trip.
@@ -26,16 +28,25 @@ Two changes went in with that and were not measured alone: it keeps 128 past cut
 |---|---|---|
 | A proved balance | Only a whole block carried a fresh root | A slice does too. It is given unasked, since clients of 0.3.0 verify it as they do a certificate |
 | `/v1/freshness?slices=true`, with one validator silent | The survey listened for a lower bound until the block was whole | It stops at a final slice |
+| A rare read or decline | Its round of questions began 1 ms a validator after the last round | It may begin one such gap early. The average rate is unchanged. Not measured among 100 |
 | A payment that a cancel overtakes | Its request heard `duplicate` at the close | From the slice |
 
 `spendable` still goes by whole blocks, since A6 names a block's reserve. So do an absence, `/v1/blocks/n`, the feed, and the first payment by a key that has replaced another.
 A plain transfer from a card that another gateway has just emptied is accepted, and declined only after the close. Judging every transfer twice would cost the main path, and was not tried.
+
+## Junk
+
+A block of 1,024 was offered 850 fares and one lane of junk, in the simulation. Whole blocks carried all 850. Blocks with slices carried 765, so a backlog grew, and they never counted as full.
+A cut counted all that earlier slices had *named*, and only a block without slices lengthened its cut. What earlier slices refused now takes no room, up to the same half of a block, and the backlog is gone.
 
 ## A vote that came twice
 
 With slices the simulations cost several times as much. A profile of one among 31 had 30% of its time in `Finalize::eq`. Each vote to finalize arrives sealed and then in the open, and the engine compared the two by decoding both signatures, with a subgroup check each.
 Real nodes did the same, in the one task that also counts the next view's votes: 16% of the CPU of 25 validators on one machine. `RepeatedVotes` now drops the copy.
 One simulation among 13 went from 29.6 to 24.8 CPU seconds, with the same waits. Our wrong guess had been that pairings dominated. They are 16% among 31, and 31% among four.
+A cache shared by the simulated nodes would not save them, since each node adds up a certificate of its own.
+
+The 21 attacks among 31 or more still take over 76 CPU minutes, so the longest has a step of its own in `scripts/test`.
 
 ## Limits that count views
 
@@ -48,7 +59,7 @@ One simulation among 13 went from 29.6 to 24.8 CPU seconds, with the same waits.
 | `PREFETCHED_MAX`, 128 | 16 blocks | Kept. Beyond it a node fetches headers in bulk |
 | Views between committees, 2^29, and choices, 2^40 | | Kept. The first is counted from the last view, and the second lasts 2,000 years |
 
-Those verdicts are reasoned. `a_far_node_returns_while_every_block_has_all_its_slices` tries them at a round trip of 800 ms.
+Those verdicts are reasoned. `a_far_node_returns_while_every_block_has_all_its_slices` tries them at a round trip of 800 ms. It passes with 16 past cuts too, so nothing shows that 128 are needed.
 
 **Disk.** Among four at 1,000 transfers a second, the vote journal stayed at 143,360 bytes. The block log grew by 129 bytes a transfer before the raise and 209 after it, which is about 40 kB more a block, on a follower too.
 Among 100 at the peak, the repeated outlines should add about 8% (reasoned). Shares hold no slice, so T18 changes only by the smaller batches, at 40 bytes an entry. That was not measured.
@@ -63,3 +74,10 @@ All 88,478 transfers were certified, none expired, the longest wait was 898 ms, 
 
 It has no state until it has met a quorum, so it can check no key, and it used to refuse every look-up. That broke A19, with or without slices.
 It now proves rows whose very bytes it has stored. Searching by id would let the time tell whether a guessed id was paid, so an answer with any other row always takes 2 s.
+
+## What is left
+
+- The planted bugs that are caught by drawn seeds were chosen when those seeds had whole blocks. `scripts/plant-bugs` has not been run since.
+- The 52 written plans keep the versions at which they once failed, 2 and 4. None is also run with slices.
+- A follower keeps every slice's outline for good. The log could drop them once the block is whole, or a slice could store only its new entries.
+- `docs/dashboard.png` shows the page before slices.

@@ -3,7 +3,7 @@
 **Problem.** Among 100 validators at 90,000 transfers a second the p99 wait was about 610 ms, of which 500 were the wait for the next block. A gate needs under 200.
 
 **Choice.** Commit each block in up to eight views, 62.5 ms apart. A *slice* is the first entries of the block, and an ordinary view of the engine finalizes it. The *close* makes the block whole.
-Blocks still come every 500 ms with k = 3, and each has one root. This is protocol version 6. **No product node runs it:** only `tollway-rig node` and the simulation do. [What is left](#what-is-left) says why.
+Blocks still come every 500 ms with k = 3, and each has one root. This is protocol version 6. New networks [begin with it](slices-on.md).
 
 ## The options
 
@@ -114,18 +114,21 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Look-ups, duplicates, `/v1/blocks/n`, `/v1/freshness` | They search the slice, or wait for the close | Done. *open:* `any_node_proves…`, `an_open_block_is_waited_for…` |
 | Promises | None holds up a slice | Done. `no_slice_waits_after_a_block_that_had_none` |
 | Slow views, full blocks | Slices stop | Done. *slices:* `slices_stop_within…`, `no_slice_follows_a_full_block` |
-| Junk | Only a block with no slices lengthens its cut | So a full block that has slices gives junk its room. **No test** |
-| Deadlines | A slice that is backed gets a block's patience | *slices:* `slices_stop_within…`. **A lying leader can keep the old wait for 80 s** |
-| Upgrade | A rolled network is raised, and then slices | Simulated. *slices:* `a_network_slices_once…`. **Not from 0.3.0's programs** |
-| Limits in views | `VOTE_VIEWS_AWAY_MAX`, `VIEWS_RETAINED` and `ENGINE_MAILBOX` cover an eighth of the time | **Unchanged, and not studied** |
+| Junk | What a slice refuses takes no room in its block | Done. *slices:* `junk_takes_no_room…`, which [first failed](slices-on.md#junk) |
+| Deadlines | A slice that is backed gets a block's patience. A leader that could slice and does not is evicted | A slice is due two spacings and the bound after its work: `while_blocks_have_room_a_slice_is_due…`. **A liar can still delay each slice by nearly that much** |
+| Upgrade | A rolled network is raised, and then slices | Done. *slices:* `a_network_slices_once…`, and [from 0.3.0's programs](slices-on.md#from-030) |
+| Limits in views | They cover an eighth of the time | [One was raised](slices-on.md#limits-that-count-views). `a_far_node_returns_while_every_block…` |
 | Execution and adoption | The base is needed 440 ms sooner. Without it a leader only delays slices | **Unchanged** |
-| Clients | They leave a slow gateway sooner than the 1.25 s of whole blocks | A lone payment is copied [by the measured waits](measured-gateways.md). **There is no call with a deadline** |
+| Clients | They leave a slow gateway sooner than the 1.25 s of whole blocks | A lone payment is copied [by the measured waits](measured-gateways.md), and [a gate has a deadline](gates.md) |
+| Status, proved balances, cancels, used holds and caps | None waits for the close | Done. *open:* `a_payments_status…`, `a_payment_that_waits…`. `every_gateway_declines_a_second_capture…` |
+| A private network | A slice tells a stranger no more than a block does | Done. *open:* `a_private_node_shows…`, `a_lone_private_node…` |
+| Followers | They certify, prove and catch up by slices | Done. *open:* every test has one. `a_far_node_returns_while_every_block…` |
 | Checkers | None is relaxed | The checker of cuts follows each slice, by the parent views in honest votes. Runs end with a close |
 
-`tollway-rig simulate --slices` adds slices to any plan. Its liars rewrite a slice, change its time, withhold it, never close, date it far ahead, close early, and serve a slice as a block.
-About 150 drawn schedules were run, with fares, slow voters and handovers. One failed, since the run ended before its last block was closed. Three attacks of `--waiting` passed too: with a third of 31 scattering and stalling, the p99 was 183 ms. The others were not run to their end. `tollway-rig faults --slices` passed three seeds with real processes.
+Four drawn seeds in five have slices. Their liars rewrite a slice, change its time, withhold it, never close, date it far ahead, close early, and serve a slice as a block.
+About 150 drawn schedules were run, with fares, slow voters and handovers. One failed, since the run ended before its last block was closed. Three attacks of `--waiting` passed too: with a third of 31 scattering and stalling, the p99 was 183 ms. The others were not run to their end. `tollway-rig faults` passed three seeds with real processes.
 
-The planted bugs were tried as switches in one build, and not through `scripts/plant-bugs`. All were caught but `sliced-height-forgotten`. Its new test has not been run with the bug, nor `postdate-slice` without its fix.
+The planted bugs were tried as switches in one build, and not through `scripts/plant-bugs`. All were caught but `sliced-height-forgotten`. Its test passed with the bug until it judged the node's first answer, which is soon raised. It now fails with it. `postdate-slice` has not been run without its fix.
 
 ## Measured
 
@@ -174,12 +177,4 @@ But nodes then asked for 4,000 repairs a second, where a run with whole blocks a
 
 ## What is left
 
-No network may run version 6 until the first four are done.
-
-1. **Remove the cliff,** and run among 100 again. Let the last slice be only notarized by the close, at any speed (`Schedule::last_chance`), and count three spacings as quick. By the table that takes about 100 ms off the longest gap. It was not tried.
-2. Run with a third down and a third lying, and find the highest rate, each beside whole blocks on the same machines. Trace those repairs.
-3. Roll and raise a real network of 0.3.0 under load, run the blackbox against processes that slice, and give a private network a run. `tollway-rig slice` refuses one, since its credential has the network's id.
-4. The rows in bold above.
-5. Then the rest of the wait. Keep a core for votes while a block is executed. Let vouches keep up with slices. Send the first slice's cut before its parent is final.
-   Trace what the slowest 1% miss: a lane may be cut only 71 transfers ahead of readiness among 100, and no slice takes it past its equal part.
-6. A gate's call with a deadline, an example of a gate, and slices on the dashboard. None is begun.
+[Making them quick](slices-speed.md) and [turning them on](slices-on.md#what-is-left) each end with their own list.
