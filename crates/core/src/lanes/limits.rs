@@ -30,9 +30,6 @@ pub fn heartbeat(has_slices: bool) -> Duration {
 /// The budget and the room in a frame count for this long.
 pub const FRAME_MEMORY: Duration = Duration::from_secs(1);
 
-/// How long forwarded transfers should wait in the queue of a validator whose lane is full.
-pub const FORWARDED_WAIT: Duration = Duration::from_millis(80);
-
 /// How long a missing batch has to arrive unasked, and then how often one more peer is asked for it, at least.
 pub const REPAIR_TICK: Duration = Duration::from_millis(20);
 

@@ -10,7 +10,7 @@ use tollway_protocol::Timestamp;
 
 use super::{
     LaneLimits, Room,
-    limits::{BATCHES_A_BUDGET_MIN, FORWARDED_WAIT, FRAME_PAUSE_MAX, WINDOWS_BLOCKS_MAX},
+    limits::{BATCHES_A_BUDGET_MIN, FRAME_PAUSE_MAX, WINDOWS_BLOCKS_MAX},
 };
 
 /// What the lanes hold at one moment, in transfers.
@@ -126,7 +126,9 @@ impl Load {
         if spare > 0 {
             return Room::Spare(spare as u32);
         }
-        let soon = self.equal_part() as f64 * FORWARDED_WAIT.div_duration_f64(self.limits.interval);
+        // Enough to keep the forwarders' turns in use until the next offer has been sent and taken up.
+        let wait = 2 * FRAME_PAUSE_MAX;
+        let soon = self.equal_part() as f64 * wait.div_duration_f64(self.limits.interval);
         let turns = (soon.ceil() as u64).div_ceil(queued.addresses.max(1));
         let left = turns.saturating_sub(queued.forwarded).div_ceil(queued.forwarders.max(1));
         // Followers take turns, so one that ignores its offers must not use up the others'. This many

@@ -1,7 +1,5 @@
 //! Bounds on what a gateway holds for its clients.
 
-use std::time::Duration;
-
 /// The depth of the queue, in blocks' worth of this gateway's lane. Clients refill it about once a
 /// block, so with less the lane would run dry.
 pub const QUEUE_BLOCKS: u64 = 2;
@@ -56,9 +54,6 @@ pub const SIGNATURE_BATCH_MAX: usize = 512;
 /// How many intervals after a block's time forwarded transfers are reviewed. One that was handed over
 /// just before that block has had as long to become ready as its retry has before the next.
 pub const REVIEW_INTERVALS: f64 = 0.5;
-
-/// The least time between two rounds of forwarding.
-pub const FORWARD_TICK: Duration = Duration::from_millis(4);
 
 /// Each block forgives one in so many of the transfers that a validator has failed to carry.
 pub const FORWARD_LOSSES_DECAY_BLOCKS: u64 = 64;

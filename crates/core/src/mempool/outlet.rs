@@ -10,7 +10,7 @@ use super::{
     backlog::{Backlog, Class},
     forward::{Forwarded, Forwarder, Role},
     lane::{Batching, Fates, Lane, Outgoing, OwnBatch, Returned},
-    limits::{FORWARD_TICK, QUANTUM_TRANSFERS},
+    limits::QUANTUM_TRANSFERS,
     pending::{Stage, key_of},
     review::Reviews,
 };
@@ -18,7 +18,7 @@ use crate::{
     Source,
     chain::Tip,
     fair_queue::Flows,
-    lanes::{Load, Offer, Queued},
+    lanes::{Load, Offer, Queued, limits::TICK_MIN},
 };
 
 pub(super) struct Outlet {
@@ -138,7 +138,8 @@ impl Outlet {
         let queue = backlog.queue(Class::Client);
         let mut excess = queue.size().saturating_sub(kept.unwrap_or(0));
         excess = excess.min(queue.size() - queue.source_size(Source::FORWARDERS));
-        let next_tick = now.plus(FORWARD_TICK);
+        // No frame brings a new offer sooner.
+        let next_tick = now.plus(TICK_MIN);
         let is_waiting = self.forward_at.take().filter(|&at| now < at && at <= next_tick);
         if excess == 0 || is_waiting.is_some() {
             self.forward_at = is_waiting;
@@ -247,7 +248,7 @@ impl Outlet {
         let lane = self.lane.as_ref().and_then(|lane| lane.wake_at(load, now));
         let review = (self.reviews.next_in(tip.ordered.time, load))
             .filter(|_| self.forwarder.is_waiting())
-            .map(|wait| now.plus(wait.max(FORWARD_TICK)));
+            .map(|wait| now.plus(wait.max(TICK_MIN)));
         [lane, self.forward_at, review].into_iter().flatten().min()
     }
 }
