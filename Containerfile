@@ -14,7 +14,7 @@ RUN rm rust-toolchain.toml && cargo build --release --locked --package tollway
 
 FROM docker.io/library/debian:bookworm-slim
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends ca-certificates \
+    && apt-get install --yes --no-install-recommends ca-certificates tzdata \
     && rm --recursive /var/lib/apt/lists \
     && useradd --uid 9000 --user-group --home-dir /var/lib/tollway tollway \
     && install --directory --owner tollway --group tollway --mode 0700 /var/lib/tollway

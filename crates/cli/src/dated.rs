@@ -1,6 +1,5 @@
 //! Times as the commands print them.
 
-use chrono::{DateTime, SecondsFormat};
 use serde::Serialize;
 use tollway_protocol::Timestamp;
 
@@ -18,8 +17,8 @@ impl From<Timestamp> for Dated {
 }
 
 pub fn format(time: Timestamp) -> String {
-    match i64::try_from(time.0).ok().and_then(DateTime::from_timestamp_millis) {
-        Some(time) => time.to_rfc3339_opts(SecondsFormat::Millis, true),
+    match i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok()) {
+        Some(time) => format!("{time:.3}"),
         None => format!("{} ms after 1970", time.0),
     }
 }

@@ -29,8 +29,8 @@ use crate::{
     setup::create_folder,
 };
 
-/// Blocks being fetched at once. Each may be tens of megabytes.
-const BLOCKS_IN_FLIGHT: usize = 4;
+/// Blocks or transfers being fetched at once. A block may be tens of megabytes.
+pub const READS_IN_FLIGHT: usize = 4;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -164,7 +164,7 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
 
     let bar = progress("exporting blocks", last_height.0 + 1 - from);
     let fetch = |height| tokio::spawn(fetch_block(node.clone(), Height(height)));
-    let mut blocks = stream::iter(*from..=last_height.0).map(fetch).buffered(BLOCKS_IN_FLIGHT);
+    let mut blocks = stream::iter(*from..=last_height.0).map(fetch).buffered(READS_IN_FLIGHT);
     let (mut previous, mut total) = (None, 0);
     while let Some(fetched) = blocks.next().await {
         let (block, rows) = fetched??;

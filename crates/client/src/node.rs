@@ -349,6 +349,21 @@ impl Node {
         require(statement.account == account, "it is about another account").map(|()| statement)
     }
 
+    /// By how much the blocks changed the account's balance, on a follower's word. It may cover only the first of
+    /// them.
+    pub async fn statement_sum(
+        &self,
+        account: AccountId,
+        query: api::SumQuery,
+    ) -> Result<api::StatementSum, Error> {
+        let path = format!("accounts/{account}/statement/sum");
+        let sum: api::StatementSum = self.json(Read::long(&path, query)).await?;
+        require(sum.network == self.spec().id(), "it is of another network")?;
+        let is_as_asked = (sum.account, sum.first_height) == (account, query.height)
+            && (query.height..=query.until_height).contains(&sum.last_height);
+        require(is_as_asked, "it is about another account, or other blocks").map(|()| sum)
+    }
+
     /// Every balance after one executed block, on the node's word.
     pub async fn balances(&self) -> Result<(StateSummary, Vec<Amount>), Error> {
         let bytes = self.download("balances", limits::BALANCES_BYTES_MAX).await?;

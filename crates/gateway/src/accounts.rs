@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use tollway_core::access::Bearer;
 use tollway_ledger::{GivenMandate, Hold, Profile, State};
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
-    AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId, PublicKey,
+    AccountId, Attestation, BalanceProof, Code, Finality, Height, HoldId,
+    access::Scope,
     api::{self, Account, AccountQuery, Balance, Balances, BalancesQuery, Hex},
 };
 
@@ -114,17 +116,29 @@ pub async fn read_mandate(
     Ok((profile.mandate(payee).map(describe_mandate), state.height()))
 }
 
-/// Whether `key` is the account's, as far as any block that this node could tell of. Only a fresh state can show
-/// that it is not.
-pub async fn has_key(node: &Node, account: AccountId, key: PublicKey) -> Result<bool, Code> {
-    let key_in = |tip: Arc<Tip>| {
-        let found = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
-        found.map_err(|()| Code::NotReady)
+/// Whether the bearer has the account's key, or its controller's, or a credential for that controller's cards.
+/// That is as far as any block that this node could tell of. Only a fresh state can show that it has none.
+pub async fn is_open_to(node: &Node, account: AccountId, bearer: &Bearer) -> Result<bool, Code> {
+    let is_open_in = |tip: Arc<Tip>| {
+        let has_key = |account| {
+            let key = tip.executed.key(account).map_err(|damage| node.report_damaged_key(damage));
+            Ok(key.map_err(|()| Code::NotReady)?.map(|key| key == bearer.key()))
+        };
+        let is_owner = has_key(account)?;
+        if is_owner != Some(false) {
+            return Ok::<_, Code>(is_owner);
+        }
+        let profile = tip.executed.profile(account).map_err(|damage| damaged(node, damage))?;
+        match profile.controller {
+            Some(controller) if bearer.has_scope(Scope::Cards { controller }) => Ok(Some(true)),
+            Some(controller) => has_key(controller),
+            None => Ok(Some(false)),
+        }
     };
-    if key_in(tips::caught_up_with_itself(node).await?)? == Some(key) {
+    if is_open_in(tips::caught_up_with_itself(node).await?)? == Some(true) {
         return Ok(true);
     }
-    Ok(key_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)? == key)
+    is_open_in(tips::executed(node).await?)?.ok_or(Code::UnknownAccount)
 }
 
 /// Signs the account's balance in each of the tip's states that has it.

@@ -7,7 +7,10 @@ use std::{ops::Range, sync::Arc};
 
 use tollway_protocol::{
     AccountId, Block, Code, Finality, Height, Position, Receipt, Rules, SignedTransfer,
-    api::{self, Entries, EntriesQuery, FEED_ENTRIES_MAX, FeedEntry, FeedPage, FeedQuery, Hex},
+    api::{
+        self, Entries, EntriesQuery, FEED_ENTRIES_MAX, FEED_PAYMENTS_MAX, FeedEntry, FeedPage,
+        FeedQuery, Hex,
+    },
 };
 
 use super::{History, Rejection, history::Execution, tips};
@@ -87,11 +90,9 @@ pub async fn feed(history: &History, query: FeedQuery) -> Result<FeedPage, Rejec
     let block = summary(history, height).await?;
     check_cursor(Position { height, index }, block.transfers)?;
     let receipts = executed.iter().flat_map(ExecutedBlock::receipts);
-    let entries: Vec<_> = receipts
-        .skip(index as usize)
-        .take(limit as usize)
-        .map(|(signed, receipt)| FeedEntry { transfer: (*signed).into(), receipt })
-        .collect();
+    let mut filling = Filling::new(limit as usize);
+    filling.extend(receipts.skip(index as usize));
+    let entries = filling.entries;
     let next = FeedPage::cursor_after(&block, index + entries.len() as u32);
     Ok(FeedPage { block, entries, next })
 }
@@ -110,22 +111,20 @@ pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, 
     };
     let (mut block, mut finality) = read(start).await?;
     check_cursor(start, finality.header.transfers)?;
-    let (mut headers, mut entries, mut next) = (Vec::new(), Vec::new(), start);
+    let (mut headers, mut filling, mut next) = (Vec::new(), Filling::new(limit), start);
     loop {
         headers.push(finality.header.clone());
         let rest = block.receipts().skip(next.index as usize);
         let wanted = rest.filter(|(signed, receipt)| {
             query.account.is_none_or(|account| concerns(account, signed, receipt))
         });
-        let entry =
-            |(&signed, receipt)| FeedEntry { transfer: api::Transfer::from(signed), receipt };
-        let room = limit - entries.len();
-        entries.extend(wanted.take(room).map(entry));
-        next = match entries.get(limit - 1).map(|last| last.receipt.position.index + 1) {
+        filling.extend(wanted);
+        let last = filling.entries.last().filter(|_| filling.is_full());
+        next = match last.map(|last| last.receipt.position.index + 1) {
             Some(index) if index < finality.header.transfers => Position { index, ..next },
             _ => Position { height: next.height.next(), index: 0 },
         };
-        let goes_on = entries.len() < limit
+        let goes_on = !filling.is_full()
             && headers.len() < api::PAGE_BLOCKS_MAX
             && node.host.clock() < due_at
             && node.tip.get().is_some_and(|tip| tip.executed.height() >= next.height);
@@ -138,7 +137,34 @@ pub async fn entries(history: &History, query: EntriesQuery) -> Result<Entries, 
     let blocks = headers.iter().map(Into::into).collect();
     let header = headers.remove(0);
     let descendants = headers.into_iter().chain(finality.descendants.iter().cloned()).collect();
+    let entries = filling.entries;
     Ok(Entries { blocks, proof: Hex(Finality { header, descendants, ..finality }), entries, next })
+}
+
+/// A page's entries so far.
+struct Filling {
+    entries: Vec<FeedEntry>,
+    limit: usize,
+    payments: usize,
+}
+
+impl Filling {
+    fn new(limit: usize) -> Self {
+        Self { entries: Vec::new(), limit, payments: 0 }
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() >= self.limit || self.payments >= FEED_PAYMENTS_MAX
+    }
+
+    fn extend<'a>(&mut self, mut executed: impl Iterator<Item = (&'a SignedTransfer, Receipt)>) {
+        while !self.is_full()
+            && let Some((&signed, receipt)) = executed.next()
+        {
+            self.payments += signed.transfer.payments().count();
+            self.entries.push(FeedEntry { transfer: signed.into(), receipt });
+        }
+    }
 }
 
 fn concerns(account: AccountId, signed: &SignedTransfer, receipt: &Receipt) -> bool {

@@ -27,12 +27,15 @@ mod tips;
 use std::{sync::Arc, time::Duration};
 
 use tollway_core::mempool::BlockTimes;
-pub use tollway_core::{Caller, Source, access::Privacy};
+pub use tollway_core::{
+    Caller, Source,
+    access::{Bearer, Privacy},
+};
 use tollway_ledger::State;
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Position, PublicKey, Question, SignedTransfer, Timestamp,
-    Transfer, TransferId, api,
+    AccountId, Block, Code, Height, Position, Question, SignedTransfer, Timestamp, Transfer,
+    TransferId, api,
 };
 
 pub use self::{events::Events, quota::Holder, rejection::Rejection, signers::Asker};
@@ -161,8 +164,8 @@ impl Gateway {
         Ok(api::TransferReport { height: report.height, ..Default::default() })
     }
 
-    async fn has_key(&self, account: AccountId, key: PublicKey) -> Result<bool, Rejection> {
-        self.hinted(accounts::has_key(&self.node, account, key).await)
+    async fn is_open_to(&self, account: AccountId, bearer: &Bearer) -> Result<bool, Rejection> {
+        self.hinted(accounts::is_open_to(&self.node, account, bearer).await)
     }
 
     pub async fn attested_account(

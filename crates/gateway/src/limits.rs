@@ -203,7 +203,8 @@ pub const REFUSED_ACCOUNTS_PROVED: usize = 8;
 /// Lines gathered in memory before they are written out. More means less rewriting on disk.
 pub const STATEMENT_BUFFER_BYTES: u64 = 128 << 20;
 
-pub const STATEMENT_CACHE_BYTES: u64 = 64 << 20;
+/// About the most lines that one request reads. It then says how far it got.
+pub const STATEMENT_SCAN_LINES: usize = 1 << 17;
 
 /// How far the statements may trail the chain, in blocks' worth of time, and still be given to
 /// their end. They trail by seconds under load, and should not be refused for that.

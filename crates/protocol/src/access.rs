@@ -43,11 +43,13 @@ pub enum Scope {
     Metrics,
     /// Its share of a busy node, beside other callers' weights. Without this it is 1.
     Weight(NonZeroU8),
+    /// As `Accounts`, for those that this account controls at the time of reading.
+    Cards { controller: AccountId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "`{0}` is no scope: write `ledger`, `metrics`, `account:7`, `account:100-199`, or `weight:1` to `weight:255`"
+    "`{0}` is no scope: write `ledger`, `metrics`, `account:7`, `account:100-199`, `cards:7`, or `weight:1` to `weight:255`"
 )]
 pub struct BadScope(String);
 
@@ -62,10 +64,11 @@ impl FromStr for Scope {
             (first <= last).then_some(Self::Accounts { first, last })
         };
         let weight = || text.strip_prefix("weight:")?.parse().ok().map(Self::Weight);
+        let cards = || Some(Self::Cards { controller: text.strip_prefix("cards:")?.parse().ok()? });
         match text {
             "ledger" => Ok(Self::Ledger),
             "metrics" => Ok(Self::Metrics),
-            _ => accounts().or_else(weight).ok_or_else(|| BadScope(text.into())),
+            _ => accounts().or_else(cards).or_else(weight).ok_or_else(|| BadScope(text.into())),
         }
     }
 }
@@ -75,6 +78,7 @@ impl fmt::Display for Scope {
         match self {
             Self::Accounts { first, last } if first == last => write!(formatter, "account:{first}"),
             Self::Accounts { first, last } => write!(formatter, "account:{first}-{last}"),
+            Self::Cards { controller } => write!(formatter, "cards:{controller}"),
             Self::Ledger => formatter.write_str("ledger"),
             Self::Metrics => formatter.write_str("metrics"),
             Self::Weight(weight) => write!(formatter, "weight:{weight}"),
@@ -150,7 +154,7 @@ impl Credential {
         self.grant.scopes.iter().any(|scope| match *scope {
             Scope::Accounts { first, last } => (first..=last).contains(&account),
             Scope::Ledger => true,
-            Scope::Metrics | Scope::Weight(_) => false,
+            Scope::Metrics | Scope::Weight(_) | Scope::Cards { .. } => false,
         })
     }
 }

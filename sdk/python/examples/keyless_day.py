@@ -1,14 +1,20 @@
 """A day for riders who have no keys, on the new test network whose folder is the argument.
 
 A treasury issues the money, an issuer opens the cards, and an operator charges each journey up to a
-daily cap. At the end the proved balances must equal what the certificates say.
+daily cap. At the end the proved balances, the operator's feed and `tollway report` must all equal
+what the certificates say. The program `tollway` must be on the path, or in TOLLWAY_PROGRAM.
 """
 
 import asyncio
+import json
+import os
+import subprocess
 import sys
 import time
+from collections import Counter
+from contextlib import aclosing
 
-from tollway import Cancelled, Client, Folder, Mandate, Paid, SecretKey, Terms
+from tollway import Cancelled, Client, Folder, Mandate, Paid, Position, SecretKey, Terms
 
 TREASURY, ISSUER, OPERATOR = 1, 2, 3
 RIDERS, TOP_UP, FARE, CAP = 200, 1000, 250, 600
@@ -55,6 +61,35 @@ class Day:
     async def ride(self, card: int) -> int:
         return sum([await self.charge(card, journey) for journey in range(1 + card % 4)])
 
+    async def takings(self) -> Counter[int]:
+        """What each account paid the operator, by the operator's own feed."""
+        takings: Counter[int] = Counter()
+        async with aclosing(self.client.follow(Position(0, 0), OPERATOR)) as pages:
+            async for page in pages:
+                for posting in page.postings():
+                    if posting.payee == OPERATOR:
+                        takings[posting.payer] += posting.amount
+                if page.next.height > self.height:
+                    break
+        return takings
+
+
+def close(folder: Folder) -> tuple[Counter[int], dict[str, int]]:
+    """The operator's report: what each account paid it, and its balances and fees.
+
+    A real operator adds `--day 2027-01-31 --zone Europe/Paris` once that day is over.
+    """
+    program = os.environ.get("TOLLWAY_PROGRAM", "tollway")
+    command = [program, "report", str(OPERATOR), "--dir", str(folder.path), "--json"]
+    takings: Counter[int] = Counter()
+    figures = {}
+    for row in json.loads(subprocess.check_output(command)):
+        if row["kind"] == "payments":
+            takings[row["counterparty"]] = int(row["received"])
+        else:
+            figures[row["kind"]] = int(row["balance"] or row["paid"])
+    return takings, figures
+
 
 async def main(folder: Folder) -> None:
     async with folder.client() as client:
@@ -64,9 +99,17 @@ async def main(folder: Folder) -> None:
         print(f"issued {RIDERS * TOP_UP} to {len(cards)} cards", flush=True)
         fares = await asyncio.gather(*map(day.ride, cards))
         balances = [it.balance for it in await client.balances(cards, day.height) if it]
-    if balances != [TOP_UP - paid for paid in fares]:
+        followed = await day.takings()
+    reported, figures = close(folder)
+    gain = figures["closing"] - figures["opening"]
+    if (
+        balances != [TOP_UP - paid for paid in fares]
+        or not followed == reported == Counter(dict(zip(cards, fares, strict=True)))
+        or gain != sum(fares) - figures["fees"]
+    ):
         sys.exit("the books do not balance")
     print(f"fares {sum(fares)}, capped {fares.count(CAP)}, left on cards {sum(balances)}")
+    print(f"the report balances: {reported.total()} from {len(reported)} cards")
 
 
 if __name__ == "__main__":

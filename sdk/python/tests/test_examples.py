@@ -14,7 +14,7 @@ from typing import Any
 
 import pytest
 from conftest import BALANCE, PAUPER
-from program import running_nodes
+from program import PROGRAM, running_nodes
 from test_vectors import SPEC as OTHER_NETWORK
 
 from tollway import Certificate, Certified, Folder, Order, SignedTransfer, Transfer
@@ -49,10 +49,14 @@ def test_the_first_payment_arrives(folder: Folder) -> None:
 def test_a_day_of_keyless_riders_balances_though_a_validator_is_killed(tmp_path: Path) -> None:
     with running_nodes(tmp_path / "network", "--accounts", "10", "--burn-us", "0") as nodes:
         words = command("keyless_day.py", tmp_path / "network")
-        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as day:
+        environment = os.environ | {"TOLLWAY_PROGRAM": PROGRAM}
+        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True, env=environment) as day:
             assert day.stdout and day.stdout.readline() == "issued 200000 to 200 cards\n"
             os.kill(nodes[0]["pid"], signal.SIGKILL)
-            assert day.stdout.read() == "fares 97500, capped 100, left on cards 102500\n"
+            assert day.stdout.read() == (
+                "fares 97500, capped 100, left on cards 102500\n"
+                "the report balances: 97500 from 200 cards\n"
+            )
 
 
 async def test_a_gate_opens_refuses_and_falls_back_to_the_offline_tap(tmp_path: Path) -> None:

@@ -160,9 +160,18 @@ export interface Block {
   transfers: number;
 }
 
+/** An amount that left one balance and joined another. Nothing else changes a balance. */
+export interface Posting {
+  /** A `fee` goes from the signer to account 0. */
+  kind: "payment" | "fee";
+  from: number;
+  to: number;
+  amount: bigint;
+}
+
 export interface FeedPage {
   blocks: Block[];
-  entries: { transfer: SignedTransfer; receipt: Receipt }[];
+  entries: { transfer: SignedTransfer; receipt: Receipt; postings: Posting[] }[];
   /** Save it together with the effects of the entries, and no crash can skip or repeat one. */
   next: Position;
 }

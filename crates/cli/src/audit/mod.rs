@@ -1,8 +1,11 @@
-//! An auditor's commands: an account's statement for a period, and proof of any line of it.
+//! An auditor's commands: an account's statement or report for a period, and proof of any line of it.
 
+mod books;
 pub mod period;
 mod proof;
+mod report;
 mod statement;
+mod table;
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +28,8 @@ use crate::{
 pub enum Command {
     /// Print an account's statement for a period as CSV, with its opening and closing balances.
     Statement(statement::Options),
+    /// Print accounts' opening and closing balances for a period, and what they paid and received by counterparty.
+    Report(report::Options),
     /// Save proof of one line of a statement, which `verify` checks with no network.
     Prove(proof::Options),
 }
@@ -47,6 +52,7 @@ impl Audited {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Statement(options) => statement::run(options, output).await,
+        Command::Report(options) => report::run(options, output).await,
         Command::Prove(options) => output.print(&proof::prove(options).await?),
     }
 }

@@ -6,6 +6,7 @@ mod backup_faults;
 mod bad_sectors;
 mod balancers;
 mod beginning;
+mod books;
 mod broken_links;
 mod bulk;
 mod carried_over;

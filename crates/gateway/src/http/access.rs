@@ -149,7 +149,7 @@ impl Reader {
     /// An account that the node does not know is `unknown_account`. Every header shows how many exist.
     pub async fn may_read(&self, gateway: &Gateway, account: AccountId) -> Result<bool, Rejection> {
         let Self::Bearer(bearer) = self else { return Ok(true) };
-        Ok(bearer.covers(account) || gateway.has_key(account, bearer.key()).await?)
+        Ok(bearer.covers(account) || gateway.is_open_to(account, bearer).await?)
     }
 
     async fn require_account(
@@ -161,8 +161,8 @@ impl Reader {
             return Ok(());
         }
         let detail = format!(
-            "the token is not signed by the key of account {account}, and has no credential that \
-             names it"
+            "the token is not signed by the key of account {account} or of its controller, and \
+             has no credential that names it"
         );
         Err(Rejection::because(Code::Forbidden, detail))
     }

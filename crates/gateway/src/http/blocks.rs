@@ -20,7 +20,7 @@ use tollway_protocol::{
     access::Scope,
     api::{
         Block, BlockTransfers, Entries, EntriesQuery, FeedPage, FeedQuery, PAGE_TRANSFERS_MAX,
-        Page, Statement, StatementQuery, TransferReport,
+        Page, Statement, StatementQuery, StatementSum, SumQuery, TransferReport,
     },
     encode, stream,
 };
@@ -28,7 +28,7 @@ use tollway_protocol::{
 use super::{
     Api, Parameters, Segments,
     access::Reader,
-    problem::{NoParameters, Problems},
+    problem::{NoParameters, Problems, malformed},
 };
 use crate::{
     Holder, Rejection, limits::DOWNLOAD_PIECE_BYTES, quota::Permit, statements::Statements,
@@ -184,7 +184,7 @@ pub(super) async fn feed(
 ///
 /// Ask again with each page's `next`. At the end of the chain the answer waits briefly for the next block,
 /// so that loop follows the chain. A block that the node no longer keeps is `pruned`: it is never passed
-/// over. On a private network it needs the scope `ledger`.
+/// over. On a private network it needs the scope `ledger`, or else an `account` whose statement the caller may read.
 #[utoipa::path(
     get, path = "/v1/entries", params(EntriesQuery),
     security((), ("token" = [])),
@@ -196,11 +196,21 @@ pub(super) async fn entries(
     Parameters(query): Parameters<EntriesQuery>,
     holder: Holder,
 ) -> Result<Response, Rejection> {
-    reader.require(Scope::Ledger)?;
-    let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
-    Box::pin(api.gateway.await_execution(query.start().height)).await?;
-    let gateway = api.gateway.clone();
-    page(api, holder, move || async move { gateway.entries(query).await }).await
+    // A reader of the ledger may also wait for an account that is not open yet.
+    let own = match reader.require(Scope::Ledger) {
+        Ok(()) => None,
+        Err(refusal) => Some(query.account.ok_or(refusal)?),
+    };
+    let (gateway, maker) = (api.gateway.clone(), api.gateway.clone());
+    let read = Box::pin(async move {
+        let _waiting = api.take(&api.quotas.waiting_requests, &holder, 1)?;
+        Box::pin(api.gateway.await_execution(query.start().height)).await?;
+        page(api, holder, move || async move { maker.entries(query).await }).await
+    });
+    match own {
+        Some(account) => reader.read_accounts(&gateway, &[account], read).await,
+        None => read.await,
+    }
 }
 
 /// An account's statement, a page at a time
@@ -221,6 +231,29 @@ pub(super) async fn statement(
     Parameters(query): Parameters<StatementQuery>,
 ) -> Result<Json<Statement>, Rejection> {
     let read = async { statements.ok_or_else(elsewhere)?.read(&api.gateway, account, query).await };
+    reader.read_accounts(&api.gateway, &[account], read).await.map(Json)
+}
+
+/// By how much a run of blocks changed an account's balance
+///
+/// Take it from a later balance, and you have an earlier one. It is for whoever may read the statement, and
+/// is refused as a page of that is.
+#[utoipa::path(
+    get, path = "/v1/accounts/{number}/statement/sum", params(("number" = u32, Path), SumQuery),
+    security((), ("token" = [])),
+    responses((status = 200, description = "The change", body = StatementSum), Problems),
+)]
+pub(super) async fn statement_sum(
+    State(api): State<Api>,
+    reader: Reader,
+    statements: Option<Extension<Statements>>,
+    Segments(account): Segments<AccountId>,
+    Parameters(query): Parameters<SumQuery>,
+) -> Result<Json<StatementSum>, Rejection> {
+    if !(Height(1)..=query.until_height).contains(&query.height) {
+        return Err(malformed("`height` must be from 1 to `until_height`"));
+    }
+    let read = async { statements.ok_or_else(elsewhere)?.sum(&api.gateway, account, query).await };
     reader.read_accounts(&api.gateway, &[account], read).await.map(Json)
 }
 

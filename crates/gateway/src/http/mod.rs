@@ -77,6 +77,7 @@ fn router(api: Api) -> Router {
         .routes(routes!(blocks::transfers))
         .routes(routes!(blocks::slice))
         .routes(routes!(blocks::statement))
+        .routes(routes!(blocks::statement_sum))
         .routes(routes!(blocks::statement_line))
         .routes(routes!(epochs::epochs))
         .routes(routes!(epochs::change).layer(Extension(Arc::<Inquiries>::default())))

@@ -36,6 +36,16 @@ pub enum Hole {
     Unknown,
 }
 
+impl Hole {
+    /// The part of `gap` that is on the same side of the floor as its block `met_at`.
+    pub fn at(met_at: Height, gap: &Run, floor: Height) -> Self {
+        match met_at < floor {
+            true => Self::Pruned(*gap.start()..=floor.minus(1).min(*gap.end())),
+            false => Self::Filling(floor.max(*gap.start())..=*gap.end()),
+        }
+    }
+}
+
 /// How far a query can be followed from its start.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Route {
@@ -131,10 +141,7 @@ impl Covered {
         let gap = if query.newest_first { gaps.last() } else { gaps.next() };
         let then = gap.map(|gap| {
             let met_at = if query.newest_first { *gap.end() } else { *gap.start() };
-            match met_at < extent.floor {
-                true => Hole::Pruned(*gap.start()..=extent.floor.minus(1).min(*gap.end())),
-                false => Hole::Filling(extent.floor.max(*gap.start())..=*gap.end()),
-            }
+            Hole::at(met_at, &gap, extent.floor)
         });
         let start = if query.newest_first { high } else { low.min(high) };
         let Some(covered) = self.run_at(start.max(Height(1))) else {
@@ -143,7 +150,7 @@ impl Covered {
         Ok(Route { read: low.max(*covered.start())..=high.min(*covered.end()), covered, then })
     }
 
-    fn run_at(&self, height: Height) -> Option<Run> {
+    pub fn run_at(&self, height: Height) -> Option<Run> {
         self.0.get(&height.0).map(heights)
     }
 }

@@ -1,7 +1,12 @@
 //! Statement lines in an LSM tree, sorted by account and then by position. The same tree finds a
 //! transfer by its sender and id.
 
-use std::{collections::BTreeSet, fs, io, ops::Bound, path::Path};
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    ops::{Bound, Range},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -19,7 +24,7 @@ use super::{
     covered::{Covered, Extent, Hole},
     rosters::{self, Rosters},
 };
-use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_CACHE_BYTES, STATEMENT_SWEEP_LINES};
+use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_SWEEP_LINES};
 
 /// The name carries the version of the layout. An index of another version is written afresh.
 const KEYSPACE: &str = "lines-2";
@@ -30,6 +35,9 @@ const MARKS: AccountId = AccountId(u32::MAX);
 
 /// Nor has any account this number. The keys under it are each an id, a sender and a position.
 const IDS: AccountId = AccountId(u32::MAX - 1);
+
+/// Nor this, which is the lowest of the three. Under it are the saved [sums](super::sums).
+const SUMS: AccountId = AccountId(u32::MAX - 2);
 
 /// Too short to be a line's. It is in the same tree and write as the lines, and so never ahead of them.
 const COVERED_KEY: [u8; 4] = [0xff; 4];
@@ -103,8 +111,10 @@ impl Index {
     /// Fails for the damage that the database itself would not notice, too.
     pub fn open(folder: &Path) -> Result<Self> {
         check_lists_of_tables(folder)?;
-        let database =
-            Database::builder(folder).cache_size(STATEMENT_CACHE_BYTES).worker_threads(3).open()?;
+        let database = Database::builder(folder)
+            .cache_size(STATEMENT_BUFFER_BYTES / 2)
+            .worker_threads(3)
+            .open()?;
         let options = |buffer_bytes| {
             // Every read is of a range, which filters cannot help.
             KeyspaceCreateOptions::default()
@@ -174,7 +184,7 @@ impl Index {
             Some(reached) => Bound::Excluded(reached.to_vec()),
             None => Bound::Unbounded,
         };
-        let rows = self.lines.range((after, Bound::Excluded(IDS.0.to_be_bytes().to_vec())));
+        let rows = self.lines.range((after, Bound::Excluded(SUMS.0.to_be_bytes().to_vec())));
         let (mut missing, mut reached) = (Vec::new(), Vec::new());
         for (count, row) in (1..=STATEMENT_SWEEP_LINES).zip(rows) {
             let (key, value) = row.into_inner()?;
@@ -212,7 +222,7 @@ impl Index {
         if !self.covered()?.contains(position.height) {
             return Ok(None);
         }
-        let has_line = account < IDS && self.lines.contains_key(key(account, position))?;
+        let has_line = account < SUMS && self.lines.contains_key(key(account, position))?;
         // A sweep may have begun meanwhile.
         if !self.covered()?.contains(position.height) {
             return Ok(None);
@@ -267,6 +277,47 @@ impl Index {
         Ok(last.map(|key| Sweep { below, reached: Bound::Excluded(key.to_vec()) }))
     }
 
+    /// The change by the account's first `limit` lines in the blocks, and how many those were.
+    pub fn add_lines(
+        &self,
+        account: AccountId,
+        blocks: &Range<u64>,
+        limit: usize,
+    ) -> Result<(i128, usize)> {
+        if account >= SUMS {
+            return Ok((0, 0));
+        }
+        let first = Position { height: Height(blocks.start), index: 0 };
+        let last = Position { height: Height(blocks.end - 1), index: u32::MAX };
+        let (mut change, mut count) = (0, 0);
+        for row in self.lines.range(key(account, first)..=key(account, last)).take(limit) {
+            let (key, value) = row.into_inner()?;
+            (change, count) = (change + decode_line(&key, &value)?.1.change(), count + 1);
+        }
+        let is_whole = count == limit || self.rosters.count(account, first..=last)? <= count;
+        // A sweep may have begun meanwhile.
+        ensure!(is_whole || !self.covered()?.contains(first.height), LINE_LOST);
+        Ok((change, count))
+    }
+
+    /// A damaged one counts as missing.
+    pub fn saved_sum(&self, account: AccountId, span: &Range<u64>) -> Result<Option<i128>> {
+        let key = sum_key(account, span);
+        let Some(value) = self.lines.get(&key)? else { return Ok(None) };
+        let sound = value.split_last_chunk().filter(|(body, sum)| **sum == checksum(&key, body));
+        Ok(sound.and_then(|(body, _)| decode(body).ok()))
+    }
+
+    /// It saves nothing if a sweep has begun on the span, since lines may have been missed.
+    pub fn save_sum(&self, account: AccountId, span: &Range<u64>, change: i128) -> Result<()> {
+        if self.covered()?.contains(Height(span.start)) {
+            let (key, mut value) = (sum_key(account, span), encode(&change));
+            value.extend(checksum(&key, &value));
+            self.lines.insert(key, value)?;
+        }
+        Ok(())
+    }
+
     /// The page, or the missing blocks that could have lines on it.
     pub fn read(
         &self,
@@ -291,7 +342,7 @@ impl Index {
         }
         let limit = query.limit.unwrap_or(STATEMENT_LINES_MAX).clamp(1, STATEMENT_LINES_MAX);
         let mut lines = Vec::new();
-        if oldest <= newest && account < IDS {
+        if oldest <= newest && account < SUMS {
             let mut rows = self.lines.range(key(account, oldest)..=key(account, newest));
             let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
             for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
@@ -372,6 +423,12 @@ fn mark(height: Height) -> [u8; 16] {
 
 pub(super) fn key(account: AccountId, Position { height, index }: Position) -> [u8; 16] {
     (u128::from(account.0) << 96 | u128::from(height.0) << 32 | u128::from(index)).to_be_bytes()
+}
+
+/// It ends as a line's key does, so that it is swept with the span's first block.
+fn sum_key(account: AccountId, span: &Range<u64>) -> Vec<u8> {
+    let place = Position { height: Height(span.start), index: (span.end - span.start).ilog2() };
+    [&SUMS.0.to_be_bytes()[..], &key(account, place)].concat()
 }
 
 /// What follows is the sender's key for the position.

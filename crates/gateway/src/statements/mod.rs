@@ -9,6 +9,7 @@
 mod covered;
 mod index;
 mod rosters;
+mod sums;
 mod terms;
 
 use std::{
@@ -28,12 +29,13 @@ use tollway_host::Watch;
 use tollway_node::{Node, sync::Retention};
 use tollway_protocol::{
     AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer, TransferId,
-    api::{Gap, Movement, Statement, StatementLine, StatementQuery},
+    api::{Gap, Movement, Statement, StatementLine, StatementQuery, StatementSum, SumQuery},
 };
 
 use self::{
     covered::{Extent, Hole},
     index::{Failure, Index, is_medium_error},
+    sums::{Busy, Sum},
 };
 use super::{
     Gateway, Rejection,
@@ -42,7 +44,8 @@ use super::{
 };
 use crate::limits::{
     READ_WAIT_MAX, STATEMENT_FAILURE_MEMORY, STATEMENT_FAILURES_MAX, STATEMENT_LAG_MAX,
-    STATEMENT_MEDIUM_FAILURES_MAX, STATEMENT_REBUILD_PAUSE,
+    STATEMENT_MEDIUM_FAILURES_MAX, STATEMENT_REBUILD_PAUSE, STATEMENT_SCAN_LINES,
+    STATEMENT_SWEEP_LINES,
 };
 
 #[derive(Clone)]
@@ -114,7 +117,6 @@ impl Statements {
         account: AccountId,
         query: StatementQuery,
     ) -> Result<Statement, Rejection> {
-        let not_ready = || gateway.rejections.retry(Code::NotReady);
         self.require_listed(account)?;
         let read = async |reach| {
             let extent = Extent { floor: self.floor(&gateway.node.retention), reach };
@@ -124,15 +126,39 @@ impl Statements {
         if page == Err(Hole::Unknown) {
             page = read(self.fresh_reach(gateway).await).await?;
         }
-        match page {
-            Ok(statement) => Ok(Statement { network: gateway.node.spec.id(), ..statement }),
-            Err(Hole::Unknown) => Err(not_ready()),
-            Err(Hole::Filling(run)) => Err(still_filling(gateway, run)),
-            Err(Hole::Pruned(run)) => {
-                let detail = format!("the node keeps no statements of {}", Gap::from(run));
-                Err(Rejection::because(Code::Pruned, detail))
+        let page = page.map_err(|hole| refusal(gateway, hole))?;
+        Ok(Statement { network: gateway.node.spec.id(), ..page })
+    }
+
+    /// The query must name at least one block. The answer ends before the first that is not covered.
+    pub async fn sum(
+        &self,
+        gateway: &Gateway,
+        account: AccountId,
+        SumQuery { height, until_height }: SumQuery,
+    ) -> Result<StatementSum, Rejection> {
+        self.require_listed(account)?;
+        let floor = self.floor(&gateway.node.retention);
+        let add_up = move |index: &Index| {
+            let covered = index.covered()?;
+            let Some(run) = covered.run_at(height) else {
+                let gap = covered.first_gap(height..=until_height).unwrap_or(height..=height);
+                return Ok(Err(Hole::at(height, &gap, floor)));
+            };
+            let blocks = height.0..until_height.min(*run.end()).next().0;
+            let Sum { change, end } =
+                sums::add_up(index, account, blocks, &mut { STATEMENT_SCAN_LINES })?;
+            // A sweep may have begun meanwhile.
+            if !index.covered()?.contains(height) {
+                return Ok(Err(Hole::Unknown));
             }
-        }
+            let [rise, fall] = [change, -change].map(|it| u64::try_from(it.max(0)).map(Amount));
+            Ok(Ok((rise?, fall?, Height(end - 1))))
+        };
+        let sum = self.ask(gateway, add_up).await?;
+        let (rise, fall, last_height) = sum.map_err(|hole| refusal(gateway, hole))?;
+        let network = gateway.node.spec.id();
+        Ok(StatementSum { network, account, first_height: height, last_height, rise, fall })
     }
 
     /// [`Extent::reach`], after a round of questions to a quorum. A node whose machine was suspended takes
@@ -259,7 +285,7 @@ impl Statements {
         // A block that cannot be read is tried again only when no other is left. That happens to the
         // last k below a gap, since their receipts depend on headers in the gap.
         let mut tried = covered.clone();
-        let (mut sweep, mut mending) = (None, Some(RangeSet::new()));
+        let (mut sweep, mut mending, mut busy) = (None, Some(RangeSet::new()), Busy::default());
         while self.index.read(Option::is_some) {
             if let Some(mut whole) = mending.take() {
                 let index = index.clone();
@@ -280,13 +306,18 @@ impl Statements {
                 let index = index.clone();
                 sweep = spawn_blocking(move || index.sweep(rest)).await??;
             }
+            if !busy.is_idle() {
+                let index = index.clone();
+                let step = move || busy.step(&index, STATEMENT_SWEEP_LINES).map(|()| busy);
+                busy = spawn_blocking(step).await??;
+            }
             shown.set(covered.top().0 as i64);
             let executed = node.tip.get().map(|tip| tip.executed.height());
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
             let kept = self.readable(node, lowest);
             let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
-                if sweep.is_some() || mending.is_some() {
+                if sweep.is_some() || mending.is_some() || !busy.is_idle() {
                     continue;
                 }
                 tried = covered.clone();
@@ -307,12 +338,25 @@ impl Statements {
                         lines.retain(|(account, _)| listed.contains(account));
                     }
                     index.note_ids(ids(&block, &lines))?;
-                    index.write(height, lines, &covered)
+                    let run = covered.run_at(height).expect("it was just inserted");
+                    busy.note(&lines, run.start().0..run.end().next().0);
+                    index.write(height, lines, &covered).map(|()| busy)
                 };
-                spawn_blocking(write).await??;
+                busy = spawn_blocking(write).await??;
             }
         }
         Err(self.read_error.update(Option::take).unwrap_or_else(|| anyhow!("a read found damage")))
+    }
+}
+
+fn refusal(gateway: &Gateway, hole: Hole) -> Rejection {
+    match hole {
+        Hole::Unknown => gateway.rejections.retry(Code::NotReady),
+        Hole::Filling(run) => still_filling(gateway, run),
+        Hole::Pruned(run) => {
+            let detail = format!("the node keeps no statements of {}", Gap::from(run));
+            Rejection::because(Code::Pruned, detail)
+        }
     }
 }
 

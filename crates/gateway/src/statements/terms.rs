@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use tollway_protocol::{AccountId, Amount, Receipt, Terms, Transfer, api::Movement};
+use tollway_protocol::{
+    AccountId, Amount, Receipt, Terms, Transfer,
+    api::{Movement, Posting, PostingKind},
+};
 
 pub fn movements(
     transfer: &Transfer,
@@ -10,9 +13,8 @@ pub fn movements(
 ) -> impl Iterator<Item = (AccountId, Movement)> {
     let Terms { reference, action, .. } = transfer.to.terms();
     let (signer, payer) = (transfer.signer(), transfer.payer());
-    let credits = Vec::from_iter(transfer.payments().map(|posting| {
-        (posting.to.or(receipt.opened).expect("every opening has its account"), posting.amount)
-    }));
+    let payments = Posting::all_of(transfer, receipt).filter(|it| it.kind == PostingKind::Payment);
+    let credits = Vec::from_iter(payments.map(|posting| (posting.to, posting.amount)));
     let accounts = BTreeSet::from_iter(transfer.concerned().chain(receipt.opened));
     accounts.into_iter().map(move |account| {
         let counterparty = match credits[..] {

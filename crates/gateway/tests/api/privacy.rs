@@ -133,6 +133,7 @@ fn every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so() {
                 .fold(template.replace("{id}", &"0".repeat(32)), |path, it| path.replace(it, "1"))
                 .replace("freshness", &format!("freshness?nonce={}", "0".repeat(32)))
                 .replace("feed", "feed?height=1")
+                .replace("sum", "sum?height=1&until_height=1")
                 .replace("entries", "entries?height=1");
             let path = if path == "/v1/accounts" { path + "?numbers=1" } else { path };
             let response = node.served.with_retries(node.served.get(&path)).await;
@@ -146,7 +147,7 @@ fn every_documented_read_but_the_public_ones_refuses_a_stranger_and_says_so() {
             assert_eq!(node.status_of(&path, &stranger).await, 403, "{path}");
             refused += 1;
         }
-        assert_eq!(refused, 14);
+        assert_eq!(refused, 15);
     });
 }
 
@@ -176,7 +177,9 @@ fn an_owner_and_each_scope_read_what_they_name_and_no_more() {
             ("/v1/accounts/5?proof=true".into(), of_ledger),
             (format!("/v1/blocks/{height}/transfers"), of_ledger),
             (format!("/v1/feed?height={height}"), of_ledger),
-            (format!("/v1/entries?height={height}&account=5"), of_ledger),
+            (format!("/v1/entries?height={height}"), of_ledger),
+            (format!("/v1/entries?height={height}&account=5"), of_account(200)),
+            ("/v1/accounts/5/statement/sum?height=1&until_height=1".into(), of_account(404)),
             ("/v1/accounts?numbers=5".into(), of_account(200)),
             ("/v1/accounts?numbers=5,4".into(), [403, 403, 200, 403, 200, 403]),
             ("/v1/accounts?numbers=5&proof=true".into(), of_ledger),

@@ -2,16 +2,22 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::{
+    IntoParams, PartialSchema, ToSchema,
+    openapi::{RefOr, Schema},
+};
 
-use super::{Block, Transfer};
+use super::{Block, Posting, Transfer};
 use crate::{
-    AccountId, ActionKind, Amount, Hash, Height, Position, Receipt, Reference, Timestamp,
-    TransferId,
+    AccountId, ActionKind, Amount, Hash, Height, Position, Receipt, Reference, SignedTransfer,
+    Timestamp, TransferId,
 };
 
 /// The most entries in one [`FeedPage`].
 pub const FEED_ENTRIES_MAX: u32 = 10_000;
+
+/// A page ends with the entry that brings it to so many payments, so that it fits in what clients read.
+pub const FEED_PAYMENTS_MAX: usize = 2 * FEED_ENTRIES_MAX as usize;
 
 /// The most lines in one [`Statement`].
 pub const STATEMENT_LINES_MAX: u32 = 1000;
@@ -40,10 +46,45 @@ pub struct FeedPage {
     pub next: Position,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// In JSON it has its [postings](Self::postings) too. A client works them out again, and so has them from any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "PostedEntry")]
 pub struct FeedEntry {
     pub transfer: Transfer,
     pub receipt: Receipt,
+}
+
+#[derive(Serialize, ToSchema)]
+struct PostedEntry {
+    transfer: Transfer,
+    receipt: Receipt,
+    /// Every change that it made to balances, its fee included.
+    postings: Vec<Posting>,
+}
+
+impl FeedEntry {
+    /// Every change that it made to balances, its fee included.
+    pub fn postings(&self) -> Vec<Posting> {
+        Posting::all_of(&SignedTransfer::from(self.transfer).transfer, &self.receipt).collect()
+    }
+}
+
+impl From<FeedEntry> for PostedEntry {
+    fn from(entry: FeedEntry) -> Self {
+        Self { transfer: entry.transfer, receipt: entry.receipt, postings: entry.postings() }
+    }
+}
+
+impl PartialSchema for FeedEntry {
+    fn schema() -> RefOr<Schema> {
+        PostedEntry::schema()
+    }
+}
+
+impl ToSchema for FeedEntry {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        PostedEntry::schemas(schemas);
+    }
 }
 
 impl FeedPage {
@@ -159,6 +200,50 @@ pub enum Movement {
         received: Amount,
         fee: Amount,
     },
+}
+
+impl Movement {
+    /// By how much it raised the balance.
+    pub fn change(&self) -> i128 {
+        let signed = |amount: Amount| i128::from(amount.0);
+        match *self {
+            Self::Debit { amount, fee, .. } => -signed(amount) - signed(fee),
+            Self::Credit { amount, .. } | Self::Fees { amount } => signed(amount),
+            Self::Terms { paid, received, fee, .. } => {
+                signed(received) - signed(paid) - signed(fee)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct SumQuery {
+    /// The first block.
+    pub height: Height,
+    /// The last block, which is included.
+    pub until_height: Height,
+}
+
+/// By how much a run of blocks changed an account's balance. One of `rise` and `fall` is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementSum {
+    /// The id of the follower's network.
+    pub network: Hash,
+    pub account: AccountId,
+    pub first_height: Height,
+    /// If this is below `until_height`, ask again from the next block.
+    pub last_height: Height,
+    pub rise: Amount,
+    pub fall: Amount,
+}
+
+impl StatementSum {
+    /// By how much the balance rose.
+    pub fn change(&self) -> i128 {
+        i128::from(self.rise.0) - i128::from(self.fall.0)
+    }
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@
 //! | `GET /v1/feed?`[`FeedQuery`] | [`FeedPage`] |
 //! | `GET /v1/accounts/{number}/statement?`[`StatementQuery`] | [`Statement`], from a follower |
 //! | `GET /v1/accounts/{number}/statement/{height}/{index}` | [`TransferReport`], from a follower |
+//! | `GET /v1/accounts/{number}/statement/sum?`[`SumQuery`] | [`StatementSum`], from a follower |
 //! | `GET /v1/balances` | Binary: every balance after one executed block |
 //! | `GET /v1/activity` | [`Activity`] |
 //! | `GET /v1/status` | [`Status`], always |
@@ -45,6 +46,7 @@ mod bulk;
 mod epochs;
 mod history;
 mod payee;
+mod postings;
 mod problem;
 mod reads;
 mod status;
@@ -54,8 +56,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 pub use self::{
-    activity::*, bulk::*, epochs::*, history::*, payee::*, problem::*, reads::*, status::*,
-    submission::*,
+    activity::*, bulk::*, epochs::*, history::*, payee::*, postings::*, problem::*, reads::*,
+    status::*, submission::*,
 };
 
 /// A value that JSON carries as the hexadecimal of its one encoding.

@@ -7,7 +7,7 @@ from .codes import Code
 from .csv_file import read_csv
 from .errors import MalformedError, NodeError, ProofError, RefusedError, TollwayError
 from .folder import Folder
-from .history import FeedPage, Statement, StatementLine
+from .history import FeedPage, Posting, Statement, StatementLine
 from .keys import Key, OutsideKey, SecretKey
 from .order import Order
 from .outcome import (
@@ -61,6 +61,7 @@ __all__ = [
     "OutsideKey",
     "Paid",
     "Position",
+    "Posting",
     "ProofError",
     "Receipt",
     "ReceiptProof",

@@ -1,10 +1,22 @@
 """The ledger in order: the feed of everything, and one account's statement."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 from .proofs import Position, Receipt
 from .transfer import SignedTransfer
+
+
+@dataclass(frozen=True, slots=True)
+class Posting:
+    """An amount that left one balance and joined another. Nothing else changes a balance."""
+
+    position: Position
+    #: `payment`, or `fee` for what the signer paid to account 0.
+    kind: str
+    payer: int
+    payee: int
+    amount: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -16,6 +28,15 @@ class FeedPage:
     next: Position
     #: By height: the time of each block that the page reaches into.
     times_ms: dict[int, int]
+    _postings: list[Any] = field(default_factory=list, repr=False, compare=False)
+
+    def postings(self) -> list[Posting]:
+        """Every change that the entries made to balances, in order."""
+        return [
+            Posting(receipt.position, it["kind"], it["from"], it["to"], int(it["amount"]))
+            for (_, receipt), postings in zip(self.entries, self._postings, strict=True)
+            for it in postings
+        ]
 
     @classmethod
     def from_json(cls, page: Any) -> Self:
@@ -24,7 +45,8 @@ class FeedPage:
             for entry in page["entries"]
         ]
         times_ms = {it["height"]: it["time_ms"] for it in page.get("blocks") or [page["block"]]}
-        return cls(entries, Position.from_json(page["next"]), times_ms)
+        postings = [entry.get("postings") for entry in page["entries"]]
+        return cls(entries, Position.from_json(page["next"]), times_ms, postings)
 
 
 @dataclass(frozen=True, slots=True)

@@ -134,6 +134,7 @@ async fn the_pages_on_access_and_auditing_work_on_a_real_network() {
     let statement = page.run(shell, "tollway statement");
     let line: Vec<_> =
         statement.lines().find(|line| line.contains(id)).unwrap().split(',').collect();
+    assert!(page.run(shell, "tollway report").contains("\n2,closing,"));
     shell.fill_in("20415 0", format!("{} {}", line[2], line[3]));
     assert!(page.run(shell, "tollway verify").contains("Account 1 paid 7 to account 2"));
     page.finish(shell);

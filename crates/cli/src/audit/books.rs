@@ -1,0 +1,183 @@
+//! An account's opening balance and lines for a period, from a follower.
+//!
+//! Nodes keep no old balances. So this starts from a recent one that is proved, and undoes the change since.
+
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use tollway_client::{Client, Node};
+use tollway_protocol::{
+    AccountId, Amount, Code, Header, Height, Position, Timestamp,
+    api::{Balance, StatementLine, StatementQuery, SumQuery},
+};
+
+use super::{
+    from_follower,
+    period::{self, Period},
+    until,
+};
+use crate::{connection::explain, exit::Exit, output::note};
+
+/// The start or the end of a period.
+#[derive(Clone, Copy)]
+pub struct Edge {
+    /// The last block before it.
+    pub height: Height,
+    /// `None` unless the balance after that block is known to be the one at the time asked for.
+    pub time: Option<Timestamp>,
+}
+
+/// A period's blocks, which are the same for every account.
+pub struct Books<'a> {
+    client: &'a Client,
+    /// For each request.
+    timeout: Duration,
+    latest: Header,
+    /// The first account's balance. The period ends no later than its block.
+    first: Balance,
+    pub opening: Edge,
+    pub closing: Edge,
+}
+
+impl<'a> Books<'a> {
+    pub async fn open(
+        client: &'a Client,
+        first: AccountId,
+        period: &Period,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let (from, to) = period.times()?;
+        let latest = client.latest_block(timeout).await.map_err(explain)?;
+        let first = proved_balance(client, first, latest.height, timeout).await?;
+        let edge = async |row, time: Option<Timestamp>, default| {
+            let Some(time) = time else { return anyhow::Ok(Edge { height: default, time }) };
+            let height = period::last_before(client, time, first.height, timeout).await?;
+            Ok(Edge { height, time: Some(time).filter(|_| can_date(row, height, first.height)) })
+        };
+        let opening = edge("opening", from, Height::GENESIS).await?;
+        let closing = edge("closing", to, first.height).await?;
+        Ok(Self { client, timeout, latest, first, opening, closing })
+    }
+
+    /// Finds a follower that has the account's lines.
+    pub async fn of(&self, account: AccountId) -> Result<Book<'a>> {
+        let Self { client, timeout, opening, closing, .. } = *self;
+        let proved = if account == self.first.account {
+            self.first
+        } else {
+            proved_balance(client, account, self.first.height, timeout).await?
+        };
+        let probe = StatementQuery {
+            height: Some(opening.height.next().min(proved.height)),
+            until_height: Some(proved.height),
+            limit: Some(1),
+            ..StatementQuery::default()
+        };
+        let has_period = async |node: &Node| {
+            node.statement(account, probe).await?;
+            node.require_block(&self.latest).await
+        };
+        let (_, follower) = from_follower(client.nodes(), timeout, has_period).await?;
+        Ok(Book { follower, timeout, proved, period: opening.height.next()..=closing.height })
+    }
+}
+
+async fn proved_balance(
+    client: &Client,
+    account: AccountId,
+    min_height: Height,
+    timeout: Duration,
+) -> Result<Balance> {
+    let proved = client.balance(account, Some(min_height), timeout).await.map_err(explain)?;
+    Ok(Balance { account, balance: proved.balance, height: proved.height })
+}
+
+/// Whether the balance after block `height` is known to be that at a time which follows the block. Only a time
+/// between two blocks is: before the first, an earlier network may have had the account.
+fn can_date(row: &str, height: Height, top: Height) -> bool {
+    let why = if height == Height::GENESIS {
+        "it is the balance at genesis. This network began later, and knows of no earlier payment"
+    } else if height == top {
+        "the period is not over, and it is the balance after the latest block"
+    } else {
+        return true;
+    };
+    note(format_args!("note: the {row} row has no time, since {why}"));
+    false
+}
+
+pub fn as_balance(sum: i128) -> Result<Amount> {
+    let balance = u64::try_from(sum).ok().context("the follower's lines do not fit the balance");
+    balance.map(Amount).context(Exit::Unproven)
+}
+
+/// One account's part of the books.
+pub struct Book<'a> {
+    pub follower: &'a Node,
+    pub timeout: Duration,
+    proved: Balance,
+    period: RangeInclusive<Height>,
+}
+
+impl Book<'_> {
+    pub async fn opening_balance(&self) -> Result<i128> {
+        let Balance { account, balance, height: until_height } = self.proved;
+        let (mut balance, mut height) = (i128::from(balance.0), *self.period.start());
+        while height <= until_height {
+            let query = SumQuery { height, until_height };
+            let read = async || self.follower.statement_sum(account, query).await;
+            match until(Instant::now() + self.timeout, read).await {
+                Ok(sum) => (balance, height) = (balance - sum.change(), sum.last_height.next()),
+                // A follower of 0.3.0 gives no sums.
+                Err(error) if error.code() == Some(Code::NotFound) => break,
+                Err(error) => return Err(explain(error)),
+            }
+        }
+        let undo = async |lines: &[StatementLine]| {
+            balance -= lines.iter().map(|line| line.movement.change()).sum::<i128>();
+            Ok(())
+        };
+        self.read(height..=until_height, undo).await?;
+        Ok(balance)
+    }
+
+    /// Gives the period's lines, a page at a time.
+    pub async fn for_each_page(
+        &self,
+        take: impl AsyncFnMut(&[StatementLine]) -> Result<()>,
+    ) -> Result<()> {
+        self.read(self.period.clone(), take).await
+    }
+
+    async fn read(
+        &self,
+        heights: RangeInclusive<Height>,
+        mut take: impl AsyncFnMut(&[StatementLine]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut next, last) = (Position { height: *heights.start(), index: 0 }, *heights.end());
+        while next.height <= last {
+            let query = StatementQuery {
+                height: Some(next.height),
+                index: Some(next.index),
+                until_height: Some(last),
+                ..StatementQuery::default()
+            };
+            let read = async || self.follower.statement(self.proved.account, query).await;
+            let page = until(Instant::now() + self.timeout, read).await.map_err(explain)?;
+            // With no `next`, the page ends where the follower's statements do for now.
+            let end = page.next.unwrap_or(Position { height: page.last_height.next(), index: 0 });
+            let is_inside = |line: &StatementLine| {
+                (next..end).contains(&line.position) && line.position.height <= last
+            };
+            let fits =
+                page.first_height == next.height && end > next && page.lines.iter().all(is_inside);
+            ensure!(fits, "{} gave another page than the one asked for", self.follower.url());
+            take(&page.lines).await?;
+            next = end;
+        }
+        Ok(())
+    }
+}
