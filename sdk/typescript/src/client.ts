@@ -64,6 +64,8 @@ export interface FeedOptions extends CallOptions {
 export interface StatementQuery extends Partial<Position> {
   untilHeight?: number;
   newestFirst?: boolean;
+  /** Only lines with this reference. A page may then be empty, and still have a `next`. */
+  reference?: Hex;
   limit?: number;
 }
 

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tollway_client::{Client, Node};
 use tollway_protocol::{
-    AccountId, Amount, Code, Header, Height, Position, Timestamp,
+    AccountId, Amount, Code, Header, Height, Position, Reference, Timestamp,
     api::{Balance, StatementLine, StatementQuery, SumQuery},
 };
 
@@ -140,7 +140,7 @@ impl Book<'_> {
             balance -= lines.iter().map(|line| line.movement.change()).sum::<i128>();
             Ok(())
         };
-        self.read(height..=until_height, undo).await?;
+        self.read(height..=until_height, None, undo).await?;
         Ok(balance)
     }
 
@@ -149,12 +149,22 @@ impl Book<'_> {
         &self,
         take: impl AsyncFnMut(&[StatementLine]) -> Result<()>,
     ) -> Result<()> {
-        self.read(self.period.clone(), take).await
+        self.read(self.period.clone(), None, take).await
+    }
+
+    /// Gives those of the period's lines that have the reference.
+    pub async fn search(
+        &self,
+        reference: Reference,
+        take: impl AsyncFnMut(&[StatementLine]) -> Result<()>,
+    ) -> Result<()> {
+        self.read(self.period.clone(), Some(reference), take).await
     }
 
     async fn read(
         &self,
         heights: RangeInclusive<Height>,
+        reference: Option<Reference>,
         mut take: impl AsyncFnMut(&[StatementLine]) -> Result<()>,
     ) -> Result<()> {
         let (mut next, last) = (Position { height: *heights.start(), index: 0 }, *heights.end());
@@ -163,6 +173,7 @@ impl Book<'_> {
                 height: Some(next.height),
                 index: Some(next.index),
                 until_height: Some(last),
+                reference,
                 ..StatementQuery::default()
             };
             let read = async || self.follower.statement(self.proved.account, query).await;

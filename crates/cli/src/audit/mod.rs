@@ -30,6 +30,8 @@ pub enum Command {
     Statement(statement::Options),
     /// Print accounts' opening and closing balances for a period, and what they paid and received by counterparty.
     Report(report::Options),
+    /// Print the lines of an account's statement that have a reference.
+    Find(statement::Search),
     /// Save proof of one line of a statement, which `verify` checks with no network.
     Prove(proof::Options),
 }
@@ -53,6 +55,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Statement(options) => statement::run(options, output).await,
         Command::Report(options) => report::run(options, output).await,
+        Command::Find(search) => statement::find(search, output).await,
         Command::Prove(options) => output.print(&proof::prove(options).await?),
     }
 }

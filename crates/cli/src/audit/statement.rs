@@ -1,6 +1,6 @@
-//! `tollway statement`.
+//! `tollway statement`, and `tollway find`, which prints some of its lines.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_protocol::{
@@ -26,6 +26,26 @@ pub struct Options {
     connection: Connection,
 }
 
+#[derive(Args)]
+pub struct Search {
+    #[command(flatten)]
+    options: Options,
+    /// The reference, as `pay` takes it.
+    #[arg(long, value_name = "TEXT", value_parser = text, required_unless_present = "hex")]
+    reference: Option<Reference>,
+    /// The reference in hexadecimal, as a statement shows it.
+    #[arg(long, value_parser = hexadecimal, conflicts_with = "reference")]
+    hex: Option<Reference>,
+}
+
+fn text(text: &str) -> Result<Reference> {
+    Ok(Reference::new(text)?)
+}
+
+fn hexadecimal(text: &str) -> Result<Reference> {
+    Ok(Reference::new(hex::decode(text)?)?)
+}
+
 /// A line of the CSV, or an element of the JSON.
 #[derive(Default, Serialize)]
 struct Row {
@@ -38,16 +58,17 @@ struct Row {
     paid: Option<Amount>,
     received: Option<Amount>,
     fee: Option<Amount>,
-    balance: Amount,
+    balance: Option<Amount>,
     reference: Option<Reference>,
 }
 
 impl Row {
-    /// It has no time or balance yet.
+    /// It has no balance yet.
     fn of(line: &StatementLine) -> Self {
         let Position { height, index } = line.position;
         let row = |kind: &str, id, counterparty| Self {
             kind: kind.into(),
+            time: Some(dated::format(line.time_ms)),
             height,
             index: Some(index),
             id,
@@ -83,19 +104,32 @@ pub async fn run(Options { audited, period, connection }: Options, output: Outpu
 
     let mut table = Table::new(output);
     let edge = |kind: &str, Edge { height, time }, balance| {
-        let (time, balance) = (time.map(dated::format), as_balance(balance)?);
+        let (time, balance) = (time.map(dated::format), Some(as_balance(balance)?));
         anyhow::Ok(Row { kind: kind.into(), time, height, balance, ..Row::default() })
     };
     table.write(&edge("opening", books.opening, balance)?)?;
     let print = async |lines: &[StatementLine]| {
         for line in lines {
             balance += line.movement.change();
-            let time = Some(dated::format(line.time_ms));
-            table.write(&Row { time, balance: as_balance(balance)?, ..Row::of(line) })?;
+            table.write(&Row { balance: Some(as_balance(balance)?), ..Row::of(line) })?;
         }
         Ok(())
     };
     book.for_each_page(print).await?;
     table.write(&edge("closing", books.closing, balance)?)?;
+    table.finish()
+}
+
+pub async fn find(Search { options, reference, hex }: Search, output: Output) -> Result<()> {
+    let Options { audited, period, connection } = options;
+    let (client, reference) = (audited.client(&connection)?, reference.or(hex).unwrap_or_default());
+    let books = Books::open(&client, audited.account, &period, *connection.timeout).await?;
+    let (mut table, mut is_found) = (Table::new(output), false);
+    let print = async |lines: &[StatementLine]| {
+        is_found |= !lines.is_empty();
+        lines.iter().try_for_each(|line| table.write(&Row::of(line)))
+    };
+    books.of(audited.account).await?.search(reference, print).await?;
+    ensure!(is_found, "no line of the period has the reference {reference:?}");
     table.finish()
 }

@@ -118,6 +118,13 @@ async fn the_report_and_the_feeds_postings_equal_the_export_for_every_kind_of_tr
         let expected = accounts.map(|account| report_of(&exported, account, before, last));
         assert_eq!(Vec::from_iter(report.as_array().unwrap().iter().map(brief)), expected.concat());
     }
+    for (account, given) in [(2, "--reference A1"), (3, "--hex 4131")] {
+        let found = run(root, &format!("find {account} {given}"));
+        assert_eq!((found.as_array().unwrap().len(), &found[0]["kind"]), (1, &json!("split")));
+    }
+    for absent in ["5 --reference A1", "2 --reference A", "2 --reference A1 --day 2001-01-01"] {
+        fail(root, &format!("find {absent} --dir network"), "no line of the period");
+    }
     let wrong = "report 1 --dir network --day 2027-01-31 --zone Paris";
     exit_with(root, wrong, WRONG_COMMAND, "such as Europe/Paris");
 

@@ -105,13 +105,18 @@ impl Covered {
         self.0.last().map_or(Height::GENESIS, |run| Height(run.end - 1))
     }
 
-    /// The block to enter next, of those `kept` and `executed`: the first of the highest run that
-    /// is not covered. So new blocks come before those that fill a gap.
-    pub fn next(&self, kept: &[Run], executed: Height) -> Option<Height> {
-        kept.iter().rev().find_map(|run| {
+    /// The block to enter next, of those `kept` and `executed`. It is in the highest run that is not covered,
+    /// so new blocks come before those that fill a gap.
+    ///
+    /// New blocks are entered in order. A long run of old ones is entered from its end, `stride` at a time, so
+    /// that recent statements are the first to be whole.
+    pub fn next(&self, kept: &[Run], executed: Height, stride: u64) -> Option<Height> {
+        let gap = kept.iter().rev().find_map(|run| {
             let readable = run.start().0..executed.min(*run.end()).next().0.max(run.start().0);
-            self.0.gaps(&readable).last().map(|gap| Height(gap.start))
-        })
+            self.0.gaps(&readable).last()
+        })?;
+        let is_new = !self.0.is_empty() && gap.start > self.top().0;
+        Some(Height(if is_new { gap.start } else { gap.start.max(gap.end.saturating_sub(stride)) }))
     }
 
     /// Fails if the query starts in a hole.
@@ -192,9 +197,20 @@ mod tests {
         ];
         for (covered, kept, executed, expected) in cases {
             let kept: Vec<_> = kept.iter().copied().map(run).collect();
-            let next = Covered::of(covered).next(&kept, Height(executed));
+            let next = Covered::of(covered).next(&kept, Height(executed), 60);
             assert_eq!(next, expected.map(Height), "{covered:?} of {kept:?}");
         }
+    }
+
+    #[test]
+    fn an_empty_index_is_filled_from_the_newest_blocks_and_new_ones_still_come_in_order() {
+        let (mut covered, mut order) = (Covered::default(), Vec::new());
+        let executed = |entered| Height(if entered < 4 { 8 } else { 13 });
+        while let Some(next) = covered.next(&[run((1, 13))], executed(order.len()), 3) {
+            covered.insert(next);
+            order.push(next.0);
+        }
+        assert_eq!(order, [6, 7, 8, 3, 9, 10, 11, 12, 13, 4, 5, 1, 2]);
     }
 
     #[test]

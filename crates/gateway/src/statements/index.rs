@@ -24,7 +24,7 @@ use super::{
     covered::{Covered, Extent, Hole},
     rosters::{self, Rosters},
 };
-use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_SWEEP_LINES};
+use crate::limits::{STATEMENT_BUFFER_BYTES, STATEMENT_SCAN_LINES, STATEMENT_SWEEP_LINES};
 
 /// The name carries the version of the layout. An index of another version is written afresh.
 const KEYSPACE: &str = "lines-2";
@@ -341,29 +341,34 @@ impl Index {
             (None, _) => {}
         }
         let limit = query.limit.unwrap_or(STATEMENT_LINES_MAX).clamp(1, STATEMENT_LINES_MAX);
-        let mut lines = Vec::new();
+        let (mut lines, mut examined, mut next) = (Vec::new(), 0, None);
         if oldest <= newest && account < SUMS {
             let mut rows = self.lines.range(key(account, oldest)..=key(account, newest));
             let next_row = || if query.newest_first { rows.next_back() } else { rows.next() };
-            for row in std::iter::from_fn(next_row).take(limit as usize + 1) {
+            for row in std::iter::from_fn(next_row) {
                 let (key, value) = row.into_inner()?;
                 let (time_ms, movement) = decode_line(&key, &value)?;
                 let position = position(&key).context("a key is of the wrong length")?;
-                lines.push(StatementLine { position, time_ms, movement });
+                examined += 1;
+                if lines.len() == limit as usize || examined > STATEMENT_SCAN_LINES {
+                    next = Some(position);
+                    break;
+                }
+                if query.reference.is_none_or(|wanted| wanted == movement.reference()) {
+                    lines.push(StatementLine { position, time_ms, movement });
+                }
             }
         }
         // A sweep may have begun meanwhile.
         if !self.covered()?.contains(*route.covered.start()) {
             return Ok(Err(Hole::Unknown));
         }
-        let next = lines.get(limit as usize).map(|line| line.position);
         let read = match next {
             Some(next) if query.newest_first => next..=newest,
             Some(next) => oldest..=next,
             None => oldest..=newest,
         };
-        ensure!(read.is_empty() || self.rosters.count(account, read)? <= lines.len(), LINE_LOST);
-        lines.truncate(limit as usize);
+        ensure!(read.is_empty() || self.rosters.count(account, read)? <= examined, LINE_LOST);
         if let (None, Some(hole)) = (next, route.then) {
             return Ok(Err(hole));
         }
@@ -445,7 +450,7 @@ pub(super) fn position(key: &[u8]) -> Option<Position> {
 mod tests {
     use std::path::PathBuf;
 
-    use tollway_protocol::Amount;
+    use tollway_protocol::{ActionKind, Amount, Reference};
 
     use super::*;
 
@@ -490,6 +495,49 @@ mod tests {
                 assert_eq!(all_pages(&statements, query), expected);
             }
             expected.reverse();
+        }
+    }
+
+    #[test]
+    fn a_search_by_reference_finds_every_such_line_though_it_takes_several_pages() {
+        let folder = tempfile::tempdir().unwrap();
+        let (statements, scanned) =
+            (Index::open(folder.path()).unwrap(), STATEMENT_SCAN_LINES as u32);
+        let (sought, wanted) = (Reference::new("A1").unwrap(), [3, scanned, scanned + 5]);
+        let line = |index| {
+            let movement = Movement::Terms {
+                action: ActionKind::Pay,
+                from: AccountId(1),
+                id: TransferId([0; 16]),
+                reference: if wanted.contains(&index) {
+                    sought
+                } else {
+                    Reference::new("A10").unwrap()
+                },
+                counterparty: Some(AccountId(1)),
+                paid: Amount(0),
+                received: Amount(5),
+                fee: Amount(0),
+            };
+            let position = Position { height: Height(1), index };
+            (AccountId(2), StatementLine { position, time_ms: Timestamp(7), movement })
+        };
+        let lines = (0..scanned + 9).map(line).collect();
+        statements.write(Height(1), lines, &Covered::of(&[(1, 1)])).unwrap();
+        for (newest_first, expected) in [
+            (false, [vec![3], vec![scanned, scanned + 5]]),
+            (true, [vec![scanned + 5, scanned], vec![3]]),
+        ] {
+            let mut query =
+                StatementQuery { newest_first, reference: Some(sought), ..Default::default() };
+            let mut pages = Vec::new();
+            loop {
+                let page = statements.read(AccountId(2), query, ALL).unwrap().unwrap();
+                pages.push(Vec::from_iter(page.lines.iter().map(|line| line.position.index)));
+                let Some(next) = page.next else { break };
+                (query.height, query.index) = (Some(next.height), Some(next.index));
+            }
+            assert_eq!(pages, expected);
         }
     }
 

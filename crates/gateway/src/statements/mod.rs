@@ -316,7 +316,8 @@ impl Statements {
             let current = current_height(gateway);
             self.caught_up_at.update(|height| *height = current.and(height.or(current)));
             let kept = self.readable(node, lowest);
-            let Some(height) = executed.and_then(|top| tried.next(&kept, top)) else {
+            let stride = lag_max(node.epoch().rules().block_interval()).max(1);
+            let Some(height) = executed.and_then(|top| tried.next(&kept, top, stride)) else {
                 if sweep.is_some() || mending.is_some() || !busy.is_idle() {
                     continue;
                 }
@@ -385,8 +386,12 @@ fn reach(
     current: Option<Height>,
     block_interval: Duration,
 ) -> Option<Height> {
-    let lag_max = STATEMENT_LAG_MAX.div_duration_f64(block_interval) as u64;
-    Some(caught_up_at?.max(current?.minus(lag_max)))
+    Some(caught_up_at?.max(current?.minus(lag_max(block_interval))))
+}
+
+/// In blocks.
+fn lag_max(block_interval: Duration) -> u64 {
+    STATEMENT_LAG_MAX.div_duration_f64(block_interval) as u64
 }
 
 /// The state is looked for first, so that a block is not read again and again in vain.

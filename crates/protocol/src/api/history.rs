@@ -127,6 +127,9 @@ pub struct StatementQuery {
     /// Go back in time.
     #[serde(default)]
     pub newest_first: bool,
+    /// Give only the lines with this reference. A page may then be empty, and still have a `next`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
     /// How many lines are wanted: 1,000 by default, and at most.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u32>,
@@ -203,6 +206,14 @@ pub enum Movement {
 }
 
 impl Movement {
+    /// It is empty unless the transfer has terms.
+    pub fn reference(&self) -> Reference {
+        match *self {
+            Self::Terms { reference, .. } => reference,
+            Self::Debit { .. } | Self::Credit { .. } | Self::Fees { .. } => Reference::default(),
+        }
+    }
+
     /// By how much it raised the balance.
     pub fn change(&self) -> i128 {
         let signed = |amount: Amount| i128::from(amount.0);

@@ -326,13 +326,17 @@ class Client:
         limit: int | None = None,
         timeout: float = 30,
         until_height: int | None = None,
+        reference: bytes | None = None,
     ) -> Statement:
         """A page of an account's statement, on the word of a follower, which may trail the chain.
 
         It ends with block `until_height` at the latest. Waits while followers lack blocks that the
-        page needs, and raises `RefusedError` if no node keeps statements of them.
+        page needs, and raises `RefusedError` if no node keeps statements of them. With a
+        `reference` it has only such lines, and may be empty though it has a `next`.
         """
-        query = {"newest_first": newest_first, "limit": limit, "until_height": until_height}
+        query: dict[str, object] = {"newest_first": newest_first, "limit": limit}
+        query["until_height"] = until_height
+        query["reference"] = None if reference is None else reference.hex()
         query |= _cursor(start) if start else {}
         page = await self._ask("statement", timeout, account=account, query=query)
         return Statement.from_json(page)
