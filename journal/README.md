@@ -113,6 +113,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [follower-queue.md](follower-queue.md) | A follower queues what the validators are taking now, and what is left of the node's rules for a backlog |
 | [measured-gateways.md](measured-gateways.md) | Giving a gateway what it is measured to deliver, and leaving one within a few slices |
 | [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
+| [closing-the-day.md](closing-the-day.md) | Old balances from saved sums, the report, postings, own feeds, references, and the index's size |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |
 | [replaced-keys.md](replaced-keys.md) | What a replaced key learns, and why the index of keys stays |

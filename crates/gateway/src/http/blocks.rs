@@ -28,7 +28,7 @@ use tollway_protocol::{
 use super::{
     Api, Parameters, Segments,
     access::Reader,
-    problem::{NoParameters, Problems, malformed},
+    problem::{NoParameters, Problems},
 };
 use crate::{
     Holder, Rejection, limits::DOWNLOAD_PIECE_BYTES, quota::Permit, statements::Statements,
@@ -251,7 +251,8 @@ pub(super) async fn statement_sum(
     Parameters(query): Parameters<SumQuery>,
 ) -> Result<Json<StatementSum>, Rejection> {
     if !(Height(1)..=query.until_height).contains(&query.height) {
-        return Err(malformed("`height` must be from 1 to `until_height`"));
+        let detail = "`height` must be from 1 to `until_height`";
+        return Err(Rejection::because(Code::NotFound, detail));
     }
     let read = async { statements.ok_or_else(elsewhere)?.sum(&api.gateway, account, query).await };
     reader.read_accounts(&api.gateway, &[account], read).await.map(Json)

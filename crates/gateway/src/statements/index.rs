@@ -10,7 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, config::FilterPolicy};
+use fjall::{
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions,
+    config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, RestartIntervalPolicy},
+};
 use rangemap::RangeSet;
 use rustix::io::Errno;
 use tollway_protocol::{
@@ -119,6 +122,10 @@ impl Index {
             // Every read is of a range, which filters cannot help.
             KeyspaceCreateOptions::default()
                 .filter_policy(FilterPolicy::disabled())
+                // Neighbouring lines repeat much. A tree keeps the options that it was made with.
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+                .data_block_size_policy(BlockSizePolicy::all(16 << 10))
+                .data_block_restart_interval_policy(RestartIntervalPolicy::all(32))
                 .max_memtable_size(buffer_bytes)
         };
         // The database's journal has no checksum over the number of a write.

@@ -78,6 +78,7 @@ async fn statement(recorder: &Recorder, node: NodeNumber, rng: &mut ChaCha8Rng) 
             height: start.map(|start| start.height),
             index: start.map(|start| start.index),
             until_height: None,
+            reference: None,
             newest_first,
             limit: Some(rng.random_range(1..=PAGE_ROWS_MAX)),
         };
