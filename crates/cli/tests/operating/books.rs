@@ -48,7 +48,7 @@ fn exported_postings(folder: &Path) -> Vec<Posting> {
 /// The rows that the report must have for the blocks after `before`, up to `last`.
 fn report_of(postings: &[Posting], account: u64, before: u64, last: u64) -> Vec<Value> {
     let balance = |height| {
-        let at_genesis = if account < ACCOUNTS.into() { BALANCE } else { 0 };
+        let at_genesis = if account < u64::from(ACCOUNTS) { BALANCE } else { 0 };
         let sum = |side: fn(&Posting) -> u64| -> u64 {
             postings.iter().filter(|it| it.0 <= height && side(it) == account).map(|it| it.4).sum()
         };

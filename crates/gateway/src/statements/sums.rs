@@ -79,8 +79,8 @@ pub struct Busy {
     uncounted: usize,
     /// By account, since it was last due.
     pages: HashMap<AccountId, u32>,
-    /// The blocks that are still to be added up.
-    due: BTreeMap<AccountId, Range<u64>>,
+    /// The blocks to add up, and the first that has not been.
+    due: BTreeMap<AccountId, (Range<u64>, u64)>,
 }
 
 impl Busy {
@@ -93,7 +93,7 @@ impl Busy {
             *pages += 1;
             if *pages as usize * STEP >= STATEMENT_SCAN_LINES {
                 self.pages.remove(account);
-                self.due.entry(*account).or_insert_with(|| run.clone());
+                self.due.entry(*account).or_insert_with(|| (run.clone(), run.start));
             }
         }
         self.uncounted = (self.uncounted + lines.len()) % STEP;
@@ -112,10 +112,17 @@ impl Busy {
 
     /// Reads about `lines` lines for one of the accounts that are due.
     pub fn step(&mut self, index: &Index, mut lines: usize) -> Result<()> {
-        let Some((account, blocks)) = self.due.pop_first() else { return Ok(()) };
-        let Sum { end, .. } = add_up(index, account, blocks.clone(), &mut lines)?;
-        if end < blocks.end {
-            self.due.insert(account, end..blocks.end);
+        let Some((account, (run, start))) = self.due.pop_first() else { return Ok(()) };
+        let Sum { end, .. } = add_up(index, account, start..run.end, &mut lines)?;
+        // A span that the last step broke off is saved once its parts are, the shortest first.
+        for length in (SPAN_BITS..u64::BITS).step_by(SPAN_BITS as usize).map(|bits| 1 << bits) {
+            let first = start - start % length;
+            if (run.start..start).contains(&first) && first + length <= end {
+                add_up(index, account, first..first + length, &mut { usize::MAX })?;
+            }
+        }
+        if end < run.end {
+            self.due.insert(account, (run, end));
         }
         Ok(())
     }
