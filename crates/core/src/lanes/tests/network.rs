@@ -85,7 +85,7 @@ impl Network {
     }
 
     /// It starts once the lanes have opened.
-    fn with_rules(validators: usize, running: usize, seed: u32, rules: Rules) -> Self {
+    pub fn with_rules(validators: usize, running: usize, seed: u32, rules: Rules) -> Self {
         let rules = Rules {
             lanes_transfers_max: WINDOW as u32 * validators as u32,
             block_batches_max: BATCHES_KEPT as u32 * validators as u32,

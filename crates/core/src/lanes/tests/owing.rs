@@ -1,5 +1,7 @@
 //! What a leader owes, and who is complaining of it.
 
+use tollway_protocol::{Rules, Version};
+
 use super::*;
 
 const FLOOR: u64 = 100;
@@ -109,6 +111,23 @@ fn only_a_full_block_that_is_fair_to_a_lane_restarts_its_clock() {
         network.run(100);
         let cut = network.cut_to(&[0, 1].map(|at| (at + 1, tip(&lanes[at][taken[at] - 1]))));
         assert_eq!(network.left_by(&cut), left, "{taken:?} with a budget of {budget}");
+    }
+}
+
+#[test]
+fn with_slices_the_first_full_block_may_be_unfair_and_the_second_may_not() {
+    for (version, first_left) in [(Version::SLICES, None), (Rules::default().version, Some(1))] {
+        let (block_transfers_max, block_transfers_floor) = (1024, 100);
+        let rules =
+            Rules { version, block_transfers_max, block_transfers_floor, ..Rules::default() };
+        let mut network = Network::with_rules(4, 1, 0, rules);
+        let neglected = network.owe(1, 3, 16);
+        for (taken, left) in [(0, first_left), (1, Some(1))] {
+            let [one, other] = [2, 3].map(|lane| tip(&network.owe(lane, 7, 64)[6]));
+            network.run(450);
+            let cut = network.cut_to(&[(1, tip(&neglected[taken])), (2, one), (3, other)]);
+            assert_eq!(network.left_by(&cut), left, "block {taken} in version {version:?}");
+        }
     }
 }
 
