@@ -19,6 +19,10 @@ pub const HELD_VOTES_MAX: usize = 64;
 /// at 1 Gbit/s, and soon costs more than the message delay that it saves. See `journal/sealed-votes.md`.
 pub const SEALING_VALIDATORS_MAX: usize = 150;
 
+/// From this size, and with slices, the plain votes and the words that release them go only once a finalization is
+/// overdue. They are a third of a view's messages. See `journal/slices-speed.md`.
+pub const SEALS_ALONE_VALIDATORS_MIN: usize = 33;
+
 /// How often a validator says again which view it has entered, while the view before is not finalized.
 pub const ENTERED_VIEW_REPEAT: Duration = Duration::from_millis(200);
 

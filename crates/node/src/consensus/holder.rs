@@ -57,6 +57,11 @@ impl Holder {
         self.update(|held| held.note_finalized(view));
     }
 
+    /// Drops the votes that a finalization of this view has made needless.
+    pub fn discard_until(&self, view: u64) {
+        self.held.update(|held| held.discard_until(view));
+    }
+
     /// The word has to hold after a restart, so the journal is saved first. A vote has usually done that.
     pub fn announce(&self) {
         let view = self.witness.entered_view();

@@ -5,10 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
-use tollway_core::sync::{SealedVote, Sealer, limits::SEALING_VALIDATORS_MAX};
+use tollway_core::sync::{
+    SealedVote, Sealer,
+    limits::{SEALING_VALIDATORS_MAX, SEALS_ALONE_VALIDATORS_MIN},
+};
 use tollway_host::Host;
 use tollway_p2p::{Channel, Inbox, PeerId, Peers, To};
-use tollway_protocol::{Hash, ValidatorIndex, decode, encode};
+use tollway_protocol::{Hash, Rules, ValidatorIndex, decode, encode};
 
 use crate::sync::Witness;
 
@@ -42,6 +45,12 @@ impl Sealing {
         let sealing = Self { peers, witness, me, state };
         host.spawn("open_votes", sealing.clone().listen());
         (sealing, votes.boxed())
+    }
+
+    /// Whether sealed votes are left to commit a view by themselves. Where there are slices, every validator seals.
+    pub fn is_enough(&self, rules: &Rules) -> bool {
+        let is_large = self.peers.epoch().validators().len() >= SEALS_ALONE_VALIDATORS_MIN;
+        self.state.is_some() && is_large && rules.slices() > 1
     }
 
     /// Call it once the vote is saved, and the witness has seen this validator leave its view.

@@ -48,6 +48,10 @@ impl<V> HeldVotes<V> {
         self.finalized_view = self.finalized_view.max(view);
     }
 
+    pub fn discard_until(&mut self, view: u64) {
+        self.by_view.retain(|&held, _| held > view);
+    }
+
     /// Takes the oldest vote, if it may be sent now.
     pub fn release(&mut self) -> Option<V> {
         let oldest = self.by_view.first_entry()?;

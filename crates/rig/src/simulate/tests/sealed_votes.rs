@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollway_core::{sync::limits::SEALS_ALONE_VALIDATORS_MIN, term::Term};
 use tollway_p2p::Channel;
 use tollway_protocol::Rules;
 
@@ -26,6 +27,37 @@ fn every_block_commits_by_sealed_votes_alone_and_by_held_votes_alone() {
             assert_eq!(scene.by_turn(), turns, "without {lost:?}");
         });
     }
+}
+
+#[test]
+fn a_large_committee_sends_plain_votes_only_while_sealed_ones_do_not_open() {
+    let mut plan =
+        Plan { validators: SEALS_ALONE_VALIDATORS_MIN, ..calm_network(0, Rules::default()) };
+    (plan.workload.rides, plan.workload.hot_debits, plan.workload.reads) = (0, 0, 0);
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let everyone = Group::from_iter(0..SEALS_ALONE_VALIDATORS_MIN);
+        let plain_votes = || {
+            let record = world.record.lock();
+            let acts = record.history.vote_logs.iter().flat_map(|log| &log.acts);
+            acts.filter(|(_, act)| matches!(act, Act::Finalize { .. })).count()
+        };
+        world.sleep(world.interval()).await;
+        let term = Term::of(world.record.lock().view);
+        for are_seals_lost in [false, true] {
+            if are_seals_lost {
+                scene.lose(
+                    0,
+                    everyone.clone(),
+                    everyone.clone(),
+                    Traffic::On(Channel::SealedVotes),
+                );
+            }
+            let (before, goal) = (plain_votes(), scene.height(0) + 4);
+            assert!(scene.within(5 * world.interval(), || scene.height(0) >= goal).await);
+            assert_eq!(plain_votes() > before, are_seals_lost);
+        }
+        assert_eq!(Term::of(world.record.lock().view), term);
+    });
 }
 
 /// Every liar gives false shares.
