@@ -55,7 +55,7 @@ use crate::{
         Stance,
         limits::{HEARTBEAT, heartbeat},
     },
-    term::Term,
+    term::{TERM_VIEWS, Term},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -271,12 +271,13 @@ impl Watchdog {
             .max(self.caught_up_at)
     }
 
-    /// Where views take seconds, a change of leader would take much of that time, so the term goes on.
+    /// A change of leader costs most of a block. So a term goes on if it will soon run out of views anyway, or if
+    /// its views take seconds.
     fn has_had_its_time(&self, tenure: &Tenure, facts: &Facts, at: SystemTime) -> bool {
         let interval = self.interval.max(Rules::default().block_interval());
-        let views = facts.committed_view.saturating_sub(tenure.term.first_view());
-        let is_slow = views < u64::from(SLICED_TERM_INTERVALS) / 2;
-        facts.may_slice && !is_slow && at >= tenure.entered_at + interval * SLICED_TERM_INTERVALS
+        let views = tenure.view.saturating_sub(tenure.term.first_view());
+        let is_due = (u64::from(SLICED_TERM_INTERVALS) / 2..TERM_VIEWS / 2).contains(&views);
+        facts.may_slice && is_due && at >= tenure.entered_at + interval * SLICED_TERM_INTERVALS
     }
 
     /// Under a long bound or long waits a batch expires before its deadline, and the one that replaces it has
@@ -403,7 +404,9 @@ impl Watchdog {
     fn note_end(&mut self, old: Tenure, facts: &Facts, now: SystemTime) {
         let Facts { committed_view, votes_heard, .. } = *facts;
         // The others may have entered the term a little sooner.
-        if self.has_had_its_time(&old, facts, now + self.interval) {
+        if self.has_had_its_time(&old, facts, now + self.interval)
+            || matches!(old.complaint, Some((Grievance::TimeIsUp, _)))
+        {
             return;
         }
         let has_run_out = old.view.max(committed_view) + 1 >= old.term.next().first_view();
