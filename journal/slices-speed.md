@@ -33,3 +33,57 @@ Slice j now takes a lane further while the block stays within j eighths of the b
 
 So the first full block of a flood may be unfair to a lane that fills late in it. No slice follows a full block, so the next is fair. Voters excuse that one block, or they would evict an honest leader.
 A lying leader gains one interval against a lane, and only by filling a block after one that was not full.
+
+## Each change's own gain, among 100
+
+One build changed its rules by the wall clock, every 6 s of one run, so all rows had the same machines and leader. [The switches and their script](trials/slices-switches.patch) are kept.
+These machines had no IFMA, and 3 million accounts. At 90,000 a second they were full ([below](#without-ifma-the-cores-are-full)), so this run offered 55,000. The median machine lost 0.2 to 0.3 cores, and the worst 5.
+
+The waits are the gateways' own, from a request's arrival to its certificate. The clients' were about 15 ms longer at the median, and 50 at the p99. Each row has 4.5 s, which is about 65 views, so a p99 is good to about 20 ms. The leader's log was lost.
+
+| | p50 | p99 | Views a block | Cut to commit, median machine | Async threads waiting for a core, s a second |
+|---|---|---|---|---|---|
+| The old policy, imitated | 230 | 381 | 3.7 | 105 | 1.3 |
+| The new policy, and lanes past their parts | 203 | 287 | 6.3 | 104 | 1.7 |
+| **And the first slice early. The rows below add to this one** | 209 | 296 | 6.7 | 111 | 1.8 |
+| Two cores kept free of execution | 203 | 298 | 6.7 | 106 | 1.8 |
+| And of checks, with a slice derived on two threads | 201 | 289 | 7.1 | 104 | 1.9 |
+| All of execution in the idle class | 188 | 291 | 7.4 | 96 | 1.6 |
+| And checks at niceness 5, with no delay before executing | 189 | 277 | 7.4 | 94 | 1.4 |
+| Async and deriving threads at niceness −15 | 195 | 297 | 7.4 | 98 | 1.5 |
+| No words and no plain votes beside the sealed ones | 188 | 268 | 7.4 | 93 | 1.6 |
+| Four times as far ahead of readiness, and a leader that checks at once | 195 | 287 | 6.9 | 103 | 1.8 |
+| The idle class, −15, no words and the last row together | 175 | | | 89 | 1.2 |
+
+- **The early first slice gained nothing that these rows can show.** The longest tenth of the gaps fell from 110 to 87 ms, but the added views slowed each commit by 7. So the cost of a view had to fall first.
+- **Keeping cores free was a wrong guess.** A thread that wakes is put at once on a core that runs only the idle class, and that is what helps.
+- The last row's term ended, so it has no p99.
+
+### What was built from that
+
+**Sealed votes alone.** Each validator sent every other five messages a view: its first vote, its word that it had saved, its word that it had moved on, and its second vote both sealed and plain.
+Among 33 or more, the third now goes only when a finalization is overdue, and the plain vote only after it. That costs 200 to 400 ms in a view whose sealed votes do not open, as when a validator that the quorum needs has just restarted.
+
+**The burn is left to idle cores.** All of execution cannot be in the idle class, since [it starves](sharing-the-cores.md) beside any busy program. But [threads of that class](idle-cores.md) already help with the burn.
+Now the ordinary threads wait while those keep a pace that ends by the next block's date. Once they fall behind, all join in as before. Burning as slices arrive is not possible, since each burn's seed needs the block before.
+
+**The leader checks at once.** A batch was cut 80 ms after it was written, at the median, and needed 45 to 50 to be cut at all. The trip is 12 to 16 of that, and the leader's check about 20.
+The leader rushed only near a slice's due time, though most cuts were late, and in checks of full size. It now checks each batch as it comes, on all free threads.
+
+**A busy term runs out by itself.** One of 987 views ended at its 80 s. The next leader closed the open block early, and fares waited 430 ms for its first slice. So a term that has used half of its views now goes on.
+
+### Without IFMA the cores are full
+
+At 90,000 a second every validator verified every signature, which took 2.5 cores. Only 0.6 were idle, budgets fell to about 45,000, and so every other block counted as full and had no slices. The p50 was 426 and the p99 867, and no switch helped.
+A slice now waits for its vouches where verifying everything is that dear.
+
+### With 33 killed
+
+One run, on the same machines. One load machine missed its start, so it offered 72,000 a second. The waits are again the gateways'.
+
+| | p50 | p99 | Views a block | Cut to commit |
+|---|---|---|---|---|
+| Whole blocks, from before the kill until second 24 | 436 | 750 | 1 | 127 |
+| Slices, after that, with the return of the 33 | 296 | 665 | 4.5 | 155 |
+
+So slices no longer make a failure worse. Single seconds had a p99 of 385 to 620.

@@ -33,12 +33,11 @@ The tree keeps slices beside its blocks (`core/chain/slices.rs`), so `Chain::get
 
 1. After a slice comes a later slice of the same block, or its close, with the same time and carried state. It is derived as that slice's entries and then the cut's.
 2. Its reserve is its block's, less the slices before it. The limits on size are for the sum. Only a close records a change, and there are no slices if k = 0.
-3. **A block's first slice gets a vote only once its parent is committed, by a finalization of its own that is on disk.**
+3. **A slice counts as saved, for the vote to finalize, only once its parent is committed by a finalization of its own that is on disk.**
 4. A voter waits for a slice's own time, less the clocks' tolerance.
 
 Rule 3 was not in the trial. Without it a slice's finalization can commit the block before, whose only proof is then a header that nothing else keeps. Snapshots, boundaries, handovers, shares and `Store::proved` would each have to allow for that.
-With it, no proof of a block has a slice in it, and no slice is ever repeated. **It has a price.** Among 100 the first slice [came 66 ms late](#among-100), and that lands in the p99.
-The leader could send its cut sooner and let voters wait. That would win back 10 to 20 ms, but a close that no quorum finalizes would then end the term. It was not tried.
+With it, no proof of a block has a slice in it, and no slice is ever repeated. It was first a condition of the vote to notarize, which [cost a whole commit after each close](slices-speed.md#the-parents-proof-is-for-the-second-vote).
 
 ### Invariants
 
@@ -47,7 +46,7 @@ The leader could send its cut sooner and let voters wait. That would win back 10
 | 1 | A final slice begins every later final header of its height | `slice-redated`, `slice-rewritten`, `close-followed-on-any-parent`, `slice-debits-forgotten` |
 | 2 | Any notarized slice can be closed by an empty cut | `slice-cannot-be-closed` |
 | 3 | Only whole blocks are executed, enter the live ids or the headers, move the tip, or support an absence | `slice-taken-for-block` |
-| 4 | Before a validator votes to finalize a slice, the slice and its batches are on its own disk or a majority has said that they are on theirs. Before it votes for a first slice, its parent's proof is on its own disk or a majority has voted for it. A gateway has the slice and its proof on disk before a client hears of it | `slice-not-saved`, `slice-before-its-parents-proof`, `slice-published-unsynced` |
+| 4 | Before a validator votes to finalize a slice, the slice, its batches and its parent's proof are on its own disk, or a majority has said that they are on theirs. A gateway has the slice and its proof on disk before a client hears of it | `slice-not-saved`, `slice-before-its-parents-proof`, `slice-published-unsynced` |
 | 5 | A vote to finalize a slice of block n counts as a vote at height n or above in every answer about freshness, whether or not the slice was saved, and after a restart too | `sliced-height-forgotten` |
 
 ### Why that is safe, with votes that follow
@@ -69,7 +68,7 @@ An absence needs a whole block that is later than the expiry, and a transfer in 
 
 ## A leader's policy
 
-`core/proposer/tempo.rs` goes by the slowest of the leader's last three commits, and an open one counts by its age.
+The table and the rule on equal parts are as first built, and [have been replaced](slices-speed.md). The leader went by the slowest of the leader's last three commits, and an open one counted by its age.
 
 | A commit takes | Slices |
 |---|---|
@@ -113,7 +112,7 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Mempool | A slice sends certificates once, and a debit counts once | Done. The checker, in every schedule |
 | Look-ups, duplicates, `/v1/blocks/n`, `/v1/freshness` | They search the slice, or wait for the close | Done. *open:* `any_node_proves…`, `an_open_block_is_waited_for…` |
 | Promises | None holds up a slice | Done. `no_slice_waits_after_a_block_that_had_none` |
-| Slow views, full blocks | Slices stop | Done. *slices:* `slices_stop_within…`, `no_slice_follows_a_full_block` |
+| Slow views, full blocks | Slices stop | Done. *slices:* `slices_thin_out_within…`, `no_slice_follows_a_full_block` |
 | Junk | What a slice refuses takes no room in its block | Done. *slices:* `junk_takes_no_room…`, which [first failed](slices-on.md#junk) |
 | Deadlines | A slice that is backed gets a block's patience. A leader that could slice and does not is evicted | A slice is due two spacings and the bound after its work: `while_blocks_have_room_a_slice_is_due…`. **A liar can still delay each slice by nearly that much** |
 | Upgrade | A rolled network is raised, and then slices | Done. *slices:* `a_network_slices_once…`, and [from 0.3.0's programs](slices-on.md#from-030) |
