@@ -19,6 +19,11 @@ Only the first and last were run. `statement/sum` reads about 131,000 lines at m
 adds up an account between blocks once it has gained that many lines. The counts are not saved. So the first sum of an account that was busy only before an upgrade
 reads its lines once, at the follower, over several requests.
 
+**Measured** three times each, on a crowded machine with a build for tests: a period of one line that 600,000 later lines follow, in an index that 0.3.0 wrote. The command of 0.3.0 took 3.0 to 3.5 s, and this one 1.1 to 1.8 s,
+which includes waiting for a proved balance. They printed the same bytes, also against a follower of 0.3.0 and after a rebuild. Days of a busy account were not tried.
+
+**What failed.** A background step that broke off inside a span left that span unsaved, so a later sum still read 45% of the lines. The next step now finishes it.
+
 The balances were the follower's word before too, since the lines are. Against a follower of 0.3.0 the commands still download the lines.
 
 ## The report
@@ -36,7 +41,7 @@ and the clients have them from a node of 0.3.0 too. Clients read 16 MB at most, 
 ## Who reads
 
 An account's feed has the transfers that its statement already proves to it, so it shows nothing new. Account 0's has no other account's fee.
-A controller can replace a card's key, and so could read it anyway. But a credential for `account:2` is often a till's, and must not gain all of 2's riders at an upgrade.
+A controller can replace a card's key, and so could read it anyway. A frozen one cannot, and so reads none. But a credential for `account:2` is often a till's, and must not gain all of 2's riders at an upgrade.
 So that takes the new scope `cards:2`. Both are judged by the present controller, before and after the read.
 
 ## References

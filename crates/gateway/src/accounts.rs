@@ -128,9 +128,11 @@ pub async fn is_open_to(node: &Node, account: AccountId, bearer: &Bearer) -> Res
         if is_owner != Some(false) {
             return Ok::<_, Code>(is_owner);
         }
-        let profile = tip.executed.profile(account).map_err(|damage| damaged(node, damage))?;
-        match profile.controller {
+        let profile = |account| tip.executed.profile(account).map_err(|it| damaged(node, it));
+        match profile(account)?.controller {
             Some(controller) if bearer.has_scope(Scope::Cards { controller }) => Ok(Some(true)),
+            // A freeze is the answer to a stolen key, and ends its power over the cards.
+            Some(controller) if profile(controller)?.is_frozen => Ok(Some(false)),
             Some(controller) => has_key(controller),
             None => Ok(Some(false)),
         }

@@ -21,7 +21,9 @@ from tollway import (
     SecretKey,
     SignedTransfer,
     StatementLine,
+    Terms,
     Transfer,
+    with_reference,
 )
 
 pytestmark = pytest.mark.anyio
@@ -117,3 +119,29 @@ async def test_with_no_follower_a_statement_is_refused(folder: Folder) -> None:
     async with Client(folder.spec, folder.urls[:1]) as client:
         with pytest.raises(RefusedError, match="not_found"):
             await client.statement(1)
+
+
+async def test_a_page_of_splits_ends_early_and_one_is_found_by_its_reference(
+    folder: Folder,
+) -> None:
+    spec, key = folder.spec, folder.test_key(1)
+    split = Terms.split([(payee, 1) for payee in (0, 2, 3, 4, 5, 6, 7, 8)])
+    terms = [with_reference(split, b"%d" % number) for number in range(2600)]
+    async with folder.client() as client:
+        paid = positions(
+            await client.deliver([Transfer.new(spec, 1, it, 8).sign(spec, key) for it in terms])
+        )
+        while (found := await client.statement(2, reference=b"77")).last_height < max(paid).height:
+            await client.latest_block()
+    assert [line.position for line in found.lines] == [paid[77]]
+
+    cursor, pages = {"height": 0, "index": 0}, []
+    while cursor["height"] <= max(paid).height:
+        url = f"{folder.urls[1]}/v1/entries"
+        answer = httpx.get(url, params=cursor, trust_env=False, timeout=60).json()
+        cursor = answer["next"]
+        pages.append(FeedPage.from_json(answer))
+    assert max(len(page.entries) for page in pages) <= 2500
+    postings = [posting for page in pages for posting in page.postings()]
+    assert [it.position for it in postings if it.kind == "fee"] == sorted(paid)
+    assert sum(it.amount for it in postings if it.kind == "payment") == 8 * len(paid)

@@ -212,4 +212,8 @@ async fn an_account_follows_its_own_feed_and_a_controller_reads_its_cards_while_
     eventually("the card has changed hands", async || amounts(3, Some(card)).await.ok()).await;
     assert_eq!(amounts(2, Some(card)).await, forbidden);
     assert_eq!(reads("cards", 5).await, 403);
+
+    let frozen = number(&run(root, "freeze --account 3")["position"]["height"]);
+    network.wait_for(FOLLOWER, |status| status.executed_height.0 >= frozen).await.unwrap();
+    assert_eq!(amounts(3, Some(card)).await, forbidden);
 }
