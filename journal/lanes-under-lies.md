@@ -31,6 +31,16 @@ Two later runs with all three had gaps of 2.4 and 2.7 s, and came down to 1 s on
 **What fewer holders cost.** Only 23 of the 56 need be honest, which is too few to start a repair. `bare-spread` shows a liar's batches to just those, so that every cut waits for a repair of up to 300 transfers a lane.
 Among 10 it left the p99 at 0.87 s, against 0.76 without it. The simulation charges nothing for the bytes or the signatures.
 
+**Among 10, with no gap,** where one honest machine takes 120 ms over each check. Seeds 1 to 3, in seconds. The last column is of the last eighth of the fares, 12 s after the lies began.
+
+| Further lies | Worst: without the three; with them | p99 at the end: without; with |
+|---|---|---|
+| None | 3.4, 3.9, 4.7; 1.8, 1.0, 1.2 | 2.8, 2.4, 2.5; 0.6, 0.9, 0.7 |
+| `bare-spread` | 4.6, 4.4, 3.6; 1.6, 1.4, 1.4 | 3.1, 2.5, 2.5; **1.3,** 0.7, 0.7 |
+| `false-room,drop-all` | 4.1, 9.5, 4.3; **5.0,** 2.8, 2.2 | 3.4, 4.3, 2.9; **1.6,** 0.7, 0.6 |
+
+Bold misses the target, and that seed was not traced. The two builds also differ by some changes to slices. The suite's test has the first row, and all three with 60 ms, which pass without the changes too.
+
 **Among 100,** with these three, honest lanes got 49,300 to 50,900 of each block of 75,000 from the third second after the onset's gap, and all but the least tenth got 700 or more.
 Those machines lacked IFMA and could execute only about 45,000 a block, so that run shows the shares and no waits.
 

@@ -242,7 +242,8 @@ fn no_backlog_builds_beside_a_third_that_fill_their_lanes_and_deny_the_others() 
         plan.lies.extend(more);
         plan
     });
-    simulate(plans.into_iter(), None, |Outcome { service, failures, .. }| {
+    let plans = plans.into_iter().chain([known_bug_plan("rush-hour-beside-a-slow-holder")]);
+    simulate(plans, None, |Outcome { service, failures, .. }| {
         assert!(failures.is_empty(), "{failures:#?}");
         let backlog = service.as_ref().and_then(|service| service.backlog).expect("the run ended");
         assert!(backlog.last_p99_wait <= 2.5 && backlog.worst_wait <= 8.0, "{backlog:?}");

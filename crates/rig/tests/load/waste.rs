@@ -96,15 +96,25 @@ async fn ordered_and_refused(wave: impl Fn(&Payer, u32) -> [Vec<SignedTransfer>;
     let site = Site::launch(&Setup::default(), &funding).await;
     let (payer, probe) = (Payer::new(&site), site.network.probe(0));
 
+    let pass_block = async || {
+        let last = probe.status().await.unwrap().ordered_height;
+        site.network.wait_for(0, |now| now.ordered_height > last).await.unwrap();
+    };
+
+    // With slices all of the rounds could otherwise end within the attack's first waves.
     let ride = async {
         for _ in 0..ROUNDS {
-            join_all(payer.client.nodes().iter().map(|node| pay_through(&payer, node))).await;
+            let payments = payer.client.nodes().iter().map(|node| pay_through(&payer, node));
+            tokio::join!(join_all(payments), pass_block());
         }
     };
     tokio::select! {
         () = ride => {},
         () = attack(&payer, wave) => panic!("the rider was not served while the attack lasted"),
     }
+    // A slice's refusals are counted at once, and its transfers only with its block.
+    pass_block().await;
+    pass_block().await;
     let refused = probe.count("tollway_refused_transfers_total").await.unwrap();
     let ordered = probe.count("tollway_ordered_transfers_total").await.unwrap();
     let blocks = probe.status().await.unwrap().ordered_height;
