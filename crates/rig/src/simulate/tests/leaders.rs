@@ -286,7 +286,6 @@ fn with_slices_a_stalling_leader_costs_little_over_a_bound_and_no_lie_more_than_
 {
     for (lie, evicted, measured_ms) in [
         (Stall, LIARS, 685),
-        (Censor, LIARS, 1210),
         (Late, 0, 445),
         (LeaveOutForGood, LIARS, 930),
         (SlowProposal, LIARS, 1255),
@@ -318,4 +317,16 @@ fn with_slices_too_a_leader_that_keeps_its_term_cannot_let_the_chains_time_fall_
         let wait = attacked.waits().payment;
         assert!(wait < INTERVAL + 3 * BOUND_MAX, "{lies:?}: {wait:?}");
     }
+}
+
+/// The longest wait depends on where in the two liars' terms a victim's payment falls.
+#[test]
+fn with_slices_too_a_leader_that_censors_is_evicted_though_its_blocks_are_on_time() {
+    let mut plan = plan(Censor, 0);
+    plan.workload.rides = 30;
+    let attacked = Attacked::by(plan);
+    assert_eq!(attacked.count("lying_leader_replaced"), LIARS as u64);
+    let Waits { commit_gap, payment, .. } = attacked.waits();
+    assert!(commit_gap < INTERVAL + BOUND_MAX, "{commit_gap:?}");
+    assert!((INTERVAL..Duration::from_millis(1350)).contains(&payment), "{payment:?}");
 }
