@@ -24,14 +24,37 @@ Its first version let the timer take a tap in flight for a refused one, and refu
 - The scout's second round goes as soon as its first. Among 100 with a third silent, a ninth of the payments need it.
 - A command's order no longer reads the account before it is sent. That spared a replaced key one refusal, and cost every other key a round.
 - A read of the latest slice asks another node after two slices, where it waited an interval.
-- **The node's survey waited for a silent validator** until the block at its bound had closed, in case that bound was a liar's. A final slice now shows that it is not. I first took this for the client's slowness, and shortened the read's patience for nothing.
+- **The node's survey waited for a silent validator** until the block at its bound had closed, in case that bound was a liar's. It no longer does. I first took this for the client's slowness, and the shorter patience alone changed nothing: a command's transfer took 442 ms where it had taken 449.
 
 ## Figures
 
-`sdk/python/bench/singles.py`, with four validators and the client on two cores of a busy machine, in unoptimized builds. Medians and, in brackets, the worst of 16 to 20 payments, in ms. The changes were not timed apart, except where a row names one.
+`sdk/python/bench/singles.py`, with four validators and the client on two cores of a busy machine, in debug builds. Medians and, in brackets, the worst of 16 to 20 payments, in ms.
+The first version had the call and the early scout, and none of the later changes. The last two columns were taken at low priority beside other tests, where a plain order's median varied from 54 to 92. The changes were not timed apart.
 
+| | First version, calm | First version, one paused | Now, calm | Now, one paused |
+|---|---|---|---|---|
+| Python: a new client's first order, with `async with` | 60 (99) | 432 (734) | 67 (95) | 214 (369) |
+| Python: transfer | 56 (84) | 41 (253) | 54 (89) | 60 (356) |
+| Python: order | 47 (89) | 45 (304) | 63 (103) | 75 (97) |
+| Python: hold | 51 (92) | 50 (77) | 68 (110) | 58 (95) |
+| Python: tap | 49 (87) | 52 (74) | 90 (140) | 71 (90) |
+| Python: draw | 54 (95) | 56 (87) | 92 (118) | 74 (91) |
+| Python: decline | 14 (32) | 14 (26) | 5 (26) | 4 (14) |
+| Python: final no at a gate | 77 (106) | 59 (97) | 103 (113) | 71 (99) |
+| Python: final no by `pay` | 439 (501) | 451 (496) | 436 (500) | 445 (659) |
+| TypeScript: first | 53 (92) | 61 (334) | 105 (127) | 76 (347) |
+| TypeScript: later | 39 (65) | 56 (285) | 83 (112) | 62 (360) |
+| Command: transfer | 91 (151) | 449 (879) | 106 (146) | 121 (470) |
+| Command: order | 91 (137) | 451 (693) | 105 (121) | 82 (337) |
+| Command: decline | 39 (64) | 38 (1,534) | 19 (26) | 14 (285) |
+| Command: final no | 102 (142) | 298 (1,595) | 105 (191) | 90 (354) |
 
 ## What stands in the way
 
+**Among 100 validators the first version's decline took 165 ms at the median and 669 at the p99,** at 55,000 a second on machines without IFMA, by `tollway-rig load --singly`. The aim is 200.
+Rows that were sent singly had a p99 of 425 ms there, beside the riders' 361. A node refuses only after a round to a quorum, so that a stale one never tells a rich sender that it cannot pay. That round could wait 100 ms for its turn, and a decline needs two in a row.
+Since then the second opinion is the quicker of two, and a rare round starts at once. The next steps are to refuse on the quorum's promises alone, which rests on the node's clock, or to believe one gateway that has a clean record.
+
+A new client still gives a silent gateway four slices, and not one or two, since it cannot tell that from a far one.
 
 `pay` with `or_cancel` still takes a block. To be quick and still protect a top-up, a node would have to say whether the open block's slices credit the account.
