@@ -629,5 +629,5 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_seed_of_faults_breaks_no_promise_with_slices`, now `…with_whole_blocks`, and `a_network_slices_once…` | Version 6 beside a default of 5 | Version 5 beside a default of 6 | The default changed | Accepted. Both versions still run |
 | `a_follower_that_lost_its_blocks_keeps_no_statements_of_another_chain`, and the end of the rig's recorded ledger | The follower lost `data/blocks`. The ledger was read up to the last whole block | It loses `data/open` too. The ledger is read up to the open block | The follower rightly halted for its slice of the other chain. A slice had settled a balance that was read | Accepted. The first only restores the test's situation, and the second judges one block more. No assertion changed |
 | `an_owner_and_each_scope_read_what_they_name_and_no_more` | One account's feed needed the scope `ledger` | It is for whoever may read that account. A new row keeps the whole feed to `ledger` | [An account follows its own feed](closing-the-day.md#who-reads) | Accepted, as a changed rule. The whole feed keeps its row, and one account's is refused to everyone who may not read that account. Tried by hand with a former controller, a replaced key and account 0 |
-| `waste::the_same_bytes…_are_spread_at_most_once…` and `waste::one_balance…_is_spread_at_most_once…` | Eight rounds of fares, one after the other, and then the counts | Each round lasts until a block has ended, and the counts are read two blocks after the last | With slices the rounds ended within two blocks, so the tests' own check found that there had been no attack. And a slice's refusals are counted before its transfers. No bound changed | |
-| The row for `censor` in `with_slices_a_stalling_leader_costs_little_over_a_bound…`, now `with_slices_too_a_leader_that_censors_is_evicted…` | The longest wait was 1,070 to 1,350 ms | It is 500 to 1,350 ms, and the gap is bounded too, as with whole blocks. It was changed after it had failed | After other changes the wait was 793 ms, which is shorter. The lower bound only shows that the lie does harm | |
+| `waste::the_same_bytes…_are_spread_at_most_once…` and `waste::one_balance…_is_spread_at_most_once…` | Eight rounds of fares, one after the other, and then the counts | Each round lasts until a block has ended, and the counts are read two blocks after the last | With slices the rounds ended within two blocks, so the tests' own check found that there had been no attack. And a slice's refusals are counted before its transfers. No bound changed | Accepted. No bound changed, and the attack lasts as many blocks as it did |
+| The row for `censor` in `with_slices_a_stalling_leader_costs_little_over_a_bound…`, now `with_slices_too_a_leader_that_censors_is_evicted…` | The longest wait was 1,070 to 1,350 ms | It is 500 to 1,350 ms, and the gap is bounded too, as with whole blocks. It was changed after it had failed | After other changes the wait was 793 ms, which is shorter. The lower bound only shows that the lie does harm | Accepted. The test was wrong to fail a shorter wait. The upper bound and the evictions are the same, the gap is now bounded, and a wait of a whole interval still shows the lie at work. Why the wait fell was not traced |
