@@ -631,3 +631,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `an_owner_and_each_scope_read_what_they_name_and_no_more` | One account's feed needed the scope `ledger` | It is for whoever may read that account. A new row keeps the whole feed to `ledger` | [An account follows its own feed](closing-the-day.md#who-reads) | Accepted, as a changed rule. The whole feed keeps its row, and one account's is refused to everyone who may not read that account. Tried by hand with a former controller, a replaced key and account 0 |
 | `waste::the_same_bytes…_are_spread_at_most_once…` and `waste::one_balance…_is_spread_at_most_once…` | Eight rounds of fares, one after the other, and then the counts | Each round lasts until a block has ended, and the counts are read two blocks after the last | With slices the rounds ended within two blocks, so the tests' own check found that there had been no attack. And a slice's refusals are counted before its transfers. No bound changed | Accepted. No bound changed, and the attack lasts as many blocks as it did |
 | The row for `censor` in `with_slices_a_stalling_leader_costs_little_over_a_bound…`, now `with_slices_too_a_leader_that_censors_is_evicted…` | The longest wait was 1,070 to 1,350 ms | It is 500 to 1,350 ms, and the gap is bounded too, as with whole blocks. It was changed after it had failed | After other changes the wait was 793 ms, which is shorter. The lower bound only shows that the lie does harm | Accepted. The test was wrong to fail a shorter wait. The upper bound and the evictions are the same, the gap is now bounded, and a wait of a whole interval still shows the lie at work. Why the wait fell was not traced |
+| `each_invalid_block_is_refused_for_its_own_reason…` | Six reasons, at the newest version | The same six at version 5. With slices, a second test takes "its carried state is wrong" for a false root, and for a far date only that it was told | [Its liars mostly take over an open block](slices-on.md), whose slices fix the root and the date | |

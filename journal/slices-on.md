@@ -16,6 +16,7 @@ Python's, TypeScript's, the dashboard's and the API's tests passed as they were.
 | A stale node's old certificate | It silenced all answers of two peers, and passed only if a fetch asked the third first | It silences only answers about progress |
 | A follower that lost its blocks | It failed only in a later run. It rightly halted for the slice in `data/open`, sometimes before it had answered | The test removes that too |
 | A test of liars, in the group `timed` | The recorded ledger ended before the open block whose slice had settled a balance | The record goes on to that block |
+| Each invalid block is refused for its own reason | It pauses honest leaders, so the liars took over open blocks, and a false root was refused for differing from the slices'. We first took those pauses for a frozen leader | It runs with whole blocks, and with slices by their reasons |
 | Eight of leaders | The rig's timed liars and its check of terms knew only whole blocks | Changed with [the deadlines](../docs/design/leaders.md) |
 
 **A far node never got level.** With blocks of 100 ms and a round trip of 500, it stayed 6 or 7 blocks behind after a restart, where it had been 2 or 3. A node gets level by deriving: each commit lets it derive the next block with no round trip.
@@ -68,7 +69,8 @@ Among 100 at the peak, the repeated outlines should add about 8% (reasoned). Sha
 
 Four validators and a follower of 0.3.0 took 1,000 transfers a second from 0.3.0's load tool. Each node was replaced in turn by a `dev` build, and the network was then raised from version 4 to 6.
 All 88,478 transfers were certified, none expired, the longest wait was 898 ms, and 0.3.0's audit was clean. The p99 of a second went from about 520 ms to about 90, with no delay between the nodes and no burn.
-0.3.0's `pay`, `verify`, `resolve`, `balance` and `statement` then worked while blocks had slices.
+A second run with later code, on a busy machine, also certified them all, with a longest wait of 1,037 ms. 0.3.0's `pay`, `verify`, `resolve`, `balance`, `statement`, `export` and `freeze`, and its Python client, then worked while blocks had slices.
+Its TypeScript client was not tried.
 
 ## A private node that is alone
 

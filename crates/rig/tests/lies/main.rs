@@ -7,6 +7,7 @@ mod slow_peers;
 mod trial;
 
 use anyhow::{Result, bail};
+use tollway_protocol::Version;
 use tollway_rig::lies::{Lie, Lie::*};
 use tollway_store::limits::PROOF_DESCENDANTS_TOLERATED;
 
@@ -74,7 +75,7 @@ fn every_lie_is_in_some_test() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for_it() -> Result<()>
 {
-    let trial = Trial::start(10, 3, &INVALID_BLOCKS).await?;
+    let trial = Trial::start_at(Version::MANDATES, 10, 3, &INVALID_BLOCKS).await?;
     let reasons = [
         "not the block that this node derived",
         "names a batch that holds a forgery",
@@ -86,6 +87,24 @@ async fn each_invalid_block_is_refused_for_its_own_reason_though_allies_vote_for
     for reason in reasons {
         trial.until_logged(reason).await?;
     }
+    trial.judge().await
+}
+
+/// The liars mostly take over an open block. A false root or date then differs from its slices', which is noticed first.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_invalid_block_is_refused_with_slices_too() -> Result<()> {
+    let trial = Trial::start(10, 3, &INVALID_BLOCKS).await?;
+    let reasons: [&[&str]; _] = [
+        &["not the block that this node derived"],
+        &["names a batch that holds a forgery"],
+        &["its carried state is wrong", "did not compute"],
+        &["its time is wrong"],
+        &["its size is wrong"],
+    ];
+    for choices in reasons {
+        trial.until_any_logged(choices).await?;
+    }
+    trial.until_told(FutureTime, 1).await?;
     trial.judge().await
 }
 

@@ -5,6 +5,7 @@ use std::{fs, ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use tempfile::TempDir;
 use tollway_client::Client;
+use tollway_protocol::Version;
 use tollway_protocol::api;
 use tollway_rig::{
     check::{Heard, Moment, NodeNumber, Promise, check},
@@ -31,6 +32,15 @@ pub struct Trial {
 
 impl Trial {
     pub async fn start(validators: usize, liars: usize, lies: &[Lie]) -> Result<Self> {
+        Self::start_at(Version::NEWEST, validators, liars, lies).await
+    }
+
+    pub async fn start_at(
+        version: Version,
+        validators: usize,
+        liars: usize,
+        lies: &[Lie],
+    ) -> Result<Self> {
         // Kept unless the trial passes.
         let root =
             tempfile::Builder::new().prefix("tollway-lies-").disable_cleanup(true).tempdir()?;
@@ -38,6 +48,7 @@ impl Trial {
         let setup = Setup {
             validators,
             block_interval_ms: 250,
+            protocol_version: Some(version.0),
             init_arguments: init_arguments.map(String::from).into(),
             ..Setup::default()
         };
@@ -132,8 +143,15 @@ impl Trial {
 
     /// Waits until some honest validator has logged these words.
     pub async fn until_logged(&self, words: &str) -> Result<()> {
-        let has_logged = |node| self.network.log(node).contains(words);
-        self.until(words, async || self.honest.clone().any(has_logged)).await
+        self.until_any_logged(&[words]).await
+    }
+
+    pub async fn until_any_logged(&self, choices: &[&str]) -> Result<()> {
+        let has_logged = |node| {
+            let log = self.network.log(node);
+            choices.iter().any(|words| log.contains(words))
+        };
+        self.until(&choices.join(", or "), async || self.honest.clone().any(has_logged)).await
     }
 
     /// Waits until every lie is told and the chain has gone well past it, then checks the record.
