@@ -60,6 +60,9 @@ So with IFMA no gain showed through the noise. It was first done among up to 11.
 
 Before, the p99 there was 141 to 158 ms at the peak, and 870 to 3,581 at 250,000/s. A transfer still costs about a tenth more than in 0.3.0 at that rate.
 
+The target at the peak is 130 ms. The last frame before a cut leaves its voucher 4 ms, and its check takes about 5.5, so by our reading it always misses. [A trial](trials/last-call-for-vouchers.patch) sends it earlier, which should gain about 5 ms.
+It is not timed. With it `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` failed, which was not traced, so it was left out.
+
 **Among more** the last of f vouches comes about a slice later. So a slice waits only if verifying the last block would have taken a tenth of the threads, or if blocks are nearly full. On 8 cores the first is 20,000 transfers without IFMA,
 and 82,000 with it. Vouches then go in every frame, and not once in 72 ms. A quarter more are on duty than are needed: if one machine in ten is late, five of 37 are in a third of the lanes, and nine of 41 in one of fifty.
 
