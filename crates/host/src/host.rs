@@ -31,7 +31,6 @@ use tollway_protocol::{Timestamp, Verifier};
 use crate::{
     Pools, Watch,
     disk::{self, Disk},
-    limits::TIME_SLICE,
     watch::or_never,
 };
 
@@ -255,19 +254,6 @@ impl Host {
     pub fn offer_to_idle_cores(&self, threads: usize, job: impl FnOnce() + Clone + Send + 'static) {
         if let Workers::Pools(pools) = &self.0.workers {
             pools.offer_to_idle_cores(threads, job);
-        }
-    }
-
-    /// Blocks this thread while the idle cores are doing well enough without it, if any work goes to them.
-    #[expect(
-        clippy::disallowed_methods,
-        reason = "a simulation has no such threads, and so never sleeps"
-    )]
-    pub fn leave_to_idle_cores(&self, mut is_enough: impl FnMut() -> bool) {
-        while matches!(&self.0.workers, Workers::Pools(pools) if pools.has_idle_threads())
-            && is_enough()
-        {
-            std::thread::sleep(4 * TIME_SLICE);
         }
     }
 

@@ -81,12 +81,6 @@ impl Burns {
         self.tasks.len()
     }
 
-    /// The part of the tasks that some thread has taken. It is 1 if there are none.
-    pub fn taken(&self) -> f64 {
-        let (taken, all) = (self.next_task.load(Relaxed), self.tasks.len());
-        if taken >= all { 1.0 } else { taken as f64 / all as f64 }
-    }
-
     /// Takes tasks until none is left. Nobody waits for this thread, so it may be kept off the cores for any time.
     pub fn help(&self) {
         self.take_tasks(&|| ControlFlow::Continue(()));

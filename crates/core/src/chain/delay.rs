@@ -1,4 +1,4 @@
-//! When to begin executing a notarized block, and when to stop leaving that to idle cores.
+//! When to begin executing a notarized block.
 
 use std::time::Duration;
 
@@ -21,42 +21,9 @@ pub fn execution_delay(rules: &Rules, weight: u64, capacity: u64, age: Duration)
     rules.block_interval().mul_f64(COMMIT_PART).saturating_sub(age)
 }
 
-/// The part of a block's burn that idle cores must have done at this `age`, or else ordinary threads join in.
-///
-/// With slices there is always a vote under way, and a core that ordinary threads hold is slow to serve it. So they
-/// wait while the burn keeps one core's pace, and will end by the next block's date. A short one goes at once.
-pub fn idle_cores_part(rules: &Rules, weight: u64, age: Duration) -> f64 {
-    let on_one_core = Duration::from_micros(rules.burn_us.saturating_mul(weight));
-    if rules.k < 2 || rules.slices() == 1 || on_one_core <= rules.slice_spacing() {
-        return 1.0;
-    }
-    let begins_at = rules.block_interval().mul_f64(COMMIT_PART) + rules.slice_spacing();
-    let span = on_one_core.min(rules.block_interval() - begins_at);
-    age.saturating_sub(begins_at).div_duration_f64(span).min(1.0)
-}
-
 #[cfg(test)]
 mod tests {
-    use tollway_protocol::Version;
-
     use super::*;
-
-    #[test]
-    fn idle_cores_have_until_the_next_block_but_no_longer_than_one_core_would_take() {
-        for (case, version, k, weight, age_ms, percent) in [
-            ("it has just begun", Version::SLICES, 3, 45_000, 150, 0),
-            ("half way", Version::SLICES, 3, 45_000, 332, 50),
-            ("a node that is behind", Version::SLICES, 3, 45_000, 600, 100),
-            ("one core's pace", Version::SLICES, 3, 4000, 212, 50),
-            ("a short one", Version::SLICES, 3, 400, 0, 100),
-            ("the next block needs it", Version::SLICES, 1, 45_000, 0, 100),
-            ("whole blocks", Rules::default().version, 3, 45_000, 0, 100),
-        ] {
-            let rules = Rules { version, k, burn_us: 25, ..Rules::default() };
-            let part = idle_cores_part(&rules, weight, Duration::from_millis(age_ms));
-            assert_eq!((100.0 * part).round() as u32, percent, "{case}");
-        }
-    }
 
     #[test]
     fn only_a_long_execution_with_time_to_spare_waits_for_its_blocks_commit() {

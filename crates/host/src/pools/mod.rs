@@ -75,10 +75,6 @@ impl Pools {
         }
     }
 
-    pub(crate) fn has_idle_threads(&self) -> bool {
-        self.idle.is_some()
-    }
-
     pub(crate) fn give_way(&self) {
         self.right_of_way.give_way();
     }

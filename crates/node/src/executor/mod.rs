@@ -22,7 +22,7 @@ use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tollway_core::{
     adoption::{Adoption, Endorsement, Timing, WriteSetId},
-    chain::{Chain, Event, Job, execution_delay, idle_cores_part},
+    chain::{Chain, Event, Job, execution_delay},
     lanes::Checked,
 };
 use tollway_host::{Host, Priority, watch::or_never};
@@ -151,7 +151,6 @@ impl Executor {
             && Adoption::is_possible(&rules)
             && self.chain.snapshot().is_current();
         let (host, started) = (self.host.clone(), self.host.clock());
-        let first_age = host.now().since(time);
         let work = move |is_abandoned: &AtomicBool| {
             let give_way = || {
                 host.give_way();
@@ -165,17 +164,9 @@ impl Executor {
             let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
             let call_helpers = |burns: &Arc<Burns>| {
                 // A helper that starts late must not keep them alive.
-                let shared = Arc::downgrade(burns);
-                let help = move || shared.upgrade().iter().for_each(|burns| burns.help());
-                let helpers = burns.tasks().saturating_sub(host.parallelism());
-                host.offer_to_idle_cores(helpers, help);
-                let due =
-                    || idle_cores_part(&rules, weight.into(), first_age + host.since(started));
-                host.leave_to_idle_cores(|| {
-                    helpers > 0
-                        && !is_abandoned.load(Relaxed)
-                        && (due()..1.0).contains(&burns.taken())
-                });
+                let (tasks, burns) = (burns.tasks(), Arc::downgrade(burns));
+                let help = move || burns.upgrade().iter().for_each(|burns| burns.help());
+                host.offer_to_idle_cores(tasks.saturating_sub(host.parallelism()), help);
             };
             let result =
                 before.execute_giving_way(&rules, time, &transfers, &give_way, call_helpers);
