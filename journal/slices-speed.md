@@ -64,8 +64,9 @@ The waits are the gateways' own, from a request's arrival to its certificate. Th
 **Sealed votes alone.** Each validator sent every other five messages a view: its first vote, its word that it had saved, its word that it had moved on, and its second vote both sealed and plain.
 Among 33 or more, the third now goes only when a finalization is overdue, and the plain vote only after it. That costs 200 to 400 ms in a view whose sealed votes do not open, as when a validator that the quorum needs has just restarted.
 
-**The burn is left to idle cores.** All of execution cannot be in the idle class, since [it starves](sharing-the-cores.md) beside any busy program. But [threads of that class](idle-cores.md) already help with the burn.
-Now the ordinary threads wait while those keep a pace that ends by the next block's date. Once they fall behind, all join in as before. Burning as slices arrive is not possible, since each burn's seed needs the block before.
+**The burn left to idle cores, which was taken out again.** All of execution cannot be in the idle class, since [it starves](sharing-the-cores.md) beside any busy program. But [threads of that class](idle-cores.md) already help with the burn.
+[So the ordinary threads waited](trials/burn-on-idle-cores.patch) while those kept a pace that ends by the next block's date. At 90,000 a second they soon fell behind, and [it gained nothing](#the-second-run).
+Burning as slices arrive is not possible, since each burn's seed needs the block before.
 
 **The leader checks at once.** A batch was cut 80 ms after it was written, at the median, and needed 45 to 50 to be cut at all. The trip is 12 to 16 of that, and the leader's check about 20.
 The leader rushed only near a slice's due time, though most cuts were late, and in checks of full size. It now checks each batch as it comes, on all free threads.
@@ -87,3 +88,44 @@ One run, on the same machines. One load machine missed its start, so it offered 
 | Slices, after that, with the return of the 33 | 296 | 665 | 4.5 | 155 |
 
 So slices no longer make a failure worse. Single seconds had a p99 of 385 to 620.
+
+## The second run
+
+Other machines, with IFMA and 12 million accounts, at 90,000 a second. They were crowded: the median lost 0.7 cores, and the slowest tenth 3.6 or more. The audits were clean.
+**The whole run had a p50 of 266 and a p99 of 642, so the goal is missed by far.** That includes the switches, and two leaders that were both among the slowest tenth. There was no run of the old policy on these machines.
+
+The waits here are the clients', of every fiftieth row. Each is split by the leader's and the gateways' logs. All rows but the last have one leader, which lost ever fewer cores as the run went on. **That moved the wait more than any switch.**
+
+| From second | Switch | Cores that the leader lost | p50 | p99 | Views a block | Trip to the leader | Its check | Until the cut | Cut to commit |
+|---|---|---|---|---|---|---|---|---|---|
+| 15 | | 3.4 | 309 | 551 | 4.1 | 41 | 31 | 73 | 136 |
+| 25 | | 3.3 | 274 | 436 | 4.7 | 34 | 23 | 61 | 125 |
+| 35 | | 2.8 | 255 | 413 | 5.3 | 31 | 19 | 56 | 118 |
+| 45 | | 2.5 | 254 | 412 | 5.6 | 28 | 17 | 52 | 121 |
+| 54 | Ordinary threads burn from the start, **as now** | 1.8 | **241** | **378** | 6.2 | 23 | 13 | 50 | 116 |
+| 61 | Words and plain votes again | 1.5 | 250 | 467 | 5.9 | 24 | 10 | 53 | 125 |
+| 68 | Slices wait for their vouches | 1.2 | 243 | 411 | **7.8** | 22 | 46 | 34 | **102** |
+| 75 | Frames timed a tick sooner | 1.0 | 242 | 401 | 6.7 | 21 | 11 | 51 | 119 |
+| 82 | | 0.9 | 223 | 362 | 6.4 | 20 | 7 | 49 | 111 |
+| 89 | Another leader. Checks at niceness 5, and no delay before executing | 3.8 | 412 | 755 | 3.1 | 65 | 53 | 99 | 155 |
+
+The stages are means. Another 22 to 28 ms went in the client and on its links, and 13 to 21 at the gateway. The last leader was evicted after 13 s.
+
+- **Sealed votes alone** gained about 8 ms of a commit here, and 18 in the first run.
+- **Leaving the burn to idle cores** gained nothing, and execution took 400 to 420 ms against 381.
+- **The leader's prompt checks were not measured alone.** Their control fell in a slow leader's last seconds.
+- **Waiting for vouches** frees the leader of 0.9 cores and the voters of their wait for batches, so nearly every slice was on time. It adds as much before the cut as it saves after it.
+
+## What stands in the way
+
+| | The measurement | What to try |
+|---|---|---|
+| A slow leader | Losing 3.4 cores in place of 0.9 adds 85 ms to the p50 and 190 to the p99. About one term in ten has such a leader. It was already adopting, so its work is checks and messages | A leader that is far slower than the rest gives its term up. Or all wait for vouches, which was never run beside a slow leader |
+| A view's first round is longer than a spacing | 72 ms to the notarization, and 80 between cuts. So frames miss the times that they are aimed at | Cut a slice before the last is notarized, and derive ahead. Summarize a close after its vote |
+| A commit is 110 ms, where the trips are 35 | Each round takes 26 to 30 ms for a trip of 11. Async threads run for 1.0 cores and wait 1.4 s a second for one | Fewer messages still: the word that a slice is saved, and certificates round the ring. A transport with fewer tasks a message |
+| Readiness | With a quick leader 14% of transfers, and a third of the slowest, missed a cut because their lane was over 71 transfers ahead | Sharing that room among lanes would let liars triple what a leader must supply, so it was not built |
+| The client's first seconds | A p99 of about 900 ms for 5 s | Not traced. The suspect is that it has yet to find the slow gateways |
+
+With the stages of the best row, a transfer that just misses a cut waits about 260 ms. So 200 needs a shorter commit, and no policy gives that.
+
+**Not measured.** What slices cost the highest rate, and bursts of tens of milliseconds: the machine was never quiet once the build was ready.
