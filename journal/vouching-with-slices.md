@@ -8,7 +8,7 @@ Figures are from three places.
 - *The quiet box* is 32 EPYC cores without IFMA, with four validators and a million accounts, for 8 s.
 - *The full network* had AMD machines without IFMA that day.
 
-Every audit was clean.
+On the shared cores, every audit of a run in these tables was clean.
 
 ## A check's size
 
@@ -60,11 +60,14 @@ So with IFMA no gain showed through the noise. It was first done among up to 11.
 
 Before, the p99 there was 141 to 158 ms at the peak, and 870 to 3,581 at 250,000/s. A transfer still costs about a tenth more than in 0.3.0 at that rate.
 
-The target at the peak is 130 ms. The last frame before a cut leaves its voucher 4 ms, and its check takes about 5.5, so by our reading it always misses. [A trial](trials/last-call-for-vouchers.patch) sends it earlier, which should gain about 5 ms.
+The target at the peak is 130 ms. The last frame before a cut leaves its voucher 4 ms, and its check takes about 5.5, so by our reading it misses. [A trial](trials/last-call-for-vouchers.patch) sends it earlier, which should gain about 5 ms.
 It is not timed. With it `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` failed, which was not traced, so it was left out.
 
 **Among more** the last of f vouches comes about a slice later. So a slice waits only if verifying the last block would have taken a tenth of the threads, or if blocks are nearly full. On 8 cores the first is 20,000 transfers without IFMA,
 and 82,000 with it. Vouches then go in every frame, and not once in 72 ms. A quarter more are on duty than are needed: if one machine in ten is late, five of 37 are in a third of the lanes, and nine of 41 in one of fifty.
+
+**Without IFMA that has not run among 100,** nor on unstarved cores among more than four. With IFMA it was forced for 7 s of a calm run on the full network, beside one other switch. The median machine's checks fell from 0.85 to 0.74 cores,
+its messages rose from about 1.0 to 1.19, and each second's p99 stayed near 400 ms. So there it gains nothing, and the rule rightly leaves it off. With 33 killed or lying the median machine verified 85% and 76%: slow machines vouch for nothing, so the rest have their duty.
 
 Each node decides by its own processor. A slow voter under a quick leader so verifies what the cut names only once it has the cut. No mixed committee was run.
 
@@ -85,3 +88,6 @@ Without IFMA, 47% of a signature is two square roots, which the library takes on
 | 0.7 of 0.3.0's 19.5 µs among four | Half a signature is 10 to 11 µs, and all else was 7 |
 | 500,000/s on 32 cores | Two signatures a transfer take 21 cores, and the rest 14 |
 | 200,000/s among 100 | The burn takes 5.2 cores, and 38% of the signatures 2.1. At the peak, messages took 0.8, and the test network's tunnels 0.8 more |
+
+[The bounded load](quick-client.md#a-bounded-load) works. With 200,000 under way, whole blocks and IFMA, four validators carried 179,000 and 209,000 a second on the shared cores, at 9.6 and 8.3 µs each. In the first, five honest leaders lost their terms, which was not traced.
+TigerBeetle was not run beside it, and nor were splits. The burn still counts a split by its bytes, and not by its legs.
