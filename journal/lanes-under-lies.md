@@ -39,7 +39,7 @@ Among 10 it left the p99 at 0.87 s, against 0.76 without it. The simulation char
 | `bare-spread` | 4.6, 4.4, 3.6; 1.6, 1.4, 1.4 | 3.1, 2.5, 2.5; **1.3,** 0.7, 0.7 |
 | `false-room,drop-all` | 4.1, 9.5, 4.3; **5.0,** 2.8, 2.2 | 3.4, 4.3, 2.9; **1.6,** 0.7, 0.6 |
 
-Bold misses the target, and that seed was not traced. The two builds also differ by some changes to slices. The suite's test has the first row, and all three with 60 ms, which pass without the changes too.
+Bold misses the target. In the worst of those runs the leader had checked only about 70% of what it had received of the honest lanes, and cut all of that. So the slow machine was probably leading, and readiness does not show how late a leader checks. The two builds also differ by some changes to slices. The suite's test has the first row, and all three with 60 ms, which pass without the changes too.
 
 **Among 100,** with these three, honest lanes got 49,300 to 50,900 of each block of 75,000 from the third second after the onset's gap, and all but the least tenth got 700 or more.
 Those machines lacked IFMA and could execute only about 45,000 a block, so that run shows the shares and no waits.
