@@ -108,3 +108,26 @@ In the simulated backlog among 10 the worst wait is back within six blocks of fi
 | Fixed times, in blocks | They fail where five clients make the usual wait ten blocks |
 
 **Wrong guesses.** The head of a silent gateway's queue was first left to it, since its remembered pace seemed to cover that. Those fares were the worst. And the surplus looked like the liars' gain alone, to be capped, when honest lanes need it for their own unevenness.
+
+## Among 100, with all of these
+
+One run, on machines with IFMA whose median could execute 61,000 to 69,000 a block. **The p99 was 16 s, which is worse than the 9.1 before.** The machines and much other code differed too, so it does not show which change is to blame, if any.
+
+- **The shares held.** From second 15 to 35 a cut gave the honest lanes 49,800 on average, and the liars' 25,000.
+- **The chain was too slow.** A block came every 660 ms, so it ordered 113,000 a second, and the honest got 79,000 at most. Commits took about a second, and waited for the slowest machines' first votes.
+- **The onset cost ten seconds.** The gap was 3.3 s, over four leaders. Commits then came 1 to 2 s late, so batches were born old. The honest lanes seem to have expired twice, each time with 90,000 or more in them: four blocks had 0 to 17,500 transfers.
+  A longer head start puts more into a lane that is about to expire. Whether that made it worse was not measured.
+- Up to second 15 honest gateways forwarded 64,000 and took back 42,000. So fewer went, and no larger part of them arrived.
+
+## What stands in the way
+
+| | The measurement | Next |
+|---|---|---|
+| Capacity | Liars can force 67,000 a block. The median machine executed about 45,000 without IFMA, and under 70,000 with it | Less work for each transfer. No rule for sharing helps |
+| The gap at the onset | 1.6 and 3.3 s, and each second takes nine to drain | Quicker changes of leader |
+| Batches expire when commits are late | A batch lives 4 s from the last committed block's time | Have it born of the last notarized block, or write less as its life shortens |
+| A slow leader | In simulation it cut 70% of what honest lanes had sent | Set the head start by what the last full cut left of the lane, which covers every delay |
+| The floor is above what machines execute | Liars then fill blocks to 75,000, and every block waits for its base | Bound the surplus by report f + 1. Voters must then judge a full block by that too |
+
+**Not done.** The gateway's rules for queueing, lending and recalling were not replaced with fewer, and one was added. A backlog beside a hot sender, a gateway that has just used the others' room, a deep follower and
+[late orders](follower-queue.md#not-done) are as they were. An overload of 270,000 a second, a flood of clients' junk, and clients that know five gateways were not run with these changes.
