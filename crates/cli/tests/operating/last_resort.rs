@@ -96,6 +96,8 @@ async fn a_stranded_followers_last_payment_can_be_spent_on_a_new_network_and_is_
     network.wait_for(FOLLOWER, |status| status.executed_height > opened_at.plus(K)).await.unwrap();
     let last = pay(Payee::Account(OPENED), 700);
     let paid_at = certify(&client, last).await;
+    // `open_block.rs` has the same disaster before the block is closed.
+    network.wait_for(FOLLOWER, |status| status.ordered_height >= paid_at).await.unwrap();
 
     // Every validator loses its disk, and the follower keeps them from beginning again.
     (0..4).for_each(|node| network.kill(node));
