@@ -50,6 +50,28 @@ One run with 33 killed, on other machines, with every change above and no contro
 | Signatures that three slow machines verified in 20 s of a calm run | None, where the median one verified 1.8 million |
 | The 33 voted again after | 6.0 to 8.1 s, and two after 9.4 and 11.2 |
 
+## On worse machines, it is not mended
+
+The next run had 90,000 transfers a second, 12 million accounts, and 18 machines that lost 2.7 to 4.7 cores. It is one run, and 0.3.0 on the same machines had a p99 of 6.5 s and a gap of 4.2.
+
+| | 33 killed | 33 lying |
+|---|---|---|
+| p99 | 5.2 s | 16 s |
+| The gap in the median validator's commits, with four faulty leaders in a row | **2.7 s** | **3.6 s** |
+| Honest leaders whose terms ended early | **Three** | **Four** |
+| The 33 voted again after | 7.7 to 19.2 s, nine of them over 10 | |
+
+| Seen, with 33 killed | Cause |
+|---|---|
+| A majority voted after 40 to 100 ms, and the last after up to 1,300 | Mostly one machine, which had lost 3.5 cores. Its async threads queued 3 s a second |
+| That machine went on executing, for up to 1.9 s a block, and verified half of all signatures | Not traced. A node is spared only after two slow executions in a row, and one quick one resets the count |
+| Two of the evictions, at seconds 20.5 and 32.4 | **That machine complained first, and alone,** and the others' patience ended while they waited for its vote. It had read no frame of the leader or of three successors for 0.7 to 1.1 s, and took them all for silent. The shorter heartbeat may have made that likelier |
+| The onset | 66 voted to evict the dead leader after 0.46 s. But one machine had been 2 s behind, and notarized the last view late. The term ended after 1.25 s, three more took 0.65, and the first commit 0.9 |
+
+With liars, most voted to evict the first leader after 0.5 s, and the term ended only when the last slow machine did, 0.85 s later.
+
+**Next.** A node that hears from under f + 1 peers should not call anyone silent. And a node should judge its slowness by the time that its async threads wait for a core, which needs no trial execution. Neither is built.
+
 ## What stands in the way
 
 **A commit's hops.** These are means in ms over 50 blocks, from two earlier runs with 33 killed, whose slowest machines had lost 3.7 and 5.0 cores:
