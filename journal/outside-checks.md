@@ -163,3 +163,67 @@ the limits of 32 mandates and 4 holds, the largest caps and periods, and `--resu
 
 **Not run:** the whole of `check-promises`, a real power cut, slices, more than seven validators, overload, the Python and TypeScript clients, and credentials under a wrong clock.
 Two later changes were only read: the pause for a leader that inherits a block, and the refusal of several words after an amount's decimals.
+
+## Slices
+
+Someone who wrote none of the product checked protocol version 6 as it became the default. The promises at stake were P1 to P8, D1 to D3, D7, D9, D10, D21, A1 to A11, A19, R1 to R6, R10, C1 to C4, C7 to C9, C14, C24, E1 to E5, F1 to F6, F13, F14, O2, O6, O7, O16 and O20.
+**No certified transfer was lost or moved, and no node gave a wrong balance, receipt, absence or root.** One status was early, and that is open. The runs shared four crowded cores, so nothing here says anything of speed.
+
+### What the black box gained
+
+- **Faults that wait for a slice.** `open_block`, `power` and `crooked` strike as a client gets a slice's certificate, before its block is due.
+- **Power cuts of real processes.** `power.c` notes each write and sync, and slows the syncs. `power.py` then undoes all or half of what was unsynced. In the cuts that were looked at, that took the ends of `data/blocks`, `data/headers`, `data/open`, `data/votes` and `progress/`. No bug was planted to show that it catches a missing sync.
+- **A delay for each link and direction,** with the leader's clock off by about a slice or a block.
+- **`--old`,** which begins a network with 0.3.0, and keeps that release among its clients.
+- **`disasters.py`,** which follows the recipes on a real, private network.
+
+Two older verdicts misjudged slices, and [were changed](changed-tests.md#when-new-networks-got-slices).
+
+### Found
+
+| What | State |
+|---|---|
+| After a restart in an open block, a validator said `voting` while k + 1 blocks behind a certified slice, for under 0.2 s. Its votes and reads were right. It showed once, in the last run | [Open](../docs/known-issues.md#early-voting). By its status, it compared its state with whole blocks only. The verdict is unchanged |
+| A private node that restarted with no quorum served no certificate (A19). So did 0.3.0 | Mended, and tried again |
+| The timer of `gate.py` refunded a tap that the gate was still waiting on, so the rider passed for nothing | Mended, and tried again |
+| A `--save` name paid again once `--key` became `--sign-with`, or the other way round (C14) | Mended, and tried again |
+| `open --deadline 300ms` took 2 s, and a late signer's children lived on | Reported as mended. Not tried again |
+| A frozen controller's key still read its cards | Reported as mended. Not tried again |
+| `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | See [the known issues](../docs/known-issues.md) for what is left |
+| In 2 of 14 last resorts a follower ended short of the validators that it had run beside | No promise. The recipe takes the highest export, which had every certified transfer |
+
+### The last runs
+
+| Code | Validators | Scenario | Seed | Faults | Transfers | Verdicts |
+|---|---|---|---|---|---|---|
+| a1bf9e6a | 7, one lying about slices | `committees`, with journeys and orders | 10201 | 14 | 28,072 | Kept |
+| | 4 | `shares,shares_after_outage` | 10202 | 1 | 177,597 | Kept |
+| | 4 | `power_between_blocks`, with orders | 10203 | 72 | 30,790 | Kept |
+| | 4, rolled from 0.3.0 and raised | `upgrade,crashes`, with journeys and orders | 10204 | 22 | 22,731 | Kept |
+| | 4 | `open_block`, with orders | 10205 | 39 | 39,251 | Kept |
+| | 4 | `power`, with journeys | 10206 | | | None: another test's node took a killed node's port |
+| 3ff39618 | 7, one lying about slices | `crooked`, with orders | 10207 | 40 | 26,809 | **P5 broke once,** as above |
+| | 4, real and private | `disasters.py` | 4 | 9 | | Kept |
+
+Those two commits' nodes differ only in who may read a card. **Nothing later was run,** which includes taking the burn off idle cores again.
+
+Simulation seeds 9160000 to 9160099 passed at 3ff39618, at version 6 with `--fares 2`. Sealed votes go alone only among 33 or more, which no drawn plan has.
+So the plans of seeds 9150000, 1, 23, 32, 33, 46, 48 and 53 were widened to 34 validators, and passed at a1bf9e6a. On earlier commits 1,020 more seeds passed, of which about two thirds had slices.
+
+### Earlier runs
+
+From 04738007 on, with slices, these kept every verdict: `power` with journeys, with k = 1 and blocks of 1 s, and among five with k = 8 and blocks of 200 ms; `power_between_blocks` among seven beside a liar; `crooked` and `chaos` among five;
+`fees` and `committees` with clients of 0.3.0; liars that forge and that backdate; and the suite's `privacy`, `commands`, `fares`, `old-disk`, `handover`, `unconfirmed`, `flicker` and `sealed`.
+
+**Three runs failed while several networks and builds shared the four cores.** None was run again as it was, so starvation is only the likely cause.
+
+| Run | What failed | Why starvation is likely |
+|---|---|---|
+| `combined` | A wiped validator took over 60 s to refill, and the checker then failed on a short ledger | The recorder was 200 blocks behind. Refilling took as long with whole blocks |
+| `open_block` with clients of 0.3.0 | P6 for 82 transfers, and C3 for 18 | The recorder's own sleeps of 2 s took up to 10, and a load missed its start |
+| `sealed` at version 5 | P6 for 6 fares | It stalled in the same seconds as the run above |
+
+By hand: the feed's postings equalled the replay in 165 blocks of every kind, and 26 reports did after the statements were rebuilt. An export by 0.3.0 kept its holds, freezes and counters in a new genesis, which clients of 0.3.0 then used.
+Encrypted backups restored, and refused a wrong key. A signer with random nonces paid once through orders, `--resume` and retyping.
+
+**Not run:** the whole of `check-promises`, and so `bury`, `starved`, `gaps`, `rot`, the proxies and most lies with slices; a real power cut; real processes among more than seven validators; the TypeScript client; and a real HSM.
