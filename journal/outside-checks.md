@@ -190,7 +190,7 @@ Two older verdicts misjudged slices, and [were changed](changed-tests.md#when-ne
 | `open --deadline 300ms` took 2 s, and a late signer's children lived on | Reported as mended. Not tried again |
 | A frozen controller's key still read its cards | Reported as mended. Not tried again |
 | `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | See [the known issues](../docs/known-issues.md) for what is left |
-| In 2 of 14 last resorts a follower ended short of the validators that it had run beside | No promise. The recipe takes the highest export, which had every certified transfer |
+| In two of four runs of `disasters.py` a follower once ended short of the validators that it had run beside | No promise. The recipe takes the highest export, which had every certified transfer |
 
 ### The last runs
 
@@ -208,7 +208,7 @@ Two older verdicts misjudged slices, and [were changed](changed-tests.md#when-ne
 Those two commits' nodes differ only in who may read a card. **Nothing later was run,** which includes taking the burn off idle cores again.
 
 Simulation seeds 9160000 to 9160099 passed at 3ff39618, at version 6 with `--fares 2`. Sealed votes go alone only among 33 or more, which no drawn plan has.
-So the plans of seeds 9150000, 1, 23, 32, 33, 46, 48 and 53 were widened to 34 validators, and passed at a1bf9e6a. On earlier commits 1,020 more seeds passed, of which about two thirds had slices.
+So the plans of seeds 9150000, 1, 23, 32, 33, 46, 48 and 53 were widened to 34 validators, and passed at a1bf9e6a. On earlier commits 1,020 more seeds passed, of which 745 had slices.
 
 ### Earlier runs
 
