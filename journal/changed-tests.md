@@ -633,3 +633,5 @@ It found no test that had gone, and no assertion that had been eased, without an
 | The row for `censor` in `with_slices_a_stalling_leader_costs_little_over_a_bound…`, now `with_slices_too_a_leader_that_censors_is_evicted…` | The longest wait was 1,070 to 1,350 ms | It is 500 to 1,350 ms, and the gap is bounded too, as with whole blocks. It was changed after it had failed | After other changes the wait was 793 ms, which is shorter. The lower bound only shows that the lie does harm | Accepted. The test was wrong to fail a shorter wait. The upper bound and the evictions are the same, the gap is now bounded, and a wait of a whole interval still shows the lie at work. Why the wait fell was not traced |
 | `each_invalid_block_is_refused_for_its_own_reason…` | Six reasons, at the newest version | The same six at version 5. With slices, a second test takes "its carried state is wrong" for a false root, and for a far date only that it was told | [Its liars mostly take over an open block](slices-on.md), whose slices fix the root and the date | Accepted. Version 5 keeps all six reasons. With slices the far date is only shown to be told and not committed, which the judged record covers |
 | `a_stranded_followers_last_payment_can_be_spent_on_a_new_network…` | The validators were killed as soon as the payment was certified | They are killed once its block is closed | With slices the block was sometimes still open, and the test reads it as a whole one | Accepted. No assertion changed. `open_block.rs` and the black box's `disasters` have the open block |
+| `each_invalid_block_is_refused_for_its_own_reason…` | Six reasons, at the newest version | The same six at version 5. With slices, a second test takes "its carried state is wrong" for a false root, and for a far date only that it was told | [Its liars mostly take over an open block](slices-on.md), whose slices fix the root and the date | |
+| `a_validator_whose_key_file_is_damaged…` and its sibling for memory, where the key is used by a peer's batch | 20 payments through whichever of three peers the client chose | 20 through each of the three | With slices a node verifies only the lane of its duty, so a client that avoids that peer never makes it use the key. That is inferred from one failure, which three more runs did not repeat | |

@@ -90,8 +90,8 @@ async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -
         let unsigned = client.new_transfer(account, Payee::Account(AccountId(2)), Amount(5));
         unsigned.sign(&trial.spec, key)
     };
-    let pay = async |signed| {
-        ensure!(trial.clients.deliver_through(&client, vec![signed]).await[0].position().is_some());
+    let pay = async |client: &Client, signed| {
+        ensure!(trial.clients.deliver_through(client, vec![signed]).await[0].position().is_some());
         Ok(())
     };
     let signed = sign();
@@ -101,10 +101,14 @@ async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -
             ensure!(refusal.is_none_or(Code::is_retryable), "it refused with {refusal:?}");
         }
         // A validator that lags for a moment gets a block only once it is committed, and then checks no
-        // signature. So the account pays in several blocks.
+        // signature. Nor does it check a batch that another has vouched for, outside the lane of its own duty.
+        // So the account pays in several blocks, through each peer.
         Use::PeersBatch => {
-            for _ in 0..PEERS_BATCHES {
-                pay(sign()).await?;
+            for api in &trial.network.folder().apis()[1..] {
+                let peer = Client::new(trial.spec.clone(), [api])?;
+                for _ in 0..PEERS_BATCHES {
+                    pay(&peer, sign()).await?;
+                }
             }
             return Ok(());
         }
@@ -113,7 +117,7 @@ async fn use_key(trial: &Trial, way: Use, account: AccountId, key: &SecretKey) -
             ensure!(!told.is_ok_and(|told| told.key != key.public()), "it served a false key");
         }
     }
-    pay(signed).await
+    pay(&client, signed).await
 }
 
 /// Why validator 0 does not accept the transfer.
