@@ -622,6 +622,7 @@ It found no test that had gone, and no assertion that had been eased, without an
 | The end of the day of keyless riders in `operating/mandates.rs` | `export-state` counts 4 mandates, and `mandates.csv` has one rider's row | A genesis from that export has 4 live mandates, and the same terms and controller for that rider | [A new genesis keeps mandates](new-genesis.md), so that file, which no release had, is gone | Accepted. The same count, terms and controller are demanded, of the genesis that now carries them |
 | `the_command_the_status_and_the_log_name_one_version` | `--version` prints exactly the release | `-V` does, and `--version` prints exactly the release and the commit | `--version` names the commit | Accepted. Both texts are compared exactly |
 | `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | **Rejected,** as it was changed after it failed. The gateway now counts a final slice, and the older test of mandates, which demands the same and was not changed, passes. **Open:** this line has not been put back |
+| `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | **Rejected.** It was changed after it failed. With whole blocks that read showed a certified draw, and an older test demands the same. Put the line back beside the new one, and have the gateway count a final slice. **Both are done** |
 | Nine tests in `simulate/tests/leaders.rs`: the leaders that stall, are late, censor, leave empty blocks (two tests), are just in time, make up a quorum at the last moment or backdate, and the term that runs out | They ran at the newest protocol version, which was 5 | They run at version 5, with the same bounds. A new test bounds six of those lies with slices | Their lies and assertions are about one view a block | At first accepted only in part, since at the default version no leader censored, was late, backdated or lapsed. **Closed:** all four now run with slices, the last two for 40 s where version 5 has 240. The measured waits of `postpone` and `just-in-time` moved up by 130 and 20 ms with the liars, and so did their bounds, though neither had failed |
 | The verdict that an honest leader keeps its term (`simulate/terms.rs`) | A term had to reach its last view with a whole block | A final slice in that view also counts. With slices, so does a term of 158 intervals | With slices a term ends after 160 intervals, and mostly in the middle of a block | Accepted, as a changed rule. It goes by the dates of blocks, so an outage just before a term counts towards its time |
 | `an_export_has_the_block_that_only_the_journal_of_votes_proves`, `an_export_names_no_block_whose_header_alone…`, and the two tests in `following.rs` of what three finalized unsaved | One run, with whole blocks | That run at version 5, and a second with slices, in which the slice stands for the block | [A slice still has the payment when its block is cut from the disk](slices-on.md) | Accepted. The first run has the old assertions, and the second demands the payment from its slice |

@@ -142,14 +142,7 @@ impl fmt::Display for Summary {
                 None => "not known".into(),
             },
         )?;
-        row(
-            "may wipe",
-            match self.spare_disks {
-                Some(1..) => "one validator at a time".into(),
-                Some(_) => "no validator: history could be lost".into(),
-                None => "not known: wipe none".into(),
-            },
-        )?;
+        row("may wipe", may_wipe(self.spare_disks, self.spare_validators).into())?;
         if !self.silent_validators.is_empty() {
             row("silent", format!("validator(s) {}", list(&self.silent_validators)))?;
         }
@@ -168,4 +161,27 @@ impl fmt::Display for Summary {
 
 pub fn list(items: &[impl ToString]) -> String {
     Vec::from_iter(items.iter().map(ToString::to_string)).join(", ")
+}
+
+/// A wipe is also a stop, so it needs a spare validator as well as a spare disk.
+fn may_wipe(spare_disks: Option<i32>, spare_validators: Option<i64>) -> &'static str {
+    match (spare_disks, spare_validators) {
+        (Some(1..), Some(1..)) => "one validator at a time",
+        (Some(..=0), _) => "no validator: history could be lost",
+        (_, Some(..=0)) => "no validator: the chain could stop",
+        _ => "not known: wipe none",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::may_wipe;
+
+    #[test]
+    fn no_wipe_is_allowed_unless_a_validator_may_stop() {
+        assert_eq!(may_wipe(Some(1), Some(1)), "one validator at a time");
+        assert_eq!(may_wipe(Some(1), Some(0)), "no validator: the chain could stop");
+        assert_eq!(may_wipe(Some(1), None), "not known: wipe none");
+        assert_eq!(may_wipe(Some(0), Some(1)), "no validator: history could be lost");
+    }
 }

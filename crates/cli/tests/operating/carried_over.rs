@@ -91,6 +91,7 @@ async fn controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genes
 
     run(&format!("capture --hold {hold} --amount 250 --key 3.key"));
     run("draw --from 7 --to 3 --amount 300 --key 3.key");
+    assert_eq!(run("mandate --show --from 7 --to 3 --key 3.key")["left"], "0");
     run("unfreeze --account 5 --by 1 --key 1.key");
     run("pay --from 5 --to 2 --amount 10 --key new.key");
     let tap = "tap --from 8 --to 9 --amount 70 --counter 200 --key 8.key --out tap.json";
