@@ -92,7 +92,7 @@ So slices no longer make a failure worse. Single seconds had a p99 of 385 to 620
 ## The second run
 
 Other machines, with IFMA and 12 million accounts, at 90,000 a second. They were crowded: the median lost 0.7 cores, and the slowest tenth 3.6 or more. The audits were clean.
-**The whole run had a p50 of 266 and a p99 of 642, so the goal is missed by far.** That includes the switches, and two leaders that were both among the slowest tenth. There was no run of the old policy on these machines.
+**The whole run had a p50 of 266 and a p99 of 642, so the goal is missed by far.** That includes the switches, and two leaders that were both among the slowest tenth. 0.3.0 had 406 and 684 on the same machines. The old policy was not run there.
 
 The waits here are the clients', of every fiftieth row. Each is split by the leader's and the gateways' logs. All rows but the last have one leader, which lost ever fewer cores as the run went on. **That moved the wait more than any switch.**
 
@@ -115,6 +115,14 @@ The stages are means. Another 22 to 28 ms went in the client and on its links, a
 - **Leaving the burn to idle cores** gained nothing, and execution took 400 to 420 ms against 381.
 - **The leader's prompt checks were not measured alone.** Their control fell in a slow leader's last seconds.
 - **Waiting for vouches** frees the leader of 0.9 cores and the voters of their wait for batches, so nearly every slice was on time. It adds as much before the cut as it saves after it.
+
+**With 33 killed there were almost no slices,** and the p99 was 5.2 s, against 6.5 for 0.3.0. The median machine cast its first vote within 80 ms and the last after 370 to 600, so commits took longer than an interval. [That is the slow machines' path](two-cores.md).
+In most blocks the finalization came 25 to 130 ms after the last second vote, and in a few over 300. No run had plain votes for comparison, so sealed votes alone are not cleared of those few.
+
+## Checked
+
+`slice-before-its-parents-proof` is caught by the check in its new place. With the fetch switched off, `validators_that_a_quorum_needs_fetch…` fails. 64 drawn schedules passed, on two builds.
+No drawn schedule has 33 validators, so sealed votes go alone only in their own test and among 100. The checker of votes sees plain ones only.
 
 ## What stands in the way
 
