@@ -621,7 +621,7 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_first_slice_waits_until_its_parent_is_committed…`, and the simulation's check of the same | The parent's proof had to be on disk before a vote to notarize a first slice | It has to be there before a vote to finalize any slice, and before the word that one is saved | [Only a finalization could make a slice the proof of a block](slices-speed.md) | Accepted, as a changed rule. The check now covers every slice and the word that one is saved, with the same margin of honest disks. Its planted bug was not run for this verdict |
 | The end of the day of keyless riders in `operating/mandates.rs` | `export-state` counts 4 mandates, and `mandates.csv` has one rider's row | A genesis from that export has 4 live mandates, and the same terms and controller for that rider | [A new genesis keeps mandates](new-genesis.md), so that file, which no release had, is gone | Accepted. The same count, terms and controller are demanded, of the genesis that now carries them |
 | `the_command_the_status_and_the_log_name_one_version` | `--version` prints exactly the release | `-V` does, and `--version` prints exactly the release and the commit | `--version` names the commit | Accepted. Both texts are compared exactly |
-| `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | **Rejected.** It was changed after it failed. With whole blocks that read showed a certified draw, and an older test demands the same. Put the line back beside the new one, and have the gateway count a final slice. **Both are done** |
+| `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, new with its change | As first written: `mandate --show` says that 0 is left, right after the draw that uses up the cap | One more draw, of 1, is refused as `over_cap` | It failed with slices: that read is one node's word, and may trail a certificate by k blocks | Rejected, as it was changed after it failed. **Closed:** the gateway now counts a final slice, and the line is back beside the new one |
 | Nine tests in `simulate/tests/leaders.rs`: the leaders that stall, are late, censor, leave empty blocks (two tests), are just in time, make up a quorum at the last moment or backdate, and the term that runs out | They ran at the newest protocol version, which was 5 | They run at version 5, with the same bounds. A new test bounds six of those lies with slices | Their lies and assertions are about one view a block | At first accepted only in part, since at the default version no leader censored, was late, backdated or lapsed. **Closed:** all four now run with slices, the last two for 40 s where version 5 has 240. The measured waits of `postpone` and `just-in-time` moved up by 130 and 20 ms with the liars, and so did their bounds, though neither had failed |
 | The verdict that an honest leader keeps its term (`simulate/terms.rs`) | A term had to reach its last view with a whole block | A final slice in that view also counts. With slices, so does a term of 158 intervals | With slices a term ends after 160 intervals, and mostly in the middle of a block | Accepted, as a changed rule. It goes by the dates of blocks, so an outage just before a term counts towards its time |
 | `an_export_has_the_block_that_only_the_journal_of_votes_proves`, `an_export_names_no_block_whose_header_alone…`, and the two tests in `following.rs` of what three finalized unsaved | One run, with whole blocks | That run at version 5, and a second with slices, in which the slice stands for the block | [A slice still has the payment when its block is cut from the disk](slices-on.md) | Accepted. The first run has the old assertions, and the second demands the payment from its slice |
@@ -633,4 +633,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | The row for `censor` in `with_slices_a_stalling_leader_costs_little_over_a_bound…`, now `with_slices_too_a_leader_that_censors_is_evicted…` | The longest wait was 1,070 to 1,350 ms | It is 500 to 1,350 ms, and the gap is bounded too, as with whole blocks. It was changed after it had failed | After other changes the wait was 793 ms, which is shorter. The lower bound only shows that the lie does harm | Accepted. The test was wrong to fail a shorter wait. The upper bound and the evictions are the same, the gap is now bounded, and a wait of a whole interval still shows the lie at work. Why the wait fell was not traced |
 | `each_invalid_block_is_refused_for_its_own_reason…` | Six reasons, at the newest version | The same six at version 5. With slices, a second test takes "its carried state is wrong" for a false root, and for a far date only that it was told | [Its liars mostly take over an open block](slices-on.md), whose slices fix the root and the date | Accepted. Version 5 keeps all six reasons. With slices the far date is only shown to be told and not committed, which the judged record covers |
 | `a_stranded_followers_last_payment_can_be_spent_on_a_new_network…` | The validators were killed as soon as the payment was certified | They are killed once its block is closed | With slices the block was sometimes still open, and the test reads it as a whole one | Accepted. No assertion changed. `open_block.rs` and the black box's `disasters` have the open block |
-| `a_validator_whose_key_file_is_damaged…` and its sibling for memory, where the key is used by a peer's batch | 20 payments through whichever of three peers the client chose | 20 through each of the three | With slices a node verifies only the lane of its duty, so a client that avoids that peer never makes it use the key. That is inferred from one failure, which three more runs did not repeat | |
+| `a_validator_whose_key_file_is_damaged…` and its sibling for memory, where the key is used by a peer's batch | 20 payments through whichever of three peers the client chose | 20 through each of the three | With slices a node verifies only the lane of its duty, so a client that avoids that peer never makes it use the key. That is inferred from one failure, which three more runs did not repeat | Accepted, with a doubt. No assertion or timeout changed, and a node that never reads the key has nothing to notice. But the cause was not reproduced, and three times the payments would also hide a node that notices only sometimes |
