@@ -17,6 +17,7 @@ Python's, TypeScript's, the dashboard's and the API's tests passed as they were.
 | A follower that lost its blocks | It failed only in a later run. It rightly halted for the slice in `data/open`, sometimes before it had answered | The test removes that too |
 | A test of liars, in the group `timed` | The recorded ledger ended before the open block whose slice had settled a balance | The record goes on to that block |
 | Each invalid block is refused for its own reason | It pauses honest leaders, so the liars took over open blocks, and a false root was refused for differing from the slices'. We first took those pauses for a frozen leader | It runs with whole blocks, and with slices by their reasons |
+| A stranded follower's last payment | In a later run its validators were killed while that block was open | It waits for the close. `open_block.rs` has the other case |
 | Eight of leaders | The rig's timed liars and its check of terms knew only whole blocks | Changed with [the deadlines](../docs/design/leaders.md) |
 
 **A far node never got level.** With blocks of 100 ms and a round trip of 500, it stayed 6 or 7 blocks behind after a restart, where it had been 2 or 3. A node gets level by deriving: each commit lets it derive the next block with no round trip.
@@ -47,7 +48,8 @@ Real nodes did the same, in the one task that also counts the next view's votes:
 One simulation among 13 went from 29.6 to 24.8 CPU seconds, with the same waits. Our wrong guess had been that pairings dominated. They are 16% among 31, and 31% among four.
 A cache shared by the simulated nodes would not save them, since each node adds up a certificate of its own.
 
-The 21 attacks among 31 or more still take over 76 CPU minutes, so the longest has a step of its own in `scripts/test`.
+The 21 attacks among 31 or more still take over an hour of CPU, so the longest, `bury`, has a step of its own in `scripts/test`.
+The other 20 passed with slices in one run, with a longest wait of 3.65 s against their bound of 5. `bury` was stopped after 8 CPU minutes.
 
 ## Limits that count views
 
@@ -79,6 +81,7 @@ It now proves rows whose very bytes it has stored. Searching by id would let the
 
 ## What is left
 
+- Other tests may still take a certificate for a whole block. Three did so only now and then, and were found one run after another.
 - The planted bugs that are caught by drawn seeds were chosen when those seeds had whole blocks. `scripts/plant-bugs` has not been run since.
 - The 52 written plans keep the versions at which they once failed, 2 and 4. None is also run with slices.
 - A follower keeps every slice's outline for good. The log could drop them once the block is whole, or a slice could store only its new entries.
