@@ -71,9 +71,11 @@ step() {
     await "$1"
 }
 
+# await_all [NAME]: waits for every step but that one.
+# shellcheck disable=SC2120 # scripts/test passes it.
 await_all() {
     local name
-    for name in "${names[@]}"; do await "$name" || true; done
+    for name in "${names[@]}"; do [ "$name" = "${1:-}" ] || await "$name" || true; done
 }
 
 # Waits for every step, prints the report and exits.
