@@ -110,13 +110,9 @@ impl Lanes {
     /// Starts on what the cut names, and if there is room, on whatever else is due.
     pub(super) fn start_check(&mut self, now: SystemTime) {
         let load = self.load_to_receive(now);
-        let sought: u64 = self.lanes.iter().map(Lane::sought_unstarted).sum();
-        // Gateways time their frames for a slice, so many come together just before it.
-        let is_slice_waiting = self.is_about_to_cut(now) && self.slice_spacing().is_some();
-        let unchecked = self.round.filter(|_| is_slice_waiting).map_or(0, |round| round.signatures);
-        let size = match sought + unchecked {
+        let size = match self.lanes.iter().map(Lane::sought_unstarted).sum::<u64>() {
             0 => self.checkers.size,
-            urgent => u64::div_ceil(urgent + self.unopened, self.checks_free as u64)
+            sought => u64::div_ceil(sought + self.unopened, self.checks_free as u64)
                 .max(CHECK_APART_TRANSFERS)
                 .min(self.checkers.size),
         };

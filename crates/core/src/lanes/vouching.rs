@@ -167,11 +167,10 @@ impl Lanes {
         }
     }
 
-    /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block. A slice that
-    /// is late may be cut at any moment.
+    /// A leader cuts only what is checked here, and a late vouch must not cost a batch its block.
     pub(super) fn is_about_to_cut(&self, now: SystemTime) -> bool {
         self.is_leading
-            && (self.is_cut_near(now) || self.slice_spacing().is_some())
+            && self.is_cut_near(now)
             && !self.cuts_await_vouches()
             && !self.is_behind(now)
     }
