@@ -16,4 +16,5 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [full-network.md](full-network.md) | Runs among 100, beside the small model |
 | [what-0.2-costs.md](what-0.2-costs.md) | What the fixes of 0.2.0 cost at the peak, and with a third failing |
 | [following-among-100.md](following-among-100.md) | Following beside 0.3.0 on the full network |
+| [slices-among-100.md](slices-among-100.md) | Slices beside 0.3.0 on the full network and on one box, and the runs that were lost |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a transfer on the full network beside its limit, and why the last machines were last |
