@@ -4,7 +4,7 @@ use std::{net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use tollway_datadir::{
-    EPOCHS_FILE, Folder, add_saved_epochs, backup::Examiner, data_folder, share_folder,
+    EPOCHS_FILE, Folder, add_saved_epochs, backup::Examiner, data_folder, migrate, share_folder,
 };
 use tollway_gateway::http::Tls;
 use tollway_host::os;
@@ -52,9 +52,23 @@ impl<'a> Checked<'a> {
         for name in ["data", share_folder::FOLDER, super::progress::FOLDER] {
             super::own_folders::ensure_in_reach(&self.dir.join(name))?;
         }
-        data_folder::ensure_not_anothers(&self.dir.join("data"), self.identity)?;
+        let data = self.dir.join("data");
+        data_folder::ensure_not_anothers(&data, self.identity)?;
+        if let Some(network) = migrate::network_of(&data)? {
+            ensure!(
+                network == self.spec.id(),
+                "{} belongs to another network, {network}. Check `network` in node.toml",
+                data.display()
+            );
+        }
         ensure!(!(self.is_validator() && progress.is_read_only()), progress.cannot_write());
         Ok(())
+    }
+
+    /// Whether it has voted, and `data` is gone or empty. A start would count as a wipe.
+    pub fn has_lost_data(&self) -> bool {
+        Progress::of(self.dir, &self.spec, self.identity).last_vote().is_some()
+            && !self.dir.join("data/blocks").exists()
     }
 
     /// When the API's certificate expires, in seconds since 1970. `None` if it has none.

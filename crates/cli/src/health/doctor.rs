@@ -81,6 +81,13 @@ fn check_files(node: &Checked, report: &mut Report) {
     report.require("settings", node.check_revoked(), advice);
     report.pass("settings", "node.toml, the key and the network's folder go together");
     report.require("folders", node.check_own_folders(), "");
+    if node.has_lost_data() {
+        report.warn(
+            "folders",
+            "this validator has voted, and its `data` is missing or empty. Mount it or put it back, \
+             or the next start counts as a wipe",
+        );
+    }
     report.pass("folders", "in reach, and this node's");
     if !report.running {
         let advice = "Stop the program that has the port, or name another address of this machine.";

@@ -74,6 +74,31 @@ async fn a_sound_node_passes_before_while_and_after_it_runs_and_nothing_changes(
 }
 
 #[tokio::test]
+async fn a_data_folder_that_is_missing_or_of_another_network_is_named() {
+    let (folder, other) = (tempdir().unwrap(), tempdir().unwrap());
+    let (root, dir) = (folder.path(), "network/node-0");
+    let _other = network(other.path(), "");
+    let mut network = running_network(root, "").await;
+    let has_noted = async || {
+        let note = fs::read_dir(root.join(dir).join("progress")).ok()?.next()?.ok()?;
+        (note.metadata().ok()?.len() > 0).then_some(())
+    };
+    succeed(root, "pay --dir network --from 1 --to 2 --amount 1");
+    eventually("a vote is noted", has_noted).await;
+    network.terminate(0).await.unwrap();
+    assert!(!findings(root, dir, "warning").contains("counts as a wipe"));
+
+    shell(root, &format!("mv {dir}/data away"));
+    assert!(findings(root, dir, "warning").contains("counts as a wipe"));
+    shell(root, &format!("mkdir {dir}/data"));
+    assert!(findings(root, dir, "warning").contains("counts as a wipe"));
+
+    let data = other.path().join(dir).join("data");
+    shell(root, &format!("mkdir -p {0} && mv away/blocks {0}", data.display()));
+    assert_fault(other.path(), dir, "belongs to another network");
+}
+
+#[tokio::test]
 async fn each_cause_is_named_on_a_real_network_that_the_manual_set_up() {
     let mut network = RealNetwork::start().await;
     let root = &network.shell.path("");

@@ -24,6 +24,11 @@ pub fn format_of(data: &Path) -> Result<Option<u16>> {
     Ok(label(data)?.map(|label| label.version))
 }
 
+/// The network of the block log in `data`. `None` if its label is missing or damaged.
+pub fn network_of(data: &Path) -> Result<Option<Hash>> {
+    Ok(label(data)?.map(|label| label.network))
+}
+
 fn label_path(data: &Path) -> PathBuf {
     data.join("blocks").join(hex::encode(LABEL_NAME))
 }
