@@ -100,8 +100,16 @@ shared three cores of a busy machine, and every audit was clean.
 | Its memory, MB | 184, 178, 178 | 243, 254, 237 |
 
 The difference in CPU is within the spread. The memory is far more than 50,000 mandates take, and was not traced: the grants before the run came as an overload.
-**This is a fifteenth of the peak, with accounts that fit a cache. The aim of a p99 within 20 ms of a payment's at the peak has not been measured.** At the peak the
-ledger's figures above would add about 20 ms to admission on three threads, and less on eight.
+
+**At the peak, with slices,** from `tollway-rig journeys --accounts 1000000 --rate 90000 --seconds 8`, in turn. Four validators and the load had 32 quiet cores with IFMA, and every audit was clean.
+
+| | `--plain` | `--draws` |
+|---|---|---|
+| p99, ms | 98, 97, 91 | 126, 98, 101 |
+| A validator's CPU for a transfer, µs | 35.9, 35.6, 34.1 | 39.8, 37.8, 41.0 |
+| Its memory, MB | 544, 573, 547 | 1,106, 1,188, 1,192 |
+
+So a draw's p99 was within 20 ms of a payment's in two pairs of three. Twelve million mandates, and 100 validators, were not run.
 
 ## What went wrong
 
@@ -116,6 +124,5 @@ ledger's figures above would add about 20 ms to admission on three threads, and 
 
 - Gateways do not count pending drawn holds, so a payee's fifth is spread before it is refused. A payer's own holds are no different.
 - A mandate has no proof, like the rest of a profile.
-- A new genesis could carry controllers and mandates. Until it does, keyless riders need an owner's key that somebody keeps.
 - A client of 0.3.0 pays, holds, opens and reads balances at version 5. Its `statement` and `export` stop at the first mandate or draw, and say only that the node's answer is malformed.
 - While a network is at version 4, a lying validator can put a draw in its lane. New nodes refuse the draw, and nodes of 0.3.0 cannot read its batch. That was not tried.

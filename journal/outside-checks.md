@@ -189,7 +189,7 @@ Two older verdicts misjudged slices, and [were changed](changed-tests.md#when-ne
 | A `--save` name paid again once `--key` became `--sign-with`, or the other way round (C14) | Mended, and tried again |
 | `open --deadline 300ms` took 2 s, and a late signer's children lived on | Reported as mended. Not tried again |
 | A frozen controller's key still read its cards | Reported as mended. Not tried again |
-| `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | `status` was changed, and not tried again. `doctor` is [open](../docs/known-issues.md) |
+| `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | The first three were mended, and not tried again from outside. The two cures are unchanged |
 | In two of four runs of `disasters.py` a follower once ended short of the validators that it had run beside | No promise. The recipe takes the highest export, which had every certified transfer |
 
 ### The last runs
