@@ -56,6 +56,15 @@ Four validators and the load on 32 cores, a million accounts, 8 s, three runs in
 
 The middle column is from another hour, beside its own control. The load tool was a limit in the runs of 1,032, 1,577, 3,581 and 9,839.
 
+aa461265 was then timed in the same way, with 12 million accounts and 15 s at the peak. Every audit was clean.
+
+| | 0.3.0 | aa461265 |
+|---|---|---|
+| 90,000/s with the burn | 564, 551, 550; 46.9, 45.3, 44.6 | 134, 127, **268;** 48.0, 46.0, 46.7 |
+| 250,000/s with none | 623, 612, 609; 17.9, 17.5, 16.8 | 190, 167, 158; 18.6, 17.6, 17.1 |
+
+The run of 268 had a gap of 746 ms between blocks, which was not traced.
+
 ## The runs that were lost
 
 Most of the first set's time gave nothing, through the script and not the product.
