@@ -525,7 +525,7 @@ The last changes were read by another model that wrote none of them, except the 
 | `a_follower_fetches_what_lies_below_blocks_that_no_node_has` | A query with an end | The one with no end is back, and waits through `not_ready` | The verdict above | Accepted. It no longer checks that a query with an end is `pruned` at once |
 | `after_a_choice_an_export_takes_the_shares_of_the_chosen_chain_and_of_no_other` | Demanded an export of genesis | Demands a refusal | That export dropped payments | Accepted, as a changed rule. It does not try the message's advice to move the files |
 | `a_first_backup_fails_if_a_joiner_has_lost_its_shares_from_before_it_joined` | Backed up at once | Waits 420 blocks | The retention alone would demand block 1 | Accepted. The assertion is the same |
-| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
+| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | Accepted, as a changed rule. The same steps had to fail with a named refusal, and a new test demanded that the order is not paid twice. **Closed:** it must pass again, with its ids in brackets |
 
 ## After 0.3.0
 
@@ -535,7 +535,7 @@ It found no test that had gone, and no assertion that had been eased, without an
 | Test | Old | New | Reason | Verdict |
 |---|---|---|---|---|
 | `scripts/test-known-bugs` and `known-bugs/` | Ran a list of scripts, which was empty | Deleted | It tested nothing. Open bugs have `known_bug_` tests | Accepted. Its list was `run = []` |
-| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | None |
+| `long_ids_that_follow_one_another_are_paid_in_several_batches` | Had to pass | A `known_bug_` test, with the same steps | [Its fix paid an order twice](bugs/bug-batch-id-loses-its-zeros.md) | The same change as under the last heading. Accepted there, and closed below |
 | `the_command_the_status_and_the_log_name_one_version` | The changelog's first section had to be the program's version | Its first section other than "Unreleased" has to be | Changes are listed before the version is raised | Accepted. It passes over only that heading |
 | `known_bug_an_id_stays_taken_though_a_bit_of_its_expiry_flips`, now `an_id_stays_taken_though_a_bit_of_its_expiry_flips` | Expected to fail, for one bit | Must pass, for each of the 64 bits | [The expiry has check bits](bugs/bug-damaged-live-id.md) | Accepted as stricter |
 | Every drawn seed, as in `the_first_seeds_keep_every_promise_and_reach_every_rare_path` | Four seeds in five ran protocol version 2, and the fifth the newest | Four in five run the newest. The fifth draws one of all the older ones, from 1 up. Seeds, faults and verdicts are the same, but a version is part of genesis, so most seeds have another order of leaders and another schedule | No new network has version 2 | Accepted. The assertions are the same, and seeds 219 and 299, which once failed, keep their version. Most others are new schedules, so they no longer repeat an old failure |
