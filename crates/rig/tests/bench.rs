@@ -107,6 +107,14 @@ fn another_build_can_run_the_nodes_and_only_the_slow_one_hears_late() {
 }
 
 #[test]
+fn a_private_network_is_audited_with_its_credential() {
+    let scratch = tempfile::tempdir().unwrap();
+    let arguments = format!("{SMALL} --seconds 2 --init-arg=--private");
+    let (is_ok, said) = run(&mut rig(&arguments, scratch.path()));
+    assert!(is_ok && said.contains("audit=clean"), "{said}");
+}
+
+#[test]
 fn no_node_outlives_a_run_that_is_ended_while_one_is_paused_and_one_is_slow() {
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let scratch = tempfile::tempdir().unwrap();

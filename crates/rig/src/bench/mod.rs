@@ -232,7 +232,7 @@ impl Bench {
         }
 
         let mut ledger = Ledger::starting_at(Height(1));
-        let witness = network.probe(cast.witness).clone();
+        let witness = network.reader(cast.witness)?;
         let (record, absences) = tokio::select! {
             loaded = self.load(network, &cast, traffic, out) => loaded?,
             Err(error) = keep_copying(&witness, &mut ledger) => return Err(error),

@@ -120,7 +120,7 @@ impl Outages<'_> {
                 Kind::Pause => self.network.resume(node)?,
                 Kind::CutOff => _ = state.cut_off.remove(&node),
                 Kind::Diverge => {
-                    let count = self.network.probe(node).count(DIVERGENCES).await;
+                    let count = self.network.reader(node)?.count(DIVERGENCES).await;
                     divergences_before =
                         Some(count.with_context(|| {
                             format!("node {node} is not up, so it cannot diverge")
@@ -177,7 +177,7 @@ impl Outages<'_> {
     }
 
     async fn activity(&self, node: usize, awaited: &mut Awaited) -> Result<Activity> {
-        let probe = self.network.probe(node);
+        let probe = self.network.reader(node)?;
         if let Some(before) = awaited.divergences_before {
             if probe.count(DIVERGENCES).await? == before {
                 return Ok(Activity::Other("yet to diverge".into()));

@@ -76,7 +76,7 @@ impl Rush {
 
         network.wait_for(0, |status| status.executed_height >= last).await?;
         let (mut ledger, folder) = (Ledger::starting_at(Height(1)), network.folder());
-        ledger.complete(network.probe(0)).await?;
+        ledger.complete(&network.reader(0)?).await?;
         let findings = audit::replay(&ledger, &folder.spec()?, &folder.opening_balances()?);
         ensure!(findings.kinds().is_empty(), "the ledger is wrong: {findings:?}");
         let ordered: usize = ledger.blocks.iter().map(|block| block.transfers.len()).sum();

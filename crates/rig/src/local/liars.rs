@@ -69,7 +69,7 @@ impl Liars {
         loop {
             let were_in_place = self.are_in_place(network, witness).await?;
             if !self.lead
-                || network.probe(witness).count("tollway_gateway_accepted_total").await? > 0
+                || network.reader(witness)?.count("tollway_gateway_accepted_total").await? > 0
             {
                 return Ok(());
             }

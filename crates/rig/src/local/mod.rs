@@ -147,8 +147,14 @@ impl LocalNetwork {
         &self.folder
     }
 
+    /// It has no credential, so a private node treats it as a stranger.
     pub fn probe(&self, node: usize) -> &Probe {
         &self.nodes[node].probe
+    }
+
+    /// A probe that may read everything, on a private network too.
+    pub fn reader(&self, node: usize) -> Result<Probe> {
+        self.folder.probe(self.folder.api(node))
     }
 
     /// The folder that holds the node's blocks, votes and snapshots.
