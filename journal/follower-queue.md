@@ -18,7 +18,7 @@ This replaces the rule that doubled a queue which had both refused and run dry. 
 
 ## Not done
 
-- **One large request** that reaches an idle follower just before an overload is still accepted whole. Nothing can be measured before it has waited.
+- **One large request** that reaches an idle follower just before an overload is still accepted whole. Nothing can be measured before it has waited. `known_bug_a_follower_takes_no_deep_backlog_just_before_an_overload` shows it.
 - **Validators keep their rules.** The same measure would cap one whose lane waits after a start. But the rig's liars that flood use that state, so it would tame them and flatter every run under lies. The client now leaves such a queue within a few blocks.
 - **A client that refills once a block still starts slowly.** Letting the queue grow fourfold in each block did not mend that test, and takes deeper bursts.
 - **Lending and recalling are unchanged.** In a trace with handovers, 7 to 8% of the fares entered a lane twice, most of them because a handover queues every lane's contents again.

@@ -144,6 +144,20 @@ async fn attempts_that_a_block_shows_to_have_expired_are_sent_together() {
     assert!(world.submitted.iter().all(|(_, signed)| signed.transfer.expires_at <= paid));
 }
 
+/// Why a large batch that has fallen behind can expire: `journal/bugs/bug-late-orders-miss-every-attempt.md`.
+#[tokio::test]
+#[should_panic(expected = "its work grows as it waits")]
+async fn known_bug_an_order_costs_no_more_for_each_attempt_that_it_has_missed() {
+    let attempts_signed = async |age| {
+        let stage = Stage::new(&[Script::Honest; 4]).await;
+        let outcome = pay(&stage.client(), &order_of_age(&stage, age)).await;
+        assert!(matches!(outcome, OrderOutcome::Paid(_)), "{outcome:?}");
+        submitted_expiries(&stage).len()
+    };
+    let (late, later) = (attempts_signed(31).await, attempts_signed(451).await);
+    assert!(later <= late, "its work grows as it waits: {late} attempts, and then {later}");
+}
+
 #[tokio::test]
 async fn an_order_that_an_expired_attempt_paid_is_found_and_no_live_one_is_signed() {
     let stage =

@@ -155,6 +155,18 @@ fn no_draw_takes_the_fee_of_the_payers_own_revocation() {
     assert_eq!(left(&chain), None);
 }
 
+/// `journal/bugs/bug-emptied-account-cannot-revoke.md`
+#[test]
+#[should_panic(expected = "it lacks the fee")]
+fn known_bug_an_account_that_its_payee_has_emptied_can_revoke_the_mandate() {
+    let mut chain = settled(&[grant(u64::MAX)]);
+    let all = chain.available(1).unwrap();
+    settle(&mut chain, &[draw(all)]);
+    let refused = chain.propose(&[grant(0)]);
+    assert_ne!(refused, [(0, Code::InsufficientReserve)], "it lacks the fee");
+    assert_eq!(left(&chain), None);
+}
+
 #[test]
 fn no_grant_resets_what_was_used() {
     let mut chain = settled(&[grant(100)]);

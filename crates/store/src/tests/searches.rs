@@ -145,6 +145,39 @@ fn nothing_is_absent_once_the_highest_blocks_are_gone() {
     });
 }
 
+/// The answers, and the memory that the search allocated.
+async fn search_and_count_bytes(store: &Store, wanted: &[Transfer]) -> (Vec<Search>, u64) {
+    let mut search = pin!(store.finder.find_group(wanted));
+    let mut bytes = 0;
+    let counted = poll_fn(|waker| {
+        let mut poll = Poll::Pending;
+        bytes += measure(|| poll = search.as_mut().poll(waker)).bytes_total;
+        poll
+    });
+    (counted.await, bytes)
+}
+
+/// Why late orders wait longer with short blocks: `journal/bugs/bug-late-orders-with-short-blocks.md`.
+#[test]
+#[should_panic(expected = "a search reads a table for each block")]
+fn known_bug_an_absence_costs_no_more_when_a_lifetimes_transfers_are_in_ten_times_as_many_blocks() {
+    let allocated_bytes = |blocks: u64| {
+        Machine::new().boot(async |context| {
+            let spec = spec_with(120_000);
+            let store = Store::open(context.child("store"), host(&context), spec, None).await;
+            store.keep(&chain(blocks, 1, 1000 / blocks)).await;
+            let (answers, bytes) = search_and_count_bytes(&store, &[transfer(blocks, 1000)]).await;
+            assert_eq!(answers, [Search::Absent]);
+            bytes
+        })
+    };
+    let (ten, hundred) = (allocated_bytes(10), allocated_bytes(100));
+    assert!(
+        hundred < 2 * ten,
+        "a search reads a table for each block: {ten}, then {hundred} bytes"
+    );
+}
+
 /// After an outage, clients ask about thousands of transfers that any of a hundred blocks could hold,
 /// and the search competes for cores with ordering. Memory allocated stands in here for that work.
 #[test]
@@ -156,14 +189,7 @@ fn a_search_copies_nothing_for_each_transfer_and_block() {
             let spec = spec_with(60_000);
             let store = Store::open(context.child("store"), host(&context), spec, None).await;
             store.keep(&chain(blocks, 1, 10)).await;
-            let mut search = pin!(store.finder.find_group(&wanted));
-            let mut bytes = 0;
-            let counted = poll_fn(|waker| {
-                let mut poll = Poll::Pending;
-                bytes += measure(|| poll = search.as_mut().poll(waker)).bytes_total;
-                poll
-            });
-            let answers = counted.await;
+            let (answers, bytes) = search_and_count_bytes(&store, &wanted).await;
             assert_eq!(answers[9..11], [found(blocks, 9), Search::Absent]);
             bytes
         })

@@ -18,6 +18,14 @@ impl Network {
         let fares = (10..310).map(|rider| self.payment(rider, id, 2));
         self.offer(gateway, caller, &Vec::from_iter(fares));
     }
+
+    /// Seven clients flood each of four validators.
+    fn overload(&mut self, block: u32) {
+        for (gateway, address) in (0..4).flat_map(|it| (0..7).map(move |address| (it, address))) {
+            let caller = Caller::new(Source::from_key(10 + address), TILL.connection());
+            self.flood(gateway, caller, 100 * block + 10 * gateway as u32 + address as u32);
+        }
+    }
 }
 
 #[test]
@@ -539,10 +547,7 @@ fn a_follower_stops_taking_fares_as_an_overload_begins_and_not_two_blocks_later(
     network.run();
     let (follower, mut riders, mut deepest) = (network.follower(), 1000.., 0);
     for block in 0..4 {
-        for (gateway, address) in (0..4).flat_map(|it| (0..7).map(move |address| (it, address))) {
-            let caller = Caller::new(Source::from_key(10 + address), TILL.connection());
-            network.flood(gateway, caller, 100 * block + 10 * gateway as u32 + address as u32);
-        }
+        network.overload(block);
         for _ in 0..STEPS_A_BLOCK {
             let fares = riders.by_ref().take(40).map(|rider| network.payment(rider, 0, 2));
             network.offer(follower, TILL, &Vec::from_iter(fares));
@@ -552,6 +557,25 @@ fn a_follower_stops_taking_fares_as_an_overload_begins_and_not_two_blocks_later(
         network.lead();
     }
     assert!(deepest <= 250, "it queued {deepest}");
+}
+
+/// An idle follower has no rate to measure: `journal/follower-queue.md`. A queue should be about two blocks deep.
+#[test]
+#[should_panic(expected = "its fares still wait")]
+fn known_bug_a_follower_takes_no_deep_backlog_just_before_an_overload() {
+    let mut network = Network::new(4);
+    network.budget = 1000;
+    network.run();
+    let follower = network.follower();
+    network.offer(follower, TILL, &network.fares(1000..3000));
+    let mut waiting = vec![network.gateways[follower].counts().pending];
+    for block in 0..3 {
+        network.overload(block);
+        network.run();
+        waiting.push(network.gateways[follower].counts().pending);
+    }
+    assert!(waiting.is_sorted_by(|more, fewer| more > fewer || *more == 0), "{waiting:?}");
+    assert_eq!(waiting.last(), Some(&0), "its fares still wait: {waiting:?}");
 }
 
 /// What each block of 400 orders for a client that refills a follower's queue once a block. Another client floods

@@ -4,6 +4,7 @@ use std::{num::NonZeroU8, ops::Range, time::Duration};
 
 use tollway_host::Watch;
 use tollway_node::Choice;
+use tollway_p2p::Channel;
 use tollway_protocol::{Change, Edit, Limits};
 
 use super::{
@@ -11,7 +12,7 @@ use super::{
     scene::{Said, Scene},
     shares,
 };
-use crate::simulate::{Plan, disk::Image};
+use crate::simulate::{Plan, disk::Image, wires::Traffic};
 
 const LIMIT: Duration = Duration::from_secs(40);
 
@@ -395,7 +396,41 @@ fn known_bug_validators_with_neither_journals_nor_notes_go_on_after_a_choice() {
     validators_without_journals_make_a_choice(Notes::Lost);
 }
 
-/// It ends with the same disks as the known bug above, two with journals and two without. Here they must wait.
+/// Three validators go back to old disks. The survivor's last messages from them were on these channels only.
+fn restored_validators_reach_the_survivors_last_block(heard: &[Channel]) {
+    Scene::play(with_joiners(0), async |scene @ Scene(world)| {
+        world.machines.iter().for_each(|it| *it.last_vote.lock() = Some(Watch::default()));
+        let old_disks = scene.copy_disks().await;
+        scene.grow(10).await;
+        for channel in Channel::ALL.into_iter().filter(|channel| !heard.contains(channel)) {
+            scene.lose(0, [0, 1, 2], [3], Traffic::On(channel));
+        }
+        scene.grow(4).await;
+        let last_left = scene.height(3);
+        assert!(last_left < scene.height(0));
+
+        scene.stop_nodes(0..3);
+        world.wires.clear(0);
+        scene.start_nodes(0..3, &old_disks);
+        let heights = || [0, 1, 2].map(|node| scene.height(node));
+        let have_come = scene.within(LIMIT, || heights() == [last_left; 3]).await;
+        assert!(have_come, "they stop short of block {last_left}: {:?}", heights());
+    });
+}
+
+#[test]
+fn restored_validators_fetch_the_blocks_that_a_survivor_has() {
+    restored_validators_reach_the_survivors_last_block(&[]);
+}
+
+/// `journal/bugs/bug-finalization-of-a-lost-block.md`
+#[test]
+#[should_panic(expected = "they stop short")]
+fn known_bug_restored_validators_fetch_the_blocks_of_a_survivor_that_knows_of_a_lost_one() {
+    restored_validators_reach_the_survivors_last_block(&[Channel::Certificates]);
+}
+
+/// It ends with the same disks as the choice that never ends, two with journals and two without. Here they must wait.
 #[test]
 fn restored_validators_that_went_on_from_a_choice_wait_beside_one_on_an_old_disk() {
     Scene::play(with_joiners(0), async |scene @ Scene(world)| {

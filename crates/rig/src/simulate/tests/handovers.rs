@@ -3,7 +3,10 @@
 use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use futures::future::join;
-use tollway_node::Choice;
+use tollway_node::{
+    Choice,
+    epochs::inquiries::{Inquiries, Verdict},
+};
 use tollway_p2p::Channel;
 use tollway_protocol::{ChainSpec, Height, Rules, Transfer, stream::Event};
 
@@ -124,6 +127,23 @@ fn known_bug_a_handover_beside_a_liar_stops_the_chain_for_under_a_second() {
         let is_short = |gaps: &[Duration]| gaps.iter().all(|&gap| gap < Duration::from_secs(1));
         assert!(is_short(&gaps[..6]), "the chain is slow anyway: {gaps:?}");
         assert!(is_short(&gaps[6..]), "a handover stops the chain: {gaps:?}");
+    });
+}
+
+/// With one of six down, every quorum needs both joiners: `journal/bugs/bug-joiner-with-a-broken-link.md`.
+#[test]
+#[should_panic(expected = "the change is called safe")]
+fn known_bug_two_joiners_that_do_not_reach_each_other_are_refused_while_a_validator_is_down() {
+    Scene::play(with_joiners(2), async |scene @ Scene(world)| {
+        scene.change(0, Vec::new()).await;
+        scene.lose(0, [4, 5], [4, 5], Traffic::All);
+        world.machines[3].stop(world, false);
+        assert!(scene.pays_within(LIMIT, 0).await);
+        world.sleep(10 * world.interval()).await;
+        let joins = [4, 5].map(|joiner| world.seed.joining(&world.spec, joiner, String::new()));
+        let (node, change) = (scene.gateway(0).node, world.approve(joins.into(), 1));
+        let verdict = node.judge_change(change, None, &Inquiries::default()).await;
+        assert!(!matches!(verdict, Verdict::Safe), "the change is called safe");
     });
 }
 
