@@ -1,8 +1,9 @@
 //! The finalizations of old blocks. Each validator keeps its own whole, beside its share.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use tollway_core::history::Run;
 use tollway_host::Priority;
 use tollway_p2p::{Request, Response, Urgency};
 use tollway_protocol::{Finality, Finalization, Height};
@@ -10,7 +11,6 @@ use tollway_protocol::{Finality, Finalization, Height};
 use super::{Reader, share_file::ShareFile};
 use crate::limits;
 
-type Run = RangeInclusive<Height>;
 pub type Finalizations = BTreeMap<Height, Finalization>;
 
 impl Reader {

@@ -1,12 +1,12 @@
 //! Makes the shares that this validator lacks: of new segments, of those that an earlier release left
 //! whole, of those that it has lost or inherited, and in a new code. All are the same work, from different sources.
 
-use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc, time::SystemTime};
+use std::{cmp::Reverse, sync::Arc, time::SystemTime};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tollway_core::{
     chain::Chain,
-    history::{Boundaries, Stretch, format::Coder},
+    history::{Boundaries, Run, Stretch, format::Coder},
 };
 use tollway_host::{Priority, Watch};
 use tollway_p2p::Urgency;
@@ -14,8 +14,6 @@ use tollway_protocol::{Block, Header, Height};
 
 use super::{Reader, Shelves, groups, proofs::Finalizations, shelves::run_of};
 use crate::{FetchBlock, limits};
-
-type Run = RangeInclusive<Height>;
 
 #[derive(Clone)]
 pub struct Sealer {

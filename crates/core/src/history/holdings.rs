@@ -1,12 +1,10 @@
 //! What the nodes say that they hold. No claim is checked, so f of the validators' may be false.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
 use tollway_protocol::Height;
 
-use super::Thresholds;
-
-type Run = RangeInclusive<Height>;
+use super::{Run, Thresholds};
 
 /// The claims by which one gap is cut in one round of fetching.
 const CLAIMS_TRIED: usize = 3;

@@ -13,6 +13,10 @@ mod seating;
 mod segments;
 mod spare;
 
+use std::ops::RangeInclusive;
+
+use tollway_protocol::Height;
+
 pub use self::{
     expiry::{Expiry, least_retention},
     forecast::DiskForecast,
@@ -22,3 +26,6 @@ pub use self::{
     segments::{Boundaries, SEGMENT_HEIGHTS},
     spare::{Claim, Claims, Risk},
 };
+
+/// Consecutive heights.
+pub type Run = RangeInclusive<Height>;

@@ -1,16 +1,11 @@
 //! How many more disks history can lose, now and after a change of validators.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollway_protocol::{Height, PublicKey};
 
-use super::{Census, Code, Holdings, Seating, Stretch};
-
-type Run = RangeInclusive<Height>;
+use super::{Census, Code, Holdings, Run, Seating, Stretch};
 
 /// One node's answer to a poll: its [`Holdings`], with the shares of each code apart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,14 +1,13 @@
 //! Which blocks the statements cover, which block to enter next, and what a query may read.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use rangemap::RangeSet;
+use tollway_core::history::Run;
 use tollway_protocol::{Height, api::StatementQuery, decode, encode};
 
 use crate::limits::STATEMENT_EXPIRED_ONE_IN;
-
-type Run = RangeInclusive<Height>;
 
 /// The blocks whose lines are all in the index. A block is taken out only once it has expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

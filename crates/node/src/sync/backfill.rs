@@ -3,19 +3,20 @@
 //! A header is stored once its child or a finalization proves it, and a block once it matches a stored
 //! header. The log is the only record of progress, so a restart loses none. The fetcher sets the pace.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use futures::{StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
-use tollway_core::chain::{Chain, ancestry::Ancestry};
+use tollway_core::{
+    chain::{Chain, ancestry::Ancestry},
+    history::Run,
+};
 use tollway_history::{Reader, groups};
 use tollway_p2p::Urgency;
 use tollway_protocol::Height;
 
 use super::{BlockSource, Retention};
 use crate::limits;
-
-type Run = RangeInclusive<Height>;
 
 pub struct Backfill {
     pub source: BlockSource,

@@ -5,11 +5,14 @@
 //! finalization out. But a liar could leave them all out of the headers that it serves. Proofs would
 //! then grow with the length of this node's outage, until the node could not give them at all.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
-use tollway_core::chain::{
-    Chain,
-    ancestry::{Anchor, proven},
+use tollway_core::{
+    chain::{
+        Chain,
+        ancestry::{Anchor, proven},
+    },
+    history::Run,
 };
 use tollway_host::{Host, Priority};
 use tollway_p2p::{PeerId, Peers, Request, Response};
@@ -17,8 +20,6 @@ use tollway_protocol::{ChainSpec, Height};
 use tollway_store::Store;
 
 use crate::{chain::ChainHandle, limits};
-
-type Run = RangeInclusive<Height>;
 
 pub struct Proofs {
     pub host: Host,

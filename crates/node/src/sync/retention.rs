@@ -3,18 +3,16 @@
 //! Pruning, backfill, refusals, the status and the metrics all ask here. So a block is called
 //! `pruned` only if the node need not fetch it. A validator has to keep every block, whole or as a share.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use rangemap::RangeSet;
-use tollway_core::history::{Census, Expiry, Thresholds};
+use tollway_core::history::{Census, Expiry, Run, Thresholds};
 use tollway_history::{Shelves, old_blocks::OldBlocks};
 use tollway_protocol::{Height, Timestamp, Transfer};
 use tollway_store::{Search, Store};
 
 use super::Snapshots;
 use crate::Setup;
-
-type Run = RangeInclusive<Height>;
 
 #[derive(Clone)]
 pub struct Retention {

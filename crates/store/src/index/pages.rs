@@ -6,13 +6,11 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
     sync::{Arc, Weak},
 };
 
+use tollway_core::history::Run;
 use tollway_protocol::{Height, Timestamp};
-
-pub type Run = RangeInclusive<Height>;
 
 #[derive(Clone, Copy, Default)]
 pub struct Paging {

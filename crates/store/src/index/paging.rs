@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use tollway_core::history::Run;
 use tollway_protocol::{Hash, Height};
 
 use super::{
     Index,
-    pages::{Closed, Hold, Pages, Run},
+    pages::{Closed, Hold, Pages},
 };
 use crate::{edit::Edit, limits::PROOF_DESCENDANTS_TOLERATED, name::SegmentName};
 
