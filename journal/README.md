@@ -81,7 +81,6 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [status-and-doctor.md](status-and-doctor.md) | How a command finds out whether a node is well |
 | [encrypted-backups.md](encrypted-backups.md) | What a backup's key hides, and why it is one secret |
 | [backups.md](backups.md) | What a backup holds, and how a running node is restored |
-| [bug-lone-validator-lacks-old-blocks.md](bugs/bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
 | [seats.md](seats.md) | Keeping shares while the validators change |
 | [remade-shares.md](remade-shares.md) | Having peers compute a lost share |
 | [refused-handshakes.md](refused-handshakes.md) | Reporting a peer of another version, and not beginning a chain that it may hold |

@@ -2,24 +2,49 @@
 
 One file for each: who found it, how it showed, its cause, the fix, what that cost, and its test.
 The earliest bugs share one file, [bugs.md](bugs.md).
+A file says what was open when it was written. [The known issues](../../docs/known-issues.md) say what is open now, and the first table follows them.
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-amount-runs-into-a-later-column.md](bug-amount-runs-into-a-later-column.md) | `12,50` opened an account with 12, and the controller 50 |
-| [bug-balance-after-a-cut-in-fees.md](bug-balance-after-a-cut-in-fees.md) | After a cut in fees, `balance` overstated what could be spent |
-| [bug-dashboard-misses-references.md](bug-dashboard-misses-references.md) | The dashboard said "That is all" of references that exist |
-| [bug-fares-advises-integers.md](bug-fares-advises-integers.md) | `fares.py` advised an option that it does not take |
 | [bug-retyped-pay-on-another-machine.md](bug-retyped-pay-on-another-machine.md) | An interrupted `pay` pays again when it is retyped on another machine |
 | [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-liars-vote-to-a-few.md](bug-liars-vote-to-a-few.md) | Lies against capacity for voters: those that vote to a few keep their lanes, and honest validators lose theirs |
+| [bug-several-followers-under-overload.md](bug-several-followers-under-overload.md) | With several followers, overload holds up light clients. Open |
+| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
+| [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
+| [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
+| [bug-card-throttles-its-collector.md](bug-card-throttles-its-collector.md) | One tap let a card's holder shut its collector out of every gateway |
+| [bug-broken-link-goes-unseen.md](bug-broken-link-goes-unseen.md) | With one link down, a rolling restart or a change stopped the chain |
+| [bug-choice-needs-journals.md](bug-choice-needs-journals.md) | A choice never ended after `restore`, or with data from before a handover |
+| [bug-fee-on-one-word.md](bug-fee-on-one-word.md) | Clients took the fee from one stale or lying node |
+| [bug-first-key-put-back.md](bug-first-key-put-back.md) | An account that got its first key back could not pay with it |
+| [bug-follower-queue-stays-shallow.md](bug-follower-queue-stays-shallow.md) | Under overload, a plain client of a follower got half of its share |
+| [bug-handover-beside-liars.md](bug-handover-beside-liars.md) | A handover beside liars stops the chain for seconds |
+| [bug-joiner-with-a-broken-link.md](bug-joiner-with-a-broken-link.md) | `change` did not see a joiner's broken link or slow clock |
+| [bug-late-orders-miss-every-attempt.md](bug-late-orders-miss-every-attempt.md) | Orders that missed their first attempt missed every later one |
+| [bug-late-vote-on-slow-disks.md](bug-late-vote-on-slow-disks.md) | On slow disks a vote leaves long after the status has stopped saying `voting` |
+| [bug-liar-says-that-it-votes.md](bug-liar-says-that-it-votes.md) | `submit` counts a liar that says that it votes |
+| [bug-proofs-need-epochs.md](bug-proofs-need-epochs.md) | After a handover, true proofs were called false with genesis alone |
+| [bug-second-chain-after-new-keys.md](bug-second-chain-after-new-keys.md) | A second chain that has replaced most keys does not halt |
+| [bug-slow-validator-falls-ever-further-behind.md](bug-slow-validator-falls-ever-further-behind.md) | A validator whose syncs took 400 ms fell ever further behind, and one crash then stopped the chain for minutes |
+| [bug-thiefs-holds-outlast-a-new-key.md](bug-thiefs-holds-outlast-a-new-key.md) | A thief's 16 holds kept a card from tapping in for 49 days |
+| [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |
+| [bug-late-orders-with-short-blocks.md](bug-late-orders-with-short-blocks.md) | With 50 ms blocks, an order that has missed an attempt waits several times as long |
+| [bug-finalization-of-a-lost-block.md](bug-finalization-of-a-lost-block.md) | Nodes stop short of the last block that is left, if one knows of a later block that is lost |
+
+| Fixed, or gone with the design that had them | |
+|---|---|
+| [bug-stalled-pay-after-a-moved-folder.md](bug-stalled-pay-after-a-moved-folder.md) | A stalled `pay --save` paid again after another user's run, or a move of the whole folder |
+| [bug-amount-runs-into-a-later-column.md](bug-amount-runs-into-a-later-column.md) | `12,50` opened an account with 12, and the controller 50 |
+| [bug-balance-after-a-cut-in-fees.md](bug-balance-after-a-cut-in-fees.md) | After a cut in fees, `balance` overstated what could be spent |
+| [bug-dashboard-misses-references.md](bug-dashboard-misses-references.md) | The dashboard said "That is all" of references that exist |
+| [bug-fares-advises-integers.md](bug-fares-advises-integers.md) | `fares.py` advised an option that it does not take |
 | [bug-hot-sender-starved-under-overload.md](bug-hot-sender-starved-under-overload.md) | In a long overload a hot sender's fares expired while it had less than its half |
 | [bug-large-blocks-never-cross-a-thin-link.md](bug-large-blocks-never-cross-a-thin-link.md) | A node on a thin link cannot fetch a few large blocks, and fills its link trying |
 | [bug-light-clients-wait-after-an-outage.md](bug-light-clients-wait-after-an-outage.md) | While an outage's backlog drains, a light client can wait just over three blocks |
 | [bug-light-clients-wait-with-k-0.md](bug-light-clients-wait-with-k-0.md) | With k = 0, under overload, light clients could wait four blocks where three are allowed |
-| [bug-several-followers-under-overload.md](bug-several-followers-under-overload.md) | With several followers, overload holds up light clients. Open |
-| [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-orders-start-over.md](bug-orders-start-over.md) | Calls with a short timeout never reach an old order's outcome |
 | [bug-page-over-a-slow-downlink.md](bug-page-over-a-slow-downlink.md) | Over a slow link neither client ever got a large page |
 | [bug-partly-slow-syncs-stop-the-chain.md](bug-partly-slow-syncs-stop-the-chain.md) | Disks that were slow only at making files stopped the chain |
@@ -29,20 +54,16 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-rust-client-among-mostly-silent-nodes.md](bug-rust-client-among-mostly-silent-nodes.md) | A Rust client that knows few nodes, most of them silent, lets fares expire on an idle network |
 | [bug-rust-client-slow-uplink.md](bug-rust-client-slow-uplink.md) | On a slow uplink the Rust client's backlog expired |
 | [bug-rust-unfunded-take-the-link.md](bug-rust-unfunded-take-the-link.md) | In the Rust client, fares that cannot be paid take a slow link from those that can |
-| [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-silent-nodes-shut-the-window.md](bug-silent-nodes-shut-the-window.md) | After an outage, nodes that stay silent can hold up the Rust client's backlog for 10 s |
 | [bug-slow-disks-let-a-leader-ration.md](bug-slow-disks-let-a-leader-ration.md) | On slow disks a lying leader can ration every lane, and keep its term |
 | [bug-slow-disks-outlast-every-view.md](bug-slow-disks-outlast-every-view.md) | Disks that were slow, but worked, stopped payments |
 | [bug-slow-return-under-full-blocks.md](bug-slow-return-under-full-blocks.md) | With a heavy burn and full blocks, a validator that was stopped for 20 s needs minutes to vote again |
-| [bug-stalled-pay-after-a-moved-folder.md](bug-stalled-pay-after-a-moved-folder.md) | A stalled `pay --save` paid again after another user's run, or a move of the whole folder |
-| [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |
 | [bug-trickling-liars-time-out-reads.md](bug-trickling-liars-time-out-reads.md) | Liars that trickle timed out the Python client's reads |
 | [bug-unreadable-journal-stops-every-start.md](bug-unreadable-journal-stops-every-start.md) | One unreadable file in `data/votes`, or an unreadable `data/owner`, stops the node at every start |
 | [bug-very-far-or-thinly-linked-node-stays-behind.md](bug-very-far-or-thinly-linked-node-stays-behind.md) | A node that is very far away, or on a thin link, may stay behind for as long as the load lasts |
 | [bug-wiped-node-revives-a-credential.md](bug-wiped-node-revives-a-credential.md) | A wiped node with a slow clock served an expired credential |
 | [bug-wipes-lose-blocks-with-unequal-retentions.md](bug-wipes-lose-blocks-with-unequal-retentions.md) | With unequal retentions, wiping validators one by one lost blocks that no follower held |
 | [bug-batch-respells-an-id.md](bug-batch-respells-an-id.md) | An order was paid twice under two spellings of its id |
-| [bug-card-throttles-its-collector.md](bug-card-throttles-its-collector.md) | One tap let a card's holder shut its collector out of every gateway |
 | [bug-csv-is-misread.md](bug-csv-is-misread.md) | `pay --batch` and `genesis` misread files, and exited with 0 |
 | [bug-fares-charges-a-subtotal.md](bug-fares-charges-a-subtotal.md) | `fares.py` charged a subtotal as a fare |
 | [bug-liar-submits-refused-change.md](bug-liar-submits-refused-change.md) | One liar could submit a change that `submit` had refused |
@@ -52,9 +73,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-unfinished-payment-is-forgotten.md](bug-unfinished-payment-is-forgotten.md) | An interrupted `pay` paid twice if the home folder could not be written |
 | [bug-unforced-change-stops-the-chain.md](bug-unforced-change-stops-the-chain.md) | An unforced move or removal stopped the chain |
 | [bug-test-reads-a-balance-too-early.md](bug-test-reads-a-balance-too-early.md) | A test reads a balance before its last payment, and fails now and then |
-
-| Fixed | |
-|---|---|
 | [bug-ended-hold-never-declines.md](bug-ended-hold-never-declines.md) | Capturing an ended hold never declined, and `or_cancel` cancelled a rider who had just been topped up |
 | [bug-attempts-wait-for-a-vacancy.md](bug-attempts-wait-for-a-vacancy.md) | An order that was signed outside the client was never paid once it missed an attempt |
 | [bug-account-unknown-on-a-liars-word.md](bug-account-unknown-on-a-liars-word.md) | One liar could have an account that exists called unknown |
@@ -84,7 +102,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-batch-with-many-payers.md](bug-batch-with-many-payers.md) | `pay --batch --key` hung on 200,000 payers |
 | [bug-begin-before-the-dials.md](bug-begin-before-the-dials.md) | Among 300 validators, `begin` was taken before a refusing peer had been dialed |
 | [bug-blocks-under-an-interval-apart.md](bug-blocks-under-an-interval-apart.md) | A term's first block could be less than an interval after its parent |
-| [bug-broken-link-goes-unseen.md](bug-broken-link-goes-unseen.md) | With one link down, a rolling restart or a change stopped the chain |
 | [bug-browser-follows-no-change.md](bug-browser-follows-no-change.md) | The browser entry followed no change of fees or validators |
 | [bug-busy-strangers-slow-others.md](bug-busy-strangers-slow-others.md) | Busy strangers slowed a back end, and the feed |
 | [bug-cancelled-call-sent-again.md](bug-cancelled-call-sent-again.md) | A cancelled call was sent to another gateway, and paid |
@@ -93,7 +110,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-certificate-before-its-proof-is-durable.md](bug-certificate-before-its-proof-is-durable.md) | A certificate could leave a node before its proof was on any disk |
 | [bug-choice-drops-shared-history.md](bug-choice-drops-shared-history.md) | Choosing one of two chains took the history from before the fork off the network |
 | [bug-choice-keeps-an-undone-handover.md](bug-choice-keeps-an-undone-handover.md) | After a choice that undid a handover, every node later exited |
-| [bug-choice-needs-journals.md](bug-choice-needs-journals.md) | A choice never ended after `restore`, or with data from before a handover |
 | [bug-choice-undoes-sealed-blocks.md](bug-choice-undoes-sealed-blocks.md) | A choice undid certified blocks that the shares still had |
 | [bug-client-avoids-an-honest-gateway.md](bug-client-avoids-an-honest-gateway.md) | Under overload the Rust client avoided an honest gateway, and lost part of its share |
 | [bug-client-makes-up-declines.md](bug-client-makes-up-declines.md) | The client made up declines, and cancelled funded orders |
@@ -148,14 +164,11 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-fares-example-closes-a-damaged-fare.md](bug-fares-example-closes-a-damaged-fare.md) | `fares.py` closed a paid fare as refused, if its saved bytes were damaged |
 | [bug-fares-example-keeps-faulty-rows.md](bug-fares-example-keeps-faulty-rows.md) | `fares.py` kept a faulty row for good |
 | [bug-fares-example-reads-a-torn-line.md](bug-fares-example-reads-a-torn-line.md) | `fares.py` charged a tap twice if its file was being appended to |
-| [bug-fee-on-one-word.md](bug-fee-on-one-word.md) | Clients took the fee from one stale or lying node |
 | [bug-few-addresses-end-slow-requests.md](bug-few-addresses-end-slow-requests.md) | Twenty addresses ended every request that took over 2 s |
 | [bug-first-key-named-beside-a-dead-node.md](bug-first-key-named-beside-a-dead-node.md) | With a gateway down, a plain payment was exported as one with terms |
-| [bug-first-key-put-back.md](bug-first-key-put-back.md) | An account that got its first key back could not pay with it |
 | [bug-first-vote-while-not-voting.md](bug-first-vote-while-not-voting.md) | A validator that was paused as it joined cast its first vote while it said that it was not voting |
 | [bug-five-connections-shut-the-feed.md](bug-five-connections-shut-the-feed.md) | One address with five connections shut the feed and pages of blocks |
 | [bug-follower-prunes-the-only-copy.md](bug-follower-prunes-the-only-copy.md) | A follower with a `retention` deleted the only copy of old blocks |
-| [bug-follower-queue-stays-shallow.md](bug-follower-queue-stays-shallow.md) | Under overload, a plain client of a follower got half of its share |
 | [bug-foreign-handover-is-saved.md](bug-foreign-handover-is-saved.md) | Nodes saved the other chain's handover, and their own chain could not be chosen |
 | [bug-foreign-segment.md](bug-foreign-segment.md) | A file from another network's backup was served as this ledger |
 | [bug-forger-reads-a-balance-near-first-height.md](bug-forger-reads-a-balance-near-first-height.md) | Near `history.first_height`, unsigned bytes gave a stranger any balance |
@@ -177,7 +190,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-guessed-budget-never-tried.md](bug-guessed-budget-never-tried.md) | Among many slow validators, one gateway could never use the room that the others left |
 | [bug-half-finished-eviction.md](bug-half-finished-eviction.md) | An eviction that half of the validators had voted for stalled the chain for 4 s |
 | [bug-halted-node-with-the-other-checkpoint.md](bug-halted-node-with-the-other-checkpoint.md) | A halted node with the other chain's checkpoint served no block |
-| [bug-handover-beside-liars.md](bug-handover-beside-liars.md) | A handover beside liars stops the chain for seconds |
 | [bug-header-repairs-crawl.md](bug-header-repairs-crawl.md) | Damaged headers were repaired at one a second, and a failed comparison of chains began again |
 | [bug-headers-deleted-after-failed-reads.md](bug-headers-deleted-after-failed-reads.md) | Three failed reads at a start deleted a sound `data/headers` |
 | [bug-history-pruned-by-default.md](bug-history-pruned-by-default.md) | By default, every block was gone after 12 minutes |
@@ -194,7 +206,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-invented-names-take-an-address-share.md](bug-invented-names-take-an-address-share.md) | One connection invented 65,536 clients, and held up the tills at its address |
 | [bug-join-hides-the-version.md](bug-join-hides-the-version.md) | `join` neither checked nor showed the protocol version |
 | [bug-join-needs-the-card.md](bug-join-needs-the-card.md) | `join` again needed a file that the backup omits |
-| [bug-joiner-with-a-broken-link.md](bug-joiner-with-a-broken-link.md) | `change` did not see a joiner's broken link or slow clock |
 | [bug-journals-lost-as-chains-meet.md](bug-journals-lost-as-chains-meet.md) | Validators that started as two chains met lost their sound journals, and a choice then stopped the chain |
 | [bug-json-limit-too-small-for-terms.md](bug-json-limit-too-small-for-terms.md) | 8,192 transfers with terms did not fit a JSON request |
 | [bug-keys-root-names-new-accounts.md](bug-keys-root-names-new-accounts.md) | Public headers confirmed which known key each new account has |
@@ -203,9 +214,7 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-last-resort-drops-payments.md](bug-last-resort-drops-payments.md) | The last resort left certified payments out of the new balances |
 | [bug-late-follower-is-not-heard.md](bug-late-follower-is-not-heard.md) | Validators that waited for `begin` never noticed a follower that was started later |
 | [bug-late-joiner-counts-as-wiped.md](bug-late-joiner-counts-as-wiped.md) | A joiner that was down at its handover counted as wiped |
-| [bug-late-orders-miss-every-attempt.md](bug-late-orders-miss-every-attempt.md) | Orders that missed their first attempt missed every later one |
 | [bug-late-starter-stops-the-chain.md](bug-late-starter-stops-the-chain.md) | A validator that first started late was taken for a wiped one, and a launch could stop for good |
-| [bug-late-vote-on-slow-disks.md](bug-late-vote-on-slow-disks.md) | On slow disks a vote leaves long after the status has stopped saying `voting` |
 | [bug-late-write-empties-backup.md](bug-late-write-empties-backup.md) | On a server that ignores conditions, a late write emptied a backup |
 | [bug-later-use-of-an-id-as-holder.md](bug-later-use-of-an-id-as-holder.md) | A liar could call a paid transfer a duplicate of a later one |
 | [bug-latest-expiries-paid.md](bug-latest-expiries-paid.md) | A sender that was left short had its latest expiries paid |
@@ -213,7 +222,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-liar-delays-proofs-of-freshness.md](bug-liar-delays-proofs-of-freshness.md) | A liar that signed the next height delayed every proof of freshness by a block |
 | [bug-liar-floods-the-log.md](bug-liar-floods-the-log.md) | One liar could write 28 GB a day to every node's log |
 | [bug-liar-holds-the-feed.md](bug-liar-holds-the-feed.md) | A gateway that gave short pages kept a reader of the feed |
-| [bug-liar-says-that-it-votes.md](bug-liar-says-that-it-votes.md) | `submit` counts a liar that says that it votes |
 | [bug-liar-sets-the-bound.md](bug-liar-sets-the-bound.md) | A liar could set the leaders' bound, by leaving a slow validator behind |
 | [bug-light-client-waits-under-overload.md](bug-light-client-waits-under-overload.md) | Under overload, a light client now and then waited over its three blocks |
 | [bug-live-backup-cuts-a-file.md](bug-live-backup-cuts-a-file.md) | A snapshot of a running follower, copied into `data/`, cut the newest file of blocks short |
@@ -269,7 +277,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-pipeline-gives-up-unsent.md](bug-pipeline-gives-up-unsent.md) | A long flow in one `Intake::send` was given up unsent, after one timeout |
 | [bug-plain-http-by-default.md](bug-plain-http-by-default.md) | The recipe for a real network served plain HTTP on every interface |
 | [bug-progress-is-read-only.md](bug-progress-is-read-only.md) | Under the systemd unit, a validator ran without its note of the last vote |
-| [bug-proofs-need-epochs.md](bug-proofs-need-epochs.md) | After a handover, true proofs were called false with genesis alone |
 | [bug-proxy-not-favoured.md](bug-proxy-not-favoured.md) | A listed proxy's HTTP/2 connection was closed for strangers, though its clients paid |
 | [bug-pruned-during-a-repair.md](bug-pruned-during-a-repair.md) | A node that prunes nothing said `pruned` of transfers in a block that it was repairing |
 | [bug-python-backlog-out-of-order.md](bug-python-backlog-out-of-order.md) | The Python client's backlog did not drain oldest first |
@@ -322,7 +329,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-sealed-blocks-called-pruned.md](bug-sealed-blocks-called-pruned.md) | A follower called sealed blocks pruned |
 | [bug-search-queue.md](bug-search-queue.md) | One address kept everyone from resolving an expired transfer |
 | [bug-second-chain-across-a-handover.md](bug-second-chain-across-a-handover.md) | A second chain that had had a handover never halted |
-| [bug-second-chain-after-new-keys.md](bug-second-chain-after-new-keys.md) | A second chain that has replaced most keys does not halt |
 | [bug-second-signer-told-expired.md](bug-second-signer-told-expired.md) | The second signer of an id was told to sign again |
 | [bug-share-damaged-for-good-by-one-failed-read.md](bug-share-damaged-for-good-by-one-failed-read.md) | One failed read marked a sound share damaged for good |
 | [bug-shared-python-client.md](bug-shared-python-client.md) | One task that left a shared Python client failed another's payment |
@@ -334,7 +340,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-slow-or-overlapping-backups.md](bug-slow-or-overlapping-backups.md) | A slow `backup`, or two at once, left a useless one |
 | [bug-slow-peers-hold-up-a-refill.md](bug-slow-peers-hold-up-a-refill.md) | A peer that was down, or a liar that was just in time, held up a wiped validator |
 | [bug-slow-readers-hold-memory.md](bug-slow-readers-hold-memory.md) | A liar that read slowly held up to a gigabyte of an honest node's memory |
-| [bug-slow-validator-falls-ever-further-behind.md](bug-slow-validator-falls-ever-further-behind.md) | A validator whose syncs took 400 ms fell ever further behind, and one crash then stopped the chain for minutes |
 | [bug-slow-validator-says-voting.md](bug-slow-validator-says-voting.md) | A validator with a slow disk fell ever further behind, and said that it was voting |
 | [bug-small-blocks-leave-lanes-out.md](bug-small-blocks-leave-lanes-out.md) | With very small blocks a lane was left out of 76 in a row |
 | [bug-snapshot-never-tried-again.md](bug-snapshot-never-tried-again.md) | A snapshot whose read failed at the start was never tried again |
@@ -362,7 +367,6 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-suspended-follower-ends-a-statement.md](bug-suspended-follower-ends-a-statement.md) | A follower that woke from a suspension ended a stale statement |
 | [bug-test-expects-a-key-to-be-used.md](bug-test-expects-a-key-to-be-used.md) | A test expected a validator to check a signature that it need not |
 | [bug-test-pauses-a-second-validator.md](bug-test-pauses-a-second-validator.md) | A test paused an honest validator while a liar's term still needed its vote |
-| [bug-thiefs-holds-outlast-a-new-key.md](bug-thiefs-holds-outlast-a-new-key.md) | A thief's 16 holds kept a card from tapping in for 49 days |
 | [bug-tls-key-in-log.md](bug-tls-key-in-log.md) | A TLS key that had lost its line breaks was written to the log |
 | [bug-top-ups-trust-one-node.md](bug-top-ups-trust-one-node.md) | One liar could stop the top-up example, or make it fail |
 | [bug-truncated-keys-kill-silently.md](bug-truncated-keys-kill-silently.md) | A `cp` over `accounts.keys` killed the node with no message |
@@ -399,3 +403,4 @@ The earliest bugs share one file, [bugs.md](bugs.md).
 | [bug-backup-misses-lost-newest-blocks.md](bug-backup-misses-lost-newest-blocks.md) | `backup` could exit with 0 for a node that had lost its newest blocks |
 | [bug-voting-before-its-journal.md](bug-voting-before-its-journal.md) | A wiped validator said `voting` before its new journal was on disk |
 | [bug-progress-names-no-disk.md](bug-progress-names-no-disk.md) | A node that could not note its vote did not name the disk |
+| [bug-lone-validator-lacks-old-blocks.md](bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
