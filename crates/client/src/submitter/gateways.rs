@@ -86,6 +86,8 @@ pub(super) struct Turn {
     pub trusted_first: Vec<usize>,
     /// Those that are worse than most, by number.
     pub avoided: Vec<usize>,
+    /// Whether any of the others has certified its last request in time.
+    pub is_any_delivering: bool,
     /// The first in `order` has a bad record and shows no pace, so it may well lose what it gets.
     pub is_risky: bool,
     /// A gateway to try with one transfer.
@@ -222,6 +224,8 @@ impl Gateways {
 
         let is_avoided = |&node: &usize| rank(&self.gateways[node]) > usual;
         let avoided = (0..self.gateways.len()).filter(is_avoided).collect();
+        let is_any_delivering =
+            self.gateways.iter().any(|it| it.health == Health::Delivering && rank(it) <= usual);
         if let Some(wanted) = wanted {
             let usable = order.partition_point(|node| !is_avoided(node) && room[*node] > 0);
             let chosen = self.delays.choose(&order[..usable], wanted);
@@ -261,7 +265,7 @@ impl Gateways {
                 room[node] == 0 || gateway.health != Health::Delivering || gateway.penalty > 0
             });
         }
-        Some(Turn { order, trusted_first, avoided, is_risky, trial, room })
+        Some(Turn { order, trusted_first, avoided, is_any_delivering, is_risky, trial, room })
     }
 
     /// Whether a gateway has a worse record than most. Under lasting overload all spoil some requests.

@@ -7,6 +7,7 @@ use tollway_protocol::{Code, Epoch, Question, SignedTransfer, Timestamp};
 
 use super::{
     Action, Kind, Now, Order, RequestId, Ticket,
+    gateways::Turn,
     queue::Senders,
     request::{Purpose, Request},
 };
@@ -43,8 +44,8 @@ pub(super) struct Pending<T> {
     pub submissions: u32,
     /// Whether it has been sent to more gateways to find out if its request is late.
     pub has_scouted: bool,
-    /// The look-ups that have followed a failure.
-    look_ups: u32,
+    /// The look-ups and retries that have followed a failure.
+    retries: u32,
     last_node: Option<usize>,
     /// Submissions that may have reached a node which has not refused them.
     pub copies: u32,
@@ -101,7 +102,7 @@ impl<T: Ticket> Pending<T> {
             sent_for: None,
             submissions: 0,
             has_scouted: false,
-            look_ups: 0,
+            retries: 0,
             last_node: None,
             copies: 0,
             was_kept: false,
@@ -177,19 +178,28 @@ impl<T: Ticket> Pending<T> {
         (self.fruitless >= unheard && rng.random_ratio(1, REVISIT_ONE_IN)).then_some(node)
     }
 
-    /// Once look-ups have failed, every second one goes to the next of the `avoided` nodes. One of
-    /// those may be the only one that keeps the block, and no other request may come to try it again.
-    pub fn detour(&mut self, kind: Kind, avoided: &[usize]) -> Option<usize> {
-        if kind != Kind::LookUp || self.failures == 0 || self.is_referred {
+    /// Once requests have failed, some go to the next of the `avoided` nodes: every second look-up, and one
+    /// submission after each round of the others, if none of them delivers. An avoided node may be the only one
+    /// that keeps the block or takes the transfer, and no other request may come to try it again.
+    pub fn detour(&mut self, (kind, purpose): (Kind, Purpose), turn: &Turn) -> Option<usize> {
+        let stride = match (kind, purpose) {
+            (Kind::LookUp, _) => 2,
+            (Kind::Submit, Purpose::Retry) if !turn.is_any_delivering => {
+                turn.order.len() - turn.avoided.len() + 1
+            }
+            (Kind::Submit, _) => return None,
+        };
+        if self.failures == 0 || self.is_referred {
             return None;
         }
-        self.look_ups += 1;
-        if !self.look_ups.is_multiple_of(2) {
+        self.retries += 1;
+        let retries = self.retries as usize;
+        if !retries.is_multiple_of(stride) {
             return None;
         }
-        let unheard = avoided.iter().copied().filter(|&node| !self.is_denied_by(node));
-        let turn = (self.look_ups as usize / 2).checked_rem(unheard.clone().count())?;
-        unheard.clone().nth(turn)
+        let unheard = turn.avoided.iter().copied().filter(|&node| !self.is_denied_by(node));
+        let place = (retries / stride).checked_rem(unheard.clone().count())?;
+        unheard.clone().nth(place)
     }
 
     pub fn next_kind(&self, clock: Timestamp) -> Kind {

@@ -236,7 +236,7 @@ impl<T: Ticket> Submitter<T> {
             let node = match turn.trial.take_if(|_| !is_urgent) {
                 Some(node) => transfer.next_node(&[node]),
                 None => (transfer.revisit(order, &mut self.rng))
-                    .or_else(|| transfer.detour(kind, &turn.avoided))
+                    .or_else(|| transfer.detour((kind, purpose), &turn))
                     .unwrap_or(transfer.next_node(order)),
             };
             if turn.room[node] == 0 {

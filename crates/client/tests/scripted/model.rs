@@ -16,7 +16,7 @@ use tollway_protocol::{
 
 use crate::chain::{ACCOUNTS, Chain};
 
-const STEP_MS: usize = 10;
+pub const STEP_MS: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Gateway {

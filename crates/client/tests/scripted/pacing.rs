@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::Code::*;
 
-use crate::model::{Gateway::*, Model};
+use crate::model::{Gateway::*, Model, STEP_MS};
 
 #[test]
 fn a_backlog_drains_oldest_first_at_full_capacity_with_no_storm_of_retries() {
@@ -189,5 +189,21 @@ fn a_first_payment_does_not_wait_out_a_refusal_that_is_about_one_node() {
         assert!(model.submitted.iter().any(|row| row.1 == 0), "{code:?} was never said");
         let worst = model.drain().into_iter().max().unwrap();
         assert!(worst <= 600, "{code:?}: waited {worst} ms");
+    }
+}
+
+#[test]
+fn a_node_that_failed_once_is_asked_again_while_all_the_others_refuse() {
+    for fault in [Dead, Paused] {
+        let mut model = Model::new(&[fault; 5], 1, 5000);
+        model.gateways[1..].fill(Refuse(InsufficientReserve, 0));
+        model.run(STEP_MS, 1);
+        while !model.submitted.iter().any(|row| row.1 == 0) {
+            assert!(model.now_ms < 10_000, "{fault:?} had no turn");
+            model.run(STEP_MS, 0);
+        }
+        model.gateways[0] = Fifo;
+        let waits = model.drain();
+        assert!(waits[0] <= 20_000, "{fault:?}: waited {waits:?} ms");
     }
 }
