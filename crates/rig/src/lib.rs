@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod bench;
+pub mod bulk;
 pub mod check;
 pub mod fares;
 pub mod faults;

@@ -8,6 +8,7 @@ use tollway_node::Leaders;
 use tollway_rig::{
     audit::{self, Ledger},
     bench::Bench,
+    bulk::Bulk,
     fares::Rush,
     faults::Faults,
     folder::{Folder, write_json},
@@ -53,6 +54,8 @@ enum Command {
     },
     /// Replay a trace against a running network, open loop, verifying every certificate.
     Load(Load),
+    /// Find a running network's highest rate with large requests in a closed loop, and check every balance.
+    Bulk(Bulk),
     /// Check the answers of a load against the ledger.
     Audit(Audit),
     /// Add up the records of a load's shards, and report on them.
@@ -175,6 +178,7 @@ impl Command {
             }
             Self::Journeys(rush) => rush.run().await,
             Self::Load(load) => load.run().await,
+            Self::Bulk(bulk) => bulk.run().await,
             Self::Audit(audit) => audit.run().await,
             Self::Report { records, window, out, timeline, explain } => {
                 let record = report::gather(&records)?;

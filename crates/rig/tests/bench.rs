@@ -12,7 +12,10 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tollway_rig::local::{TIMEOUT, cores, tollway};
+use tollway_rig::{
+    funding::Funding,
+    local::{LocalNetwork, Setup, TIMEOUT, cores, tollway},
+};
 
 const SMALL: &str = "bench --accounts 2000 --rate 100 --burn-us 0 --threads 1";
 
@@ -172,4 +175,19 @@ fn flags_that_do_not_fit_are_refused_before_anything_starts() {
         let (is_ok, said) = run(&mut rig(arguments, scratch.path()));
         assert!(!is_ok && said.contains(expected), "{arguments}: {said}");
     }
+}
+
+#[tokio::test]
+async fn bulk_accounts_for_every_balance_and_notices_payments_that_are_not_its_own() {
+    let (scratch, funding) = (tempfile::tempdir().unwrap(), Funding::uniform(100, 1_000_000));
+    let _network = LocalNetwork::launch(scratch.path(), &Setup::default(), &funding).await.unwrap();
+    let bulk = |legs: u32| {
+        let small = "bulk --callers 2 --batch 10 --transfers 5000 --seconds 2 --from-second 0";
+        let mut command = rig(&format!("{small} --legs {legs}"), scratch.path());
+        run(command.arg("--dir").arg(scratch.path().join("network")))
+    };
+    let (is_ok, said) = bulk(8);
+    assert!(is_ok && said.contains("balances=right"), "{said}");
+    let (is_ok, said) = bulk(1);
+    assert!(!is_ok && said.contains("node 0 has wrong balances"), "{said}");
 }
