@@ -17,7 +17,8 @@ impl State {
     pub fn write_set(&self, parent: &Self) -> Bytes {
         let diffs = std::array::from_fn(|at| self.0.trees()[at].diff(parent.0.trees()[at]));
         let write_set: WriteSet = (self.0.summary, self.0.hidden, diffs);
-        encode(&write_set).into()
+        // Nodes keep many, and bound them by their length. So none may hold spare room.
+        encode(&write_set).into_boxed_slice().into()
     }
 
     /// The next state, if `write_set` makes of this one a state whose root is `root`. The bytes may be of any

@@ -108,3 +108,12 @@ fn an_abandoned_execution_gives_no_state_and_says_how_far_it_got() {
     assert_eq!(stopping_after(calls_made.load(Relaxed) - 300), Some(Abandoned { done: 700 }));
     assert_eq!(stopping_after(0), Some(Abandoned { done: 0 }));
 }
+
+/// Nodes bound the write sets that they keep by their lengths.
+#[test]
+fn a_write_set_takes_no_more_memory_than_its_length() {
+    let parent = genesis(&[FUNDS; 70_000]);
+    let child = parent.execute(&rules(), NOW, &refs(&block(70_000, 3000, 3))).unwrap();
+    let write_set = child.write_set(&parent).try_into_mut().expect("nothing else holds it");
+    assert_eq!(write_set.capacity(), write_set.len());
+}
