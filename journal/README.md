@@ -145,6 +145,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [sharing-the-cores.md](sharing-the-cores.md) | Keeping executors out of the votes' way, and what small jobs cost |
 | [cost-of-a-transfer.md](cost-of-a-transfer.md) | Tiles in the state tree, pausing execution for a vote, and what did not make the runtime cheaper |
 | [vouching-with-slices.md](vouching-with-slices.md) | Signatures without IFMA: the size of a check, slices that wait for vouches, and the floors |
+| [flat-profile.md](flat-profile.md) | Why no small change makes a transfer cheaper, why the burn leaves legs out, and the load for comparisons |
 | [memory-at-the-peak.md](memory-at-the-peak.md) | What a validator's 1.7 GB hold, and the half that holds nothing |
 | [signature-rounds.md](signature-rounds.md) | Larger checks of signatures, why everyone verified too many, and rows that were verified only to be refused |
 | [idle-cores.md](idle-cores.md) | Burning in the kernel's idle class, and fewer frames when blocks are nearly full |
