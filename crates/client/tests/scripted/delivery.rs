@@ -1,6 +1,6 @@
 //! Delivery gets past bad nodes, and never claims more than it knows.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use tollway_client::{Client, Outcome, Policy};
 use tollway_protocol::{
@@ -65,9 +65,10 @@ async fn a_node_that_withholds_is_avoided_and_taken_back_once_it_works() {
         assert!(rows_through(&stage, 0) < rows_through(&stage, 1) / 2);
 
         stage.world().scripts[0] = Honest;
-        let start = Instant::now();
+        // It sits out turns, not seconds.
+        let mut turns = 0..1000;
         while rows_through(&stage, 0) < 200 {
-            assert!(start.elapsed() < PLENTY);
+            assert!(turns.next().is_some(), "{script:?} is never taken back");
             client.deliver(&stage.payments(200), PLENTY).await;
         }
     }
