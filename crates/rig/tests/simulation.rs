@@ -190,10 +190,9 @@ fn the_chain_goes_on_soon_after_a_spell_of_slow_links() {
     run_known_bug("long-bound-after-slow-links", std::iter::once(7_601_286));
 }
 
-/// About a quarter of the seeds fail.
+/// About a quarter of the seeds once failed: `journal/bugs/bug-late-vote-on-slow-disks.md`.
 #[test]
-#[should_panic(expected = "while it said it was not voting")]
-fn known_bug_no_vote_leaves_long_after_its_validator_says_that_it_is_behind() {
+fn no_vote_leaves_long_after_its_validator_says_that_it_is_behind() {
     run_known_bug("late-vote-on-slow-disks", 900_440..900_480);
 }
 

@@ -24,7 +24,7 @@ pub struct Condition {
     pub join: Join,
     /// It knows of a committed block that is more than a few above its own.
     pub is_behind: bool,
-    /// How many committed blocks await execution.
+    /// How many committed blocks await execution. An open block counts, since clients hold its certificates.
     pub unexecuted_blocks: u64,
     pub k: u64,
     pub hindrance: Option<Hindrance>,

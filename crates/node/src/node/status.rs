@@ -80,10 +80,17 @@ impl Node {
         }
     }
 
+    /// What its status would say now.
+    pub(super) fn is_voting(&self) -> bool {
+        let chain = self.chain.snapshot();
+        self.condition(&chain, ordered_height(&chain, &self.store)).is_voting()
+    }
+
     /// `ordered` counts a commit that is in the store and not yet in `chain`.
     fn condition(&self, chain: &Chain, ordered: Height) -> Condition {
         let executed = chain.executed().map(State::height).unwrap_or_default();
         let (view, seat) = (self.finalized.view(), self.seat());
+        let open = self.open_slice().get().map(|open| open.finality.header.height);
         Condition {
             is_validator: seat.validator.is_some(),
             is_halted: self.is_halted(),
@@ -95,7 +102,7 @@ impl Node {
             sync: chain.status().clone(),
             join: self.join.get(),
             is_behind: self.is_behind.get(),
-            unexecuted_blocks: ordered.above(executed),
+            unexecuted_blocks: ordered.max(open.unwrap_or_default()).above(executed),
             k: self.spec.k(),
             hindrance: seat.standing.hindrance(),
             is_cut_off: seat.standing.is_cut_off(),
@@ -142,10 +149,7 @@ impl Node {
 
     pub(super) async fn show_voting(self, metrics: Metrics) {
         loop {
-            let (seat, chain) = (self.seat(), self.chain.snapshot());
-            let condition = self.condition(&chain, ordered_height(&chain, &self.store));
-            let is_voting = condition.is_voting();
-            drop(chain);
+            let (seat, is_voting) = (self.seat(), self.is_voting());
             seat.freshness.is_voting.set(is_voting);
             metrics.voting.set(is_voting.into());
             let clock_behind = seat.standing.clock_behind().unwrap_or_default();

@@ -400,3 +400,22 @@ fn every_promise_is_kept_with_slices_while_validators_come_and_go() {
         assert!(tally.seeds_with(event) >= 2, "{event}\n{tally}");
     }
 }
+
+#[test]
+fn a_validator_says_that_it_votes_only_with_the_state_that_the_open_block_needs() {
+    Scene::play(slicing(0), async |scene @ Scene(world)| {
+        let ([gateway, .., slow], k) = (scene.by_turn(), world.plan.rules.k);
+        scene.warm_up(gateway).await;
+        let executed = scene.status(slow).executed_height;
+        world.machines[slow].ailments.lock().execution_delay = PATIENCE;
+        let lacks_the_base = || {
+            let status = scene.status(slow);
+            status.open_slice.is_some() && status.ordered_height == status.executed_height.plus(k)
+        };
+        let watch = async {
+            assert!(scene.within(PATIENCE, lacks_the_base).await, "from {executed}");
+            assert!(!scene.status(slow).voting, "{:?}", scene.status(slow));
+        };
+        futures::join!(watch, scene.views_and_blocks(gateway, 1, ms(4000)));
+    });
+}
