@@ -61,7 +61,7 @@ pub struct Wanted {
     lanes_transfers_max: Option<u32>,
     /// How long after the chain has recorded it the change comes into force [default: for a rise in
     /// fees twice a transfer's longest lifetime, for a new validator 10s, and for either 5s on a test
-    /// network. Otherwise one block]
+    /// network. Otherwise one block]. A change of validators or limits takes at least k + 1 blocks
     #[arg(long)]
     notice: Option<humantime::Duration>,
     /// How long the operators have to approve and submit it.
@@ -193,8 +193,12 @@ impl Wanted {
         };
         let blocks = notice.as_millis().div_ceil(rules.block_interval_ms.into()).max(1);
         let expires_at = Timestamp::from(SystemTime::now()).plus(*self.valid_for);
-        let change =
+        let mut change =
             Change::ending(ended, blocks.try_into().unwrap_or(u32::MAX), expires_at, edits);
+        if change.is_handover() {
+            // A gateway may be k blocks behind, and must know of a handover before it comes.
+            change.notice_blocks = change.notice_blocks.max(spec.k() as u32 + 1);
+        }
         change.check(spec, ended).context("the change is not valid")?;
         let validators = 0..ended.validators().len() as u16;
         let able = validators.filter_map(|validator| change.approver(ended, validator)).count();

@@ -130,6 +130,7 @@ async fn operators_appoint_their_keys_and_then_change_the_fee_by_passing_a_file_
     }
     assert_eq!(change("submit first.json")["epoch"], 1);
 
+    assert_eq!(change("propose limit.json --block-transfers-max 2048")["notice_blocks"], 3 + 1);
     let [id, rival] = ["fee.json --fee 0", "rival.json --fee 7"].map(propose);
     // An offline machine has only genesis.
     fs::remove_file(root.join("network/epochs.json")).unwrap();

@@ -33,7 +33,13 @@ impl Node {
 
     /// A looser bound, at once. It rests on this node's clock, so no answer may rest on it.
     pub fn promised_bound(&self) -> Option<Height> {
-        self.seat().freshness.promised_bound()
+        let seat = self.seat();
+        // No promise binds a committee's successors, who begin as soon as its last block is committed.
+        let is_before_last_block = |bound: &Height| {
+            let next = Height(bound.0.saturating_add(1));
+            self.spec.epoch_at(next).committee() == seat.epoch().committee()
+        };
+        seat.freshness.promised_bound().filter(is_before_last_block)
     }
 
     /// The same bound with the quorum's signatures, for the client that drew `nonce`.

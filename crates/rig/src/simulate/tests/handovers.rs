@@ -8,7 +8,7 @@ use tollway_node::{
     epochs::inquiries::{Inquiries, Verdict},
 };
 use tollway_p2p::Channel;
-use tollway_protocol::{ChainSpec, Height, Rules, Transfer, stream::Event};
+use tollway_protocol::{ChainSpec, Height, Rules, Transfer, Version, stream::Event};
 
 use super::{
     calm_network,
@@ -276,5 +276,33 @@ fn no_node_takes_a_handover_from_the_chain_that_the_operators_gave_up() {
         world.sleep(Duration::from_secs(10)).await;
         assert!(scene.pays_within(LIMIT, 0).await);
         assert_eq!(scene.gateway(0).node.spec.committees().count(), 1);
+    });
+}
+
+/// The gateway's last answers are from just before the committee's last block, and still bind as the
+/// successors commit their second.
+#[test]
+fn a_gateway_that_is_cut_off_at_a_handover_counts_on_no_promise_of_the_old_committee() {
+    let plan = Plan { version: Version::MANDATES, ..with_joiners(1) };
+    Scene::play(plan, async |scene @ Scene(world)| {
+        let [healthy, cut_off, _, leaver] = scene.by_turn();
+        let node = scene.gateway(cut_off).node;
+        scene.change(healthy, Vec::new()).await;
+        let change = world.approve(world.replacement(leaver as u16), world.plan.rules.k as u32 + 1);
+        world.machines[healthy].offer(world, change).await;
+        let is_near = || {
+            let next = node.spec.newest_epoch();
+            next.committee() > 0 && scene.height(cut_off) + 2 == next.first_height().0
+        };
+        assert!(scene.within(LIMIT, is_near).await);
+        let last = scene.last_final(cut_off).height.next();
+        world.sleep(world.interval() * 4 / 5).await;
+        assert_eq!(node.certified_bound().await, Some(last.minus(1)));
+        scene.deafen(cut_off);
+        let is_passed =
+            |bound: Option<Height>| bound.is_some_and(|it| it.0 < scene.height(healthy));
+        let promised = || node.seat().freshness.promised_bound();
+        assert!(scene.within(4 * world.interval(), || is_passed(promised())).await);
+        assert_eq!(node.promised_bound(), None);
     });
 }
