@@ -55,6 +55,7 @@ mod program;
 mod proxies;
 mod released;
 mod reloads;
+mod signing_command;
 mod staying_up;
 mod surroundings;
 mod suspension;
