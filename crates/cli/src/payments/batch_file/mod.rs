@@ -25,27 +25,13 @@ const COLUMNS: [Column; 6] = [
 
 /// What the commands and the API call the terms that a batch cannot set, as [`CsvFile::headings`] spells them.
 const OTHER_TERMS: &[&str] = &[
-    "action",
-    "cap",
-    "for",
-    "hold",
-    "holdfor",
-    "key",
-    "kind",
-    "lastsms",
-    "leg",
-    "legs",
-    "mandateto",
-    "owner",
-    "ref",
-    "refid",
-    "refno",
-    "split",
-    "terms",
+    "action", "cap", "dailycap", "for", "hold", "holdfor", "key", "kind", "lastsms", "leg", "legs",
+    "lifetime", "owner", "per", "ref", "refid", "refno", "split", "terms",
 ];
 
 /// These name such a term anywhere in a heading.
-const OTHER_TERMS_PARTS: &[&str] = &["expir", "feelimit", "maxfee", "publickey", "reference"];
+const OTHER_TERMS_PARTS: &[&str] =
+    &["expir", "feelimit", "mandate", "maxfee", "publickey", "reference", "resetsat"];
 
 /// What the caller says of the file.
 #[derive(Args, Clone, Copy, Default)]

@@ -140,7 +140,9 @@ fn a_controller_is_part_of_an_opening() {
 #[test]
 fn a_mandate_in_a_column_is_not_dropped_in_silence() {
     let owner = SecretKey::from_seed([1; 32]).public();
-    for heading in ["mandate_to", "Cap"] {
+    for heading in
+        ["mandate_to", "Cap", "mandate", "mandate_payee", "daily_cap", "per", "resets_at"]
+    {
         let file = format!("{heading},{HEADER}\n7,a,1800000000001,1,{owner},5\n");
         assert_refused(orders_in(&file), "a term that a batch cannot set");
     }
