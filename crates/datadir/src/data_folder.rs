@@ -71,8 +71,9 @@ fn is_labelled(data: &Path, identity: PublicKey) -> Result<bool> {
     match owner {
         Some(owner) if owner == identity => Ok(is_sound),
         Some(owner) => bail!(
-            "{} belongs to node {owner}, and this is node {identity}: give each its own folder. If \
-             it is a copy of a follower's that this node is meant to take over, remove {}",
+            "{} belongs to node {owner}, and this is node {identity}: put back this node's own key, \
+             or give each its own folder. If the folder is a copy of a follower's that this node is \
+             meant to take over, remove {}",
             data.display(),
             path.display()
         ),

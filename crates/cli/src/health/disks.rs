@@ -39,9 +39,18 @@ pub fn check(node: &Checked, report: &mut Report) {
         let Ok(found) = folder.metadata() else { continue };
         let is_new_volume = volumes.insert(found.dev());
         if is_new_volume && name != progress::FOLDER {
-            check_room(&folder, report);
+            // A validator keeps its shares for good, whatever its retention.
+            let cure = match name {
+                share_folder::FOLDER => "Grow it",
+                _ => "Grow it, or lower `retention` and restart",
+            };
+            check_room(&folder, cure, report);
         }
         match time_syncs(folder.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => report.fault(
+                "disk",
+                format_args!("cannot write in {}, since its disk is full", folder.display()),
+            ),
             Err(error) => report.fault(
                 "disk",
                 format_args!(
@@ -71,11 +80,13 @@ pub fn check(node: &Checked, report: &mut Report) {
     report.pass("disk", sound.join("; "));
 }
 
-fn check_room(folder: &Path, report: &mut Report) {
-    const ADVICE: &str = "Grow it, or lower `retention` and restart. Delete nothing of the node's";
+fn check_room(folder: &Path, cure: &str, report: &mut Report) {
     let shown = folder.display();
     if let Some(free) = os::free_bytes(folder) {
-        let message = format!("the disk of {shown} has only {} free. {ADVICE}", DecimalBytes(free));
+        let message = format!(
+            "the disk of {shown} has only {} free. {cure}. Delete nothing of the node's",
+            DecimalBytes(free)
+        );
         if os::room_wanted_bytes(folder) > 0 {
             report.fault("disk", message);
         } else if free < FREE_BYTES_MIN {

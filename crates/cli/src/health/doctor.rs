@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    io::{self, ErrorKind},
     path::Path,
     time::{Duration, SystemTime},
 };
@@ -13,6 +14,7 @@ use tollway_daemon::{
     checkup::{self, Checked},
     notes,
 };
+use tollway_datadir::secret_file;
 use tollway_protocol::Timestamp;
 
 use super::{
@@ -41,21 +43,31 @@ pub fn doctor(Options { dir }: &Options, output: Output) -> Result<()> {
 
 fn examine(dir: &Path, report: &mut Report) {
     let is_running = checkup::is_running(dir);
-    report.running = report.require("owners", is_running, owners::ADVICE).unwrap_or_default();
+    report.running = report.require("owners", is_running, owners::ADVICE);
     owners::look_as_nodes_user(dir, report);
-    let advice =
-        "Mend that before the node's next start. If the file is lost, run `tollway join` again.";
-    let config = report.require("settings", Config::read(dir), advice);
+    let config = Config::read(dir);
+    let advice = match io_cause(&config) {
+        Some(ErrorKind::NotFound) => {
+            "Check `--dir`. If the file is lost, run `tollway join` again."
+        }
+        _ => "Mend that before the node's next start.",
+    };
+    let config = require_readable(report, "settings", config, advice);
     owners::check(dir, config.as_ref(), report);
     let Some(config) = config else { return };
-    let advice =
-        "Mend that before the node's next start. Any operator has a copy of the network's folder.";
-    let Some(node) = report.require("settings", Checked::new(dir, &config), advice) else { return };
+    let advice = "Check `key` in node.toml, or put back the key's backup. A validator that has lost its \
+        key must be replaced: see docs/operate/changes.md.";
+    let key = secret_file::read(&dir.join(&config.key));
+    let Some(_) = require_readable(report, "settings", key, advice) else { return };
+    let advice = "Mend that before the node's next start. If the network's folder is lost or damaged, any \
+        operator has a copy.";
+    let node = require_readable(report, "settings", Checked::new(dir, &config), advice);
+    let Some(node) = node else { return };
 
     check_files(&node, report);
     check_tls(&node, report);
     disks::check(&node, report);
-    let live = report.running.then(|| report.require("node", Live::ask(dir), "")).flatten();
+    let live = report.is_running().then(|| report.require("node", Live::ask(dir), "")).flatten();
     check_clock(&node, live.as_ref(), report);
     let last_backup = notes::last_backup(dir);
     let summary = live.as_ref().map(|live| Summary::of(live, last_backup));
@@ -75,10 +87,31 @@ fn examine(dir: &Path, report: &mut Report) {
     }
 }
 
+fn io_cause<T>(outcome: &Result<T>) -> Option<ErrorKind> {
+    let mut causes = outcome.as_ref().err()?.chain();
+    causes.find_map(|cause| Some(cause.downcast_ref::<io::Error>()?.kind()))
+}
+
+/// As [`Report::require`], but a file that is only closed to the node needs no replacing.
+fn require_readable<T>(
+    report: &mut Report,
+    check: &'static str,
+    outcome: Result<T>,
+    advice: &str,
+) -> Option<T> {
+    let advice = match io_cause(&outcome) {
+        Some(ErrorKind::PermissionDenied) => {
+            "The node's user must be able to read it. Mend its owner or mode, or those of its folder."
+        }
+        _ => advice,
+    };
+    report.require(check, outcome, advice)
+}
+
 fn check_files(node: &Checked, report: &mut Report) {
     report.require("settings", node.check_network_folder(), "");
     let advice = "A running node goes by its old list, and would not start again. Mend the file.";
-    report.require("settings", node.check_revoked(), advice);
+    require_readable(report, "settings", node.check_revoked(), advice);
     report.pass("settings", "node.toml, the key and the network's folder go together");
     report.require("folders", node.check_own_folders(), "");
     if node.has_lost_data() {
@@ -89,9 +122,13 @@ fn check_files(node: &Checked, report: &mut Report) {
         );
     }
     report.pass("folders", "in reach, and this node's");
-    if !report.running {
-        let advice = "Stop the program that has the port, or name another address of this machine.";
+    if report.running == Some(false) {
         let ports = node.check_ports();
+        let advice = match io_cause(&ports) {
+            Some(ErrorKind::AddrInUse) => "Stop the program that has the port, or name another.",
+            Some(ErrorKind::PermissionDenied) => "Name a port from 1024 up.",
+            _ => "Name an address of this machine.",
+        };
         // The node itself may have started meanwhile.
         if !checkup::is_running(node.dir).unwrap_or_default() {
             report.require("ports", ports, advice);
@@ -103,7 +140,7 @@ fn check_files(node: &Checked, report: &mut Report) {
 fn check_tls(node: &Checked, report: &mut Report) {
     let advice =
         "Put a current certificate and its key there. A running node takes them up by itself.";
-    if let Some(Some(expiry_s)) = report.require("tls", node.check_tls(), advice) {
+    if let Some(Some(expiry_s)) = require_readable(report, "tls", node.check_tls(), advice) {
         let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(expiry_s);
         let left = expiry.duration_since(SystemTime::now()).unwrap_or_default();
         let message = format!("the certificate expires in {}", HumanDuration(left));

@@ -27,7 +27,7 @@ pub fn look_as_nodes_user(dir: &Path, report: &mut Report) {
     let user = User::owning(&dir.join("data")).or(User::owning(dir));
     let Some(user) = user.filter(|_| geteuid().is_root()) else { return };
     let (uid, shown) = (user.uid, dir.display());
-    if report.running && notes::last_user(dir) == Some(0) {
+    if report.is_running() && notes::last_user(dir) == Some(0) {
         report.warn(
             "owners",
             format_args!(
@@ -92,7 +92,7 @@ pub fn check(dir: &Path, config: Option<&Config>, report: &mut Report) {
         }
     }
     // A start closes them.
-    if config.privacy() == Privacy::Private && report.running {
+    if config.privacy() == Privacy::Private && report.is_running() {
         for folder in ["data", share_folder::FOLDER].map(|name| dir.join(name)) {
             if is_open(&folder) {
                 let folder = folder.display();

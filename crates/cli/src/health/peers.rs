@@ -23,7 +23,7 @@ const STARTING_SECONDS: u64 = 5;
 
 pub fn check(node: &Checked, running: Option<(&Live, &Summary)>, report: &mut Report) {
     let mut validators = node.validators();
-    validators.retain(|(_, identity, _)| report.running || *identity != node.identity);
+    validators.retain(|(_, identity, _)| report.is_running() || *identity != node.identity);
     let outcomes = dial_all(validators.iter().map(|(.., address)| address.as_ref()));
     let (mut reached, mut mute) = (usize::from(node.is_validator()), 0);
     for ((number, identity, address), outcome) in validators.iter().zip(outcomes) {
@@ -68,8 +68,9 @@ pub fn check(node: &Checked, running: Option<(&Live, &Summary)>, report: &mut Re
             report.warn(
                 "peers",
                 format_args!(
-                    "{refusing} refuse the handshake. Compare the network's id and the release, and have \
-                     each list a follower under `[[followers]]` in its node.toml"
+                    "{refusing} refuse the handshake. Check the addresses in node.toml, compare the \
+                     network's id and the release, and have each list a follower under \
+                     `[[followers]]` in its node.toml"
                 ),
             );
         }

@@ -6,7 +6,8 @@ use serde::Serialize;
 
 #[derive(Default, Serialize)]
 pub struct Report {
-    pub running: bool,
+    /// `None` if this user cannot tell.
+    pub running: Option<bool>,
     findings: Vec<Finding>,
 }
 
@@ -29,6 +30,10 @@ pub enum Level {
 }
 
 impl Report {
+    pub fn is_running(&self) -> bool {
+        self.running == Some(true)
+    }
+
     pub fn add(&mut self, check: &'static str, level: Level, message: impl Display) {
         self.findings.push(Finding { check, level, message: format!("{message:#}") });
     }
@@ -78,8 +83,12 @@ impl Display for Report {
             let message = message.replace('\n', &format!("\n{:19}", ""));
             writeln!(formatter, "{level:<8} {check:<9} {message}")?;
         }
-        let state = if self.running { "running" } else { "not running" };
+        let state = match self.running {
+            Some(true) => "is running",
+            Some(false) => "is not running",
+            None => "may be running",
+        };
         let [faults, warnings] = [Level::Fault, Level::Warning].map(|level| self.count(level));
-        write!(formatter, "The node is {state}, with {faults} fault(s) and {warnings} warning(s).")
+        write!(formatter, "The node {state}, with {faults} fault(s) and {warnings} warning(s).")
     }
 }

@@ -130,6 +130,12 @@ async fn each_cause_is_named_on_a_real_network_that_the_manual_set_up() {
         ("chmod 644 node/node.key", "chmod 600", "chmod 600 node/node.key"),
         ("echo oops >node/revoked.txt", "line 1 of node/revoked.txt", "rm node/revoked.txt"),
         ("mv network away", "genesis.json", "mv away network"),
+        ("mv node/node.key away", "put back the key's backup", "mv away node/node.key"),
+        (
+            "mv node/node.key away; cp node-1/node.key node",
+            "put back this node's own key",
+            "mv away node/node.key",
+        ),
     ] {
         shell(root, harm);
         assert_fault(root, "node", cause);
@@ -187,8 +193,13 @@ async fn root_is_told_what_the_nodes_own_user_cannot_use() {
         true => ("chown -R 0".into(), format!("chown -R {SERVICE}")),
         false => (String::from("chmod 0"), "chmod u+rwX".into()),
     };
-    for (file, cause) in [("data/blocks", "chown -RH"), ("node.key", "node.key: Permission denied")]
-    {
+    shell(root, &format!("chmod 600 {dir}/node.toml"));
+    for (file, cause) in [
+        ("data/blocks", "chown -RH"),
+        ("node.key", "node.key: Permission denied"),
+        ("node.key", "Mend its owner or mode"),
+        ("node.toml", "Mend its owner or mode"),
+    ] {
         shell(root, &format!("{harm} {dir}/{file}"));
         assert_fault(root, dir, cause);
         shell(root, &format!("{cure} {dir}/{file}"));
