@@ -26,7 +26,7 @@ A promise of 1.5 intervals would hold up the first slice of a block by 190 ms, i
 **We had meant to shorten it everywhere.** But a gateway of 0.3.0 counts on 1.5 intervals, and would then send transfers on while over k blocks behind. So it goes with the protocol version.
 Across a raise, a gateway takes the short term as soon as it knows of the change, and a validator only once every gateway that could use its answer does.
 
-No promise binds a committee's successors. For up to 200 ms after a handover, a gateway that has just been cut off may send rows on while k + 1 blocks behind, and then says `unconfirmed`. That was so before, by reasoning, and has not been seen.
+No promise binds a committee's successors, so [none counts across a handover](bugs/bug-promises-across-a-handover.md).
 
 ## Each change's gain
 

@@ -183,13 +183,13 @@ Two older verdicts misjudged slices, and [were changed](changed-tests.md#when-ne
 
 | What | State |
 |---|---|
-| After a restart in an open block, a validator said `voting` while k + 1 blocks behind a certified slice, for under 0.2 s. Its votes and reads were right. It showed once, in the last run | [Open](../docs/known-issues.md#early-voting). By its status, it compared its state with whole blocks only. The verdict is unchanged |
+| After a restart in an open block, a validator said `voting` while k + 1 blocks behind a certified slice, for under 0.2 s. Its votes and reads were right. It showed once, in the last run | [Mended later](bugs/bug-voting-without-the-open-blocks-base.md). By its status, it compared its state with whole blocks only. The verdict is unchanged |
 | A private node that restarted with no quorum served no certificate (A19). So did 0.3.0 | Mended, and tried again |
 | The timer of `gate.py` refunded a tap that the gate was still waiting on, so the rider passed for nothing | Mended, and tried again |
 | A `--save` name paid again once `--key` became `--sign-with`, or the other way round (C14) | Mended, and tried again |
 | `open --deadline 300ms` took 2 s, and a late signer's children lived on | Reported as mended. Not tried again |
 | A frozen controller's key still read its cards | Reported as mended. Not tried again |
-| `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | The first three were mended, and not tried again from outside. The two cures are unchanged |
+| `status` allowed a wipe 3 s after one of four had stopped. `doctor` passed another network's genesis, and a missing `data/`. It gave two wrong cures | The first three were mended, and not tried again from outside. The cures were [mended later](bugs/bug-doctor-gives-wrong-cures.md) |
 | In two of four runs of `disasters.py` a follower once ended short of the validators that it had run beside | No promise. The recipe takes the highest export, which had every certified transfer |
 
 ### The last runs

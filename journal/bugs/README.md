@@ -24,7 +24,6 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-handover-beside-liars.md](bug-handover-beside-liars.md) | A handover beside liars stops the chain for seconds |
 | [bug-joiner-with-a-broken-link.md](bug-joiner-with-a-broken-link.md) | `change` did not see a joiner's broken link or slow clock |
 | [bug-late-orders-miss-every-attempt.md](bug-late-orders-miss-every-attempt.md) | Orders that missed their first attempt missed every later one |
-| [bug-late-vote-on-slow-disks.md](bug-late-vote-on-slow-disks.md) | On slow disks a vote leaves long after the status has stopped saying `voting` |
 | [bug-liar-says-that-it-votes.md](bug-liar-says-that-it-votes.md) | `submit` counts a liar that says that it votes |
 | [bug-proofs-need-epochs.md](bug-proofs-need-epochs.md) | After a handover, true proofs were called false with genesis alone |
 | [bug-second-chain-after-new-keys.md](bug-second-chain-after-new-keys.md) | A second chain that has replaced most keys does not halt |
@@ -404,3 +403,9 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-voting-before-its-journal.md](bug-voting-before-its-journal.md) | A wiped validator said `voting` before its new journal was on disk |
 | [bug-progress-names-no-disk.md](bug-progress-names-no-disk.md) | A node that could not note its vote did not name the disk |
 | [bug-lone-validator-lacks-old-blocks.md](bug-lone-validator-lacks-old-blocks.md) | A validator that ran alone could not settle a payment older than its retention |
+| [bug-late-vote-on-slow-disks.md](bug-late-vote-on-slow-disks.md) | On slow disks a vote leaves long after the status has stopped saying `voting` |
+| [bug-voting-without-the-open-blocks-base.md](bug-voting-without-the-open-blocks-base.md) | A validator said `voting` without the state that the open block needs |
+| [bug-promises-across-a-handover.md](bug-promises-across-a-handover.md) | A gateway that was cut off at a handover passed transfers on while k + 1 blocks behind |
+| [bug-signers-marks-confirm-a-guess.md](bug-signers-marks-confirm-a-guess.md) | With `--sign-with`, the mark of a used name confirmed a guess at the terms |
+| [bug-batch-drops-a-mandate.md](bug-batch-drops-a-mandate.md) | `pay --batch` ignored columns that name a mandate |
+| [bug-doctor-gives-wrong-cures.md](bug-doctor-gives-wrong-cures.md) | `doctor` gave the wrong cure for several faults |
