@@ -225,7 +225,9 @@ async fn the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup
 
     let change = tollway(root, "change --dir network --fee 2 --notice 1h");
     let _waiting = Process::spawn(change, &root.join("change.log")).unwrap();
-    let status = status_once(root, dir, |status| !status["coming_change"].is_null()).await;
+    // The command first appoints the operators, by a change with one block's notice.
+    let is_far = |it: &Value| it["coming_change"]["first_height"].as_u64() > Some(30_000);
+    let status = status_once(root, dir, is_far).await;
     let change = &status["coming_change"];
     assert_eq!(change["is_supported"], true);
     assert!((3000..=3700).contains(&change["seconds_left"].as_u64().unwrap()), "{change}");
