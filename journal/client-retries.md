@@ -40,6 +40,15 @@ cores shared with other work (load average over 200, so the figures are poor):
 
 All 199,728 transfers were certified. Seconds with no fault had p99s of up to 1,981 ms in the same run.
 
+### An avoided node may be the only one that takes a transfer
+
+A Python test failed on a crowded machine: beside four nodes that refuse and one that certifies, `deliver` ended as unknown after 120 s. Holding one answer of the fifth for 0.6 s
+repeated that. It was late, so it sat out 1,024 turns, and a lone transfer that backs off takes about one turn a second. Trials go only with new transfers. So the next transfer never reached it.
+More than f of the listed nodes must refuse for this to matter, which a short list and a lagging node can bring about.
+
+Look-ups already made a detour to the avoided nodes. A retry now does too, once after each round of the others, and only while none of those is delivering.
+Without that last condition, one fare expired in `a_backlog_is_paid_though_f_nodes_are_slow_or_lie`, on a link of 0.1 Mbit/s among 31 nodes.
+
 ### Under overload, being overtaken shows nothing
 
 A gateway serves light flows first, and each flow by expiry. So an honest one can hold an accepted transfer for as long as the
