@@ -119,15 +119,35 @@ One run, on machines with IFMA whose median could execute 61,000 to 69,000 a blo
   A longer head start puts more into a lane that is about to expire. Whether that made it worse was not measured.
 - Up to second 15 honest gateways forwarded 64,000 and took back 42,000. So fewer went, and no larger part of them arrived.
 
+## Four remedies that were not kept
+
+Simulated among 10 with [this plan](trials/lanes-after-a-gap.ron): three lie, five honest machines take 130 ms over each sync, and one is mute for 1.5 to 2.4 s. In three of its five forms the slowness begins with the lies.
+Each row is the mean of 15 runs, three seeds of each form, in seconds. The lanes expired in both of the runs that were traced, which had no change.
+
+| | Mean wait | p99 | Worst, if first in, first out |
+|---|---|---|---|
+| No change | 6.05 | 9.5 | 7.7 |
+| A lane is filled no deeper than blocks can take before a new batch expires: `LIFE` in [the patch](trials/lanes-after-a-gap.patch) | 6.03 | 9.2 | 7.7 |
+| In a stall, lanes fill a block deeper while a block is open: `OPEN` | 6.01 | 9.7 | 7.7 |
+
+Seeds differ by 3 s, so neither shows a gain. Changes of leader took most of the time. The simulation charges a check the same whatever its size, so it cannot show what `OPEN` would save a leader.
+
+- **Writing less cannot prevent the expiry.** The lanes are filled in the first second of a gap, when nobody knows that it will be long. One batch that is left over blocks its lane until a late enough block is committed, which left four to six cuts empty.
+- **A birth at the last notarized block** was not built. A restarted gateway knows only that it saw no later block *committed*, so it could write twice in one place and prove a fork against itself.
+- **A longer life** would do. But a proof of a fork is judged by the lifetime in genesis, and a restarted gateway waits as long. It was not built.
+- **Bounding the surplus** was only reasoned through. While the honest lanes have a backlog, every lane takes just its equal part, so there is no surplus. Without one, it would take blocks from 75,000 to 70,000.
+  Liars escape it by reporting high budgets, and voters would have to accept smaller blocks as full.
+- **A head start that covers a slow leader** was not built. Among 100 the honest lanes already got 49,800 of their 50,250, and a deeper lane is more likely to expire.
+
 ## What stands in the way
 
 | | The measurement | Next |
 |---|---|---|
 | Capacity | Liars can force 67,000 a block. The median machine executed about 45,000 without IFMA, and under 70,000 with it | Less work for each transfer. No rule for sharing helps |
 | The gap at the onset | 1.6 and 3.3 s, and each second takes nine to drain | Quicker changes of leader |
-| Batches expire when commits are late | A batch lives 4 s from the last committed block's time | Have it born of the last notarized block, or write less as its life shortens |
+| Batches expire when commits are late | A batch lives 4 s from the last committed block's time | A longer life, or a shorter gap |
 | A slow leader | In simulation it cut 70% of what honest lanes had sent | Set the head start by what the last full cut left of the lane, which covers every delay |
-| The floor is above what machines execute | Liars then fill blocks to 75,000, and every block waits for its base | Bound the surplus by report f + 1. Voters must then judge a full block by that too |
+| The floor is above what machines execute | Liars then fill blocks to 75,000, and every block waits for its base | Faster execution. A bound on the surplus would help only once the backlog has gone |
 
 **Not done.** The gateway's rules for queueing, lending and recalling were not replaced with fewer, and one was added. A backlog beside a hot sender, a gateway that has just used the others' room, a deep follower and
 [late orders](follower-queue.md#not-done) are as they were. An overload of 270,000 a second, a flood of clients' junk, and clients that know five gateways were not run with these changes.

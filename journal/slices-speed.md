@@ -71,7 +71,7 @@ Burning as slices arrive is not possible, since each burn's seed needs the block
 **The leader checks at once.** A batch was cut 80 ms after it was written, at the median, and needed 45 to 50 to be cut at all. The trip is 12 to 16 of that, and the leader's check about 20.
 The leader rushed only near a slice's due time, though most cuts were late, and in checks of full size. [A trial](trials/prompt-checks.patch) checks each batch as it comes, on all free threads.
 **That was taken out again.** With it, seed 219 of `simulate --handovers` gave one bulk client 0.73 of its share, where 0.8 is the least, and without it the seed passes. But the seed also passed with it on an earlier base.
-So it probably only draws another schedule, and **the unfairness is likely still there.** It was not traced. Undoing the change to the timings of forwarding did not cure it.
+It only drew another schedule. [The cause was in the gateways' queues](bugs/bug-copies-cost-turns.md), and is still open.
 
 **A busy term runs out by itself.** One of 987 views ended at its 80 s. The next leader closed the open block early, and fares waited 430 ms for its first slice. So a term that has used half of its views now goes on.
 

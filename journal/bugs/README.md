@@ -12,6 +12,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
 | [bug-liars-vote-to-a-few.md](bug-liars-vote-to-a-few.md) | Lies against capacity for voters: those that vote to a few keep their lanes, and honest validators lose theirs |
 | [bug-several-followers-under-overload.md](bug-several-followers-under-overload.md) | With several followers, overload holds up light clients. Open |
+| [bug-copies-cost-turns.md](bug-copies-cost-turns.md) | A client that took late fares to a second gateway lost a quarter of its share |
 | [bug-older-fares-wait.md](bug-older-fares-wait.md) | After an outage, older fares waited at one gateway while newer ones passed |
 | [bug-shared-connection.md](bug-shared-connection.md) | Behind one proxy, a back end's short expiries starved the tills |
 | [bug-tills-behind-a-router-close-one-another.md](bug-tills-behind-a-router-close-one-another.md) | At the bound on connections, tills behind one router closed one another |

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{
-    network::{ACCOUNTS, STEPS_A_BLOCK},
+    network::{ACCOUNTS, BLOCK_MS, STEPS_A_BLOCK},
     *,
 };
 
@@ -423,6 +423,25 @@ fn clients_that_refill_their_flows_every_fourth_block_keep_up_with_one_that_queu
 #[test]
 fn a_guessed_budget_gives_the_first_client_little_to_keep_at_a_gateway_that_then_refuses_all() {
     assert_fair(shares_after_a_head_start(true, |gateway, _| gateway > 0));
+}
+
+/// The first client has also taken its oldest fares to another gateway, which was quicker:
+/// `journal/bugs/bug-copies-cost-turns.md`.
+#[test]
+#[should_panic(expected = "it was charged for them")]
+fn known_bug_fares_that_another_lane_has_had_ordered_take_few_of_their_clients_turns() {
+    let mut network = Network::new(1);
+    network.budget = 80;
+    let queued = [network.fares(1000..1080), network.fares(2000..2080)];
+    for (connection, fares) in (0..).zip(&queued) {
+        assert_eq!(network.offer(0, Caller::new(TILL.source(), connection), fares), []);
+    }
+    network.now.0 += BLOCK_MS;
+    network.commit_elsewhere(&queued[0][..40]);
+    let block = network.run();
+    let shares = queued.map(|fares| block.transfers().filter(|it| fares.contains(it)).count());
+    assert!(shares[1] >= 30, "{shares:?}");
+    assert!(shares[0] >= 32, "it was charged for them: {shares:?}");
 }
 
 /// One client offers more than blocks take, both of a hot sender's fares and of riders'. It also resends
