@@ -636,3 +636,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_validator_whose_key_file_is_damaged…` and its sibling for memory, where the key is used by a peer's batch | 20 payments through whichever of three peers the client chose | 20 through each of the three | With slices a node verifies only the lane of its duty, so a client that avoids that peer never makes it use the key. That is inferred from one failure, which three more runs did not repeat | Accepted, with a doubt. No assertion or timeout changed, and a node that never reads the key has nothing to notice. But the cause was not reproduced, and three times the payments would also hide a node that notices only sometimes |
 | `a_node_that_withholds_is_avoided_and_taken_back_once_it_works` | The node had to be taken back within 120 s | Within 1,000 deliveries | A node sits out 512 turns, and each delivery waits for a block of 100 ms. So it took 54 s on idle cores, and 120 s allowed up to 1,200 turns, but too few on crowded ones | Awaits a verdict |
 | `the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup` | It judged the first coming change that the status showed | It waits for one beyond block 30,000, an hour being 36,000, and asserts the same | It once caught the appointment of the operators, which the same command makes first | Awaits a verdict |
+| `false_complaints_evict_no_one_though_an_honest_validator_complains_too` | The honest complainer heard nobody for 6 s | It gets none of the leader's frames for those 6 s | A validator that hears from under f + 1 [no longer complains](starved-machines.md), so the scene had lost its complainer. No assertion changed | Awaits a verdict |

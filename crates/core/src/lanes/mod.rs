@@ -624,6 +624,16 @@ impl Lanes {
             .map(|heard| heard.at)
     }
 
+    /// The latest time since which f + 1 other validators have each sent a frame, if so many ever have.
+    pub fn peers_heard_at(&self, now: SystemTime) -> Option<SystemTime> {
+        if self.lanes.len() == 1 {
+            return Some(now);
+        }
+        let mut times = Vec::from_iter(self.heard.values().map(|heard| heard.at));
+        times.sort_unstable();
+        times.into_iter().nth_back(self.epoch.faults())
+    }
+
     /// How many other validators' complaints name one of these terms.
     pub fn complaints(&self, terms: RangeInclusive<Term>, now: SystemTime) -> usize {
         let is_named =

@@ -30,6 +30,8 @@ pub struct Facts {
     pub leader_heard_at: Option<SystemTime>,
     /// The same for the leaders of the next terms.
     pub successors_heard_at: [Option<SystemTime>; SUCCESSORS_COVERED],
+    /// See [`crate::lanes::Lanes::peers_heard_at`].
+    pub peers_heard_at: Option<SystemTime>,
     /// How many other validators' complaints name one of [`covering_terms`].
     pub complaints: usize,
     /// Whether this term has an uncommitted block that a majority have voted for, and that this validator

@@ -12,7 +12,7 @@
 //! | Slice | While blocks have room and nothing is under way, owed work is due within two spacings and the bound | [`Watchdog::slice_due`] |
 //! | Bound | An allowance and three round trips. Failed terms raise it, and the engine's timeouts with it | `backoff` |
 //! | Back | The rest of the bound is for the commit, which may take longer while nobody complains | [`Watchdog::deadline`] |
-//! | Excuse | Such a commit does not count against the next, nor do this node's own stalls and waits | [`Watchdog::excuse`] |
+//! | Excuse | Such a commit does not count against the next, nor do this node's own stalls, waits and deafness | [`Watchdog::excuse`] |
 //! | Complain | Past the deadline, or if the leader is silent, say so in every frame | [`Watchdog::review`] |
 //! | Cover | With slices, a complaint also covers the leader's silent successors | the same |
 //! | Rotate | With slices, a term ends after 160 block intervals, however few views it has had | the same |
@@ -53,7 +53,7 @@ pub use self::{
 use crate::{
     lanes::{
         Stance,
-        limits::{HEARTBEAT, heartbeat},
+        limits::{FRAME_PAUSE_MAX, HEARTBEAT, heartbeat},
     },
     term::{TERM_VIEWS, Term},
 };
@@ -334,6 +334,14 @@ impl Watchdog {
         {
             self.waits.add(review_at - stall.min(bound), now);
             self.caught_up_at = now + stall.min(bound);
+        }
+
+        // A node that has stopped reading frames would take every leader for silent, though its timers are on time.
+        // If the others really have stopped, there is no majority to complain with.
+        let peers_heard_at = facts.peers_heard_at.unwrap_or(self.started_at).max(self.started_at);
+        if now > peers_heard_at + heartbeat(facts.may_slice) + FRAME_PAUSE_MAX {
+            self.waits.add(peers_heard_at, now);
+            self.caught_up_at = self.caught_up_at.max(now + FRAME_PAUSE_MAX);
         }
 
         self.waits.add(self.waiting_since.unwrap_or(now), now);

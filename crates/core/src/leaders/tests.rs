@@ -43,6 +43,7 @@ impl Validator {
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
             successors_heard_at: [Some(at(1 << 30)); _],
+            peers_heard_at: Some(at(1 << 30)),
             complaints: 0,
             is_block_backed: false,
             has_proposal: false,
@@ -248,6 +249,24 @@ fn a_validator_that_was_stalled_takes_as_long_again_or_a_bound_before_it_complai
             let expected = due_ms + stall_ms + catching_up_ms;
             assert_eq!(validator.complains_at(), Some((expected, grievance)));
         }
+    }
+}
+
+#[test]
+fn a_validator_that_hears_from_under_f_plus_one_blames_nobody_until_it_hears_again() {
+    for is_leader_up in [true, false] {
+        let mut validator = Validator::new(3);
+        validator.is_leader_up = false;
+        validator.facts.peers_heard_at = Some(at(60));
+        assert!(validator.is_content_until(1500));
+        validator.is_leader_up = is_leader_up;
+        validator.see(|facts| facts.peers_heard_at = Some(at(1 << 30)));
+        let (ms, grievance) = validator.complains_at().unwrap();
+        let (expected, span) = match is_leader_up {
+            true => (NoCommit, 1400 + INTERVAL_MS + PART_MS..1500 + INTERVAL_MS + PART_MS),
+            false => (Silent, 1500..1541),
+        };
+        assert!(grievance == expected && span.contains(&ms), "{grievance:?} at {ms} ms");
     }
 }
 

@@ -8,6 +8,7 @@ use tollway_core::{
     leaders::limits::ALLOWANCE,
     term::{TERM_VIEWS, Term},
 };
+use tollway_p2p::Channel;
 use tollway_protocol::{Header, Rules, Timestamp, Version};
 
 use super::{between, calm_network};
@@ -16,10 +17,11 @@ use crate::{
     simulate::{
         Outcome, Plan, Waits,
         overload::{Bulk, Overload},
-        plan::{Aim, Fault},
+        plan::Fault,
         run::run,
         start_time,
         waiting::WAIT_MAX,
+        wires::Traffic,
     },
 };
 
@@ -232,12 +234,13 @@ fn neither_a_stale_proof_nor_stalled_repair_gets_an_honest_leader_evicted() {
     }
 }
 
-/// With the deaf validator, f + 1 complain.
+/// With the validator that gets none of the leader's frames, f + 1 complain.
 #[test]
 fn false_complaints_evict_no_one_though_an_honest_validator_complains_too() {
     let plan = plan(FalseComplaints, 2);
-    let victim = Aim::Machine(plan.leaders().nth(1).unwrap());
-    let deafness = between(6000, 12_000, Fault::Isolate { victim, is_deaf: true, is_mute: false });
+    let [from, to] = [0, 1].map(|turn| [plan.leaders().nth(turn).unwrap()].into());
+    let (traffic, delay) = (Traffic::On(Channel::Frames), Duration::ZERO);
+    let deafness = between(6000, 12_000, Fault::Hinder { from, to, traffic, loss: 1.0, delay });
     let attacked = Attacked::by(Plan { episodes: vec![deafness], wait_max: None, ..plan });
     assert!(attacked.count("complained") > 0);
     assert_eq!(attacked.count("honest_leader_replaced"), 0);
