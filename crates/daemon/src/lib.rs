@@ -177,6 +177,7 @@ fn run_until_stopped(
         let context = Reclocked::new(context, move || wall + start.elapsed()).in_folder(folders.data.clone());
         let mut signals = StopSignals::listen()?;
         let host = Host::with_wall_clock(context.child("host"), workers, SystemTime::now);
+        host.read_steal_from(tollway_host::steal::of_this_machine());
         host.data_folder().set(Some(data.clone()));
         host.metric("log_lines_dropped", "Lines that standard error did not take", dropped_lines);
         host.metric("reloads_failing", "Settings whose changed files cannot be used", failing_reloads);

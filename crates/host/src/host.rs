@@ -74,6 +74,7 @@ struct Shared {
     context: Box<dyn Context>,
     wall_clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
     clock: Box<dyn Fn() -> SystemTime + Send + Sync>,
+    steal: Mutex<Box<dyn FnMut() -> Duration + Send>>,
     workers: Workers,
     evidence: Box<dyn Disk>,
     rng: Mutex<ChaCha8Rng>,
@@ -115,6 +116,7 @@ impl Host {
                 context: Box::new(context),
                 wall_clock: Box::new(wall_clock),
                 clock: Box::new(clock),
+                steal: Mutex::new(Box::new(Duration::default)),
                 workers,
                 registry: Mutex::new(Registry::with_prefix("tollway")),
                 collected: Mutex::default(),
@@ -282,6 +284,16 @@ impl Host {
             Workers::Pools(pools) => pools.threads(),
             Workers::Simulated(_) => 2,
         }
+    }
+
+    /// How much of each second in which this machine wanted a core its host has taken, since the last call.
+    pub fn steal(&self) -> Duration {
+        self.0.steal.lock()()
+    }
+
+    /// Until this is called, nothing seems to be stolen.
+    pub fn read_steal_from(&self, source: impl FnMut() -> Duration + Send + 'static) {
+        *self.0.steal.lock() = Box::new(source);
     }
 
     /// A simulation goes the same way on every processor.

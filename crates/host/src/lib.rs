@@ -11,6 +11,7 @@ pub mod limits;
 pub mod os;
 pub mod owner;
 pub mod pools;
+pub mod steal;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 pub mod turns;

@@ -115,6 +115,11 @@ impl Pace {
         weight.min((self.speed(rules) * elapsed.as_secs_f64()) as u64)
     }
 
+    /// How long a block of this weight usually takes.
+    pub fn usual_time(&self, rules: &Rules, weight: u64) -> Duration {
+        Duration::try_from_secs_f64(weight as f64 / self.speed(rules)).unwrap_or(Duration::MAX)
+    }
+
     fn speed(&self, rules: &Rules) -> f64 {
         median(&self.speeds).unwrap_or(self.supposed_speed(rules))
     }

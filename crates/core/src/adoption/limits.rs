@@ -1,5 +1,7 @@
 //! Bounds on adopting states. `journal/adoption.md` says how they were chosen.
 
+use std::time::Duration;
+
 /// The endorsements that are kept of each validator. They cover the time that a node takes to return. For
 /// earlier blocks it goes by committed roots, where a false write set costs it more.
 pub const ENDORSEMENTS_KEPT: usize = 64;
@@ -15,5 +17,6 @@ pub const FAR_SLOWER: f64 = 1.5;
 /// slow execution may be chance.
 pub const RESTS: [u32; 4] = [0, 4, 16, 64];
 
-/// A node whose execution took several times the time for it rests longer by the square of that, up to this.
-pub const SLOWNESS_MAX: u32 = 4;
+/// A virtual machine is starved if its host takes this much of each second in which it wants a core. Among 100
+/// the median lost 110 to 200 ms, and those that a bare quorum waited for lost 400 to 650.
+pub const STARVING_STEAL: Duration = Duration::from_millis(400);

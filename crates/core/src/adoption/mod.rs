@@ -8,6 +8,10 @@
 //! - **It rests,** because it has been slow again and again while f + 1 others were far quicker. It then leaves its cores
 //!   to its votes, and executes only now and then, to see whether it still is slow.
 //!
+//! A node is *starved* while the host of its virtual machine takes much of its time. That needs no trial to tell, and
+//! a trial would delay its votes. So it rests from its first slow execution, for as long as others stay quicker than it
+//! was. If all are starved alike, the quickest f + 1 and those near them still go on executing.
+//!
 //! Nothing here bears on safety. That rests on [`Endorsements::agreed`], on [`Chain::committed_root`], and on
 //! the check of an adopted state against the root that either gives.
 
@@ -22,12 +26,12 @@ use std::time::Duration;
 use tollway_ledger::throttle::execution_time;
 use tollway_protocol::{Hash, Height, Rules};
 
-use self::limits::{BUSY_PART, FAR_SLOWER, RESTS, SLOWNESS_MAX};
+use self::limits::{BUSY_PART, FAR_SLOWER, RESTS, STARVING_STEAL};
 pub use self::{
     endorsements::{Endorsement, Endorsements, WriteSetId},
     suppliers::Suppliers,
 };
-use crate::chain::Chain;
+use crate::{chain::Chain, leaders::Delay};
 
 /// One execution by this node.
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +45,25 @@ pub struct Timing {
     pub endorsed_after: Option<Duration>,
 }
 
+/// One write set that this node has applied.
+#[derive(Clone, Copy, Debug)]
+pub struct Adopted {
+    pub weight: u64,
+    pub took: Duration,
+    /// How long executing the block would have taken, at this node's median speed.
+    pub usual: Duration,
+    /// How long f + 1 others took to endorse it.
+    pub endorsed_after: Option<Duration>,
+}
+
 #[derive(Default)]
 pub struct Adoption {
     last: Option<Timing>,
     slow_in_a_row: usize,
     /// How many more blocks the node rests for.
     rest: u32,
+    /// See [`Self::note_steal`].
+    steal: Delay,
 }
 
 impl Adoption {
@@ -109,9 +126,13 @@ impl Adoption {
         }
         self.last = Some(timing);
         if is_slow {
-            // While the chain needs its votes, each trial of a very slow node holds the chain up.
+            // While the chain needs its votes, each trial of a very slow node holds the chain up. No trial
+            // runs for longer than k allows, so beyond that the time is a guess.
             let slowness = took.div_duration_f64(execution_time(rules)) as u32;
-            let times = slowness.clamp(1, SLOWNESS_MAX).pow(2);
+            let times = slowness.clamp(1, rules.k as u32 + 1).pow(2);
+            if self.is_starved() {
+                self.slow_in_a_row = self.slow_in_a_row.max(1);
+            }
             self.rest = RESTS[self.slow_in_a_row.min(RESTS.len() - 1)] * times;
             self.slow_in_a_row += 1;
         } else {
@@ -125,11 +146,25 @@ impl Adoption {
         let is_far_slower = |Timing { took, endorsed_after, .. }| {
             endorsed_after.is_some_and(|others| took > others.mul_f64(FAR_SLOWER))
         };
-        self.slow_in_a_row > 1 && self.last.is_some_and(is_far_slower)
+        self.slow_in_a_row > 1 && (self.is_starved() || self.last.is_some_and(is_far_slower))
     }
 
-    /// Applying the write set of a block of this weight `took` so long.
-    pub fn on_adopted(&mut self, weight: u64, took: Duration) {
+    /// Since the last block, the machine's host has taken this much of each second in which a core was wanted.
+    pub fn note_steal(&mut self, steal: Duration) {
+        self.steal.record(steal);
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.steal.median() >= STARVING_STEAL
+    }
+
+    pub fn on_adopted(&mut self, Adopted { weight, took, usual, endorsed_after }: Adopted) {
+        // Each such block makes up for one that was not, so the rest lasts while most are.
+        let is_outrun = endorsed_after.is_some_and(|others| others.max(took) < usual);
+        if self.rest > 0 && self.is_starved() && is_outrun {
+            self.rest = self.rest.max(RESTS[2].min(self.rest + 1));
+            return;
+        }
         self.rest = self.rest.saturating_sub(1);
         // With a light burn, applying is most of the work, and a rest frees no cores.
         if self.expected(weight).is_some_and(|time| took > time / 2) {

@@ -23,6 +23,12 @@ fn timed(took_ms: u64, endorsed_after_ms: Option<u64>) -> Adoption {
     adoption
 }
 
+/// A block of 1,000 transfers that was adopted.
+fn outrun(usual_ms: u64, endorsed_after_ms: u64) -> Adopted {
+    let endorsed_after = Some(ms(endorsed_after_ms));
+    Adopted { weight: 1000, took: ms(400), usual: ms(usual_ms), endorsed_after }
+}
+
 #[test]
 fn a_state_is_agreed_only_if_over_f_validators_and_at_least_two_say_exactly_the_same() {
     let same = endorsement(1, 1, 1);
@@ -108,7 +114,7 @@ fn rests_grow_with_each_slow_execution_and_a_quick_one_starts_them_afresh() {
         adoption.on_executed(&rules, timing);
         let adopt = || {
             adoption.patience(&rules, 1000)?;
-            adoption.on_adopted(1000, ms(applying_ms));
+            adoption.on_adopted(Adopted { took: ms(applying_ms), ..outrun(took_ms, 100) });
             Some(())
         };
         std::iter::from_fn(adopt).count()
@@ -132,6 +138,48 @@ fn write_sets_are_wanted_once_two_blocks_wait_and_are_overdue_when_the_next_vote
 #[test]
 fn only_a_far_slower_node_leaves_its_duty() {
     assert_eq!([600, 700].map(|took_ms| timed(took_ms, Some(450)).is_slow()), [false, true]);
+}
+
+/// After one execution of 1,000 transfers.
+fn starved(steal_ms: u64, took_ms: u64, endorsed_after_ms: u64) -> Adoption {
+    let (took, endorsed_after) = (ms(took_ms), Some(ms(endorsed_after_ms)));
+    let timing = Timing { weight: 1000, took, is_only_a_bound: false, endorsed_after };
+    let mut adoption = Adoption::default();
+    adoption.note_steal(ms(steal_ms));
+    adoption.on_executed(&Rules::default(), timing);
+    adoption
+}
+
+#[test]
+fn a_starved_node_is_slow_from_its_first_slow_execution_unless_the_others_are_as_slow() {
+    for (case, steal_ms, took_ms, endorsed_after_ms, is_slow) in [
+        ("it is starved", 450, 700, 500, true),
+        ("it loses little", 350, 700, 500, false),
+        ("it has slack all the same", 450, 390, 100, false),
+        ("all are as slow", 450, 700, 600, false),
+    ] {
+        let adoption = starved(steal_ms, took_ms, endorsed_after_ms);
+        assert_eq!((adoption.is_slow(), adoption.rest > 0), (is_slow, is_slow), "{case}");
+    }
+}
+
+#[test]
+fn a_starved_node_makes_no_trial_until_it_has_its_cores_or_the_others_are_no_quicker() {
+    for (case, steal_ms, endorsed_after_ms, rests) in [
+        ("nothing changes", 450, [500, 650, 650], true),
+        ("the others are sometimes late", 450, [500, 900, 650], true),
+        ("they are mostly late", 450, [500, 900, 900], false),
+        ("it has its cores", 100, [500, 500, 500], false),
+    ] {
+        let mut adoption = starved(450, 700, 500);
+        (0..100).for_each(|_| adoption.on_adopted(outrun(700, 500)));
+        let has_rested = endorsed_after_ms.iter().cycle().take(60).all(|&after_ms| {
+            adoption.note_steal(ms(steal_ms));
+            adoption.on_adopted(Adopted { took: ms(50), ..outrun(700, after_ms) });
+            adoption.patience(&Rules::default(), 1000).is_some()
+        });
+        assert_eq!(has_rested, rests, "{case}");
+    }
 }
 
 #[test]

@@ -91,6 +91,16 @@ impl Turn {
         (chain.is_current() && keeps_up).then(|| Self { rules, view, parent: header.clone(), open })
     }
 
+    /// When a starved leader gives its term up: so long before the block's time as that takes. Its successor then closes
+    /// the block on time and goes on slicing, where sooner it would close early and leave a gap.
+    ///
+    /// `None` once the block is late, so the chain goes on however many leaders are starved.
+    pub fn steps_down_in(&self, now: Timestamp) -> Option<Duration> {
+        let left = self.due().since(now).min(self.rules.block_interval());
+        let lead = self.rules.block_interval() / LATENESS_DIVISOR;
+        (!left.is_zero()).then(|| left.saturating_sub(lead))
+    }
+
     fn due(&self) -> Timestamp {
         self.open.as_ref().map_or(earliest_time(&self.rules, &self.parent), |open| open.time)
     }

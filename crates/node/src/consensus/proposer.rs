@@ -2,12 +2,14 @@
 
 use std::{sync::Arc, time::SystemTime};
 
+use commonware_macros::select;
 use tollway_core::{
     chain::{Chain, Event, Stem},
     lanes::{Budget, Cut, CutKind, Reach, Salt},
     proposer::{Extension, Turn, awaited_view},
     voter::{Ballot, Proposal, may_repeat_in},
 };
+use tollway_host::watch::or_never;
 use tollway_ledger::Reserve;
 use tollway_protocol::{Batch, Hash, Height, Timestamp, ValidatorIndex};
 
@@ -59,9 +61,13 @@ impl Proposer {
             chain.until(|chain| chain.ordered().is_some_and(|top| top.height >= parent)).await;
             host.timeout(self.oversight.bound() / 2, self.await_batches(parent, started)).await;
         }
-        let (cut, started) = match self.cut_slice(&turn, last).await {
-            Some(cut) => (cut, host.clock()),
-            None => self.cut_close(&turn, last).await?,
+        let (cut, started) = select! {
+            () = self.until_steps_down(&turn) => {
+                tracing::info!(view, "giving up the lead, since this machine is starved");
+                metrics.event("turn_given_up");
+                return None;
+            },
+            cut = self.cut(&turn, last) => cut?,
         };
         let rules = *chain.snapshot().rules_at(turn.parent_height().next());
         let time = rules.slice_time(cut.time, cut.slice());
@@ -77,6 +83,21 @@ impl Proposer {
             host.sleep(early_by().min(spec.sitting().rules().block_interval())).await;
         }
         Some(hash)
+    }
+
+    /// Each view waits for its leader's checks and messages, so a starved one leaves its term to the next.
+    async fn until_steps_down(&self, turn: &Turn) {
+        let Voter { host, standing, .. } = &self.voter;
+        let wait = self.executor.is_starved().then(|| turn.steps_down_in(standing.now()));
+        or_never(wait.flatten().map(|wait| host.sleep(wait))).await;
+    }
+
+    /// Also returns when it began on the cut.
+    async fn cut(&self, turn: &Turn, last: Hash) -> Option<(Cut, SystemTime)> {
+        match self.cut_slice(turn, last).await {
+            Some(cut) => Some((cut, self.voter.host.clock())),
+            None => self.cut_close(turn, last).await,
+        }
     }
 
     /// Waits for the next slice that has any work. `None` if the block is to be closed first.

@@ -7,7 +7,7 @@ mod write_sets;
 use std::{
     collections::BTreeMap,
     future::pending,
-    mem::take,
+    mem::{replace, take},
     ops::ControlFlow,
     sync::{
         Arc,
@@ -21,7 +21,7 @@ use commonware_macros::select;
 use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tollway_core::{
-    adoption::{Adoption, Endorsement, Timing, WriteSetId},
+    adoption::{Adopted, Adoption, Endorsement, Timing, WriteSetId},
     chain::{Chain, Event, Job, execution_delay},
     lanes::Checked,
 };
@@ -32,7 +32,7 @@ use tollway_ledger::{
     throttle::{Pace, execution_time},
 };
 use tollway_p2p::Peers;
-use tollway_protocol::{Hash, Rules, SignedTransfer, Timestamp};
+use tollway_protocol::{Block, Hash, Rules, SignedTransfer, Timestamp};
 
 use self::write_sets::Fetched;
 pub use self::write_sets::WriteSets;
@@ -108,6 +108,12 @@ impl Executor {
 
     pub fn is_slow(&self) -> bool {
         self.adoption.lock().is_slow()
+    }
+
+    /// Whether it is slow while its machine's host takes much of its time.
+    pub fn is_starved(&self) -> bool {
+        let adoption = self.adoption.lock();
+        adoption.is_slow() && adoption.is_starved()
     }
 
     /// Since the node started.
@@ -210,6 +216,7 @@ impl Executor {
 
     async fn run(self) {
         let advance = async {
+            let mut was_starved = false;
             loop {
                 let job = self.chain.find(Chain::next_to_execute).await;
                 let (rules, age) =
@@ -221,12 +228,26 @@ impl Executor {
                 }
                 let view = job.block.header().view;
                 tracing::debug!(target: STEPS_LOG, view, step = "execution_begun");
+                let steal = self.host.steal();
+                self.adoption.lock().note_steal(steal);
                 let result = self.state_after(&job).await;
                 tracing::debug!(target: STEPS_LOG, view, step = "executed");
+                if replace(&mut was_starved, self.is_starved()) != was_starved {
+                    self.report_starving(was_starved);
+                }
                 self.chain.apply(Event::Executed(job, result)).await;
             }
         };
         join(advance, self.fetch_ahead()).await;
+    }
+
+    fn report_starving(&self, is_starved: bool) {
+        if is_starved {
+            tracing::info!("this machine's host takes much of its time: leaving work to others");
+            self.metrics.event("starved");
+        } else {
+            tracing::info!("no longer leaving work to others");
+        }
     }
 
     async fn fetch_ahead(&self) {
@@ -245,6 +266,10 @@ impl Executor {
         let (mut arrivals, now) = (self.arrivals.lock(), self.host.clock());
         let blocks = chain.unexecuted().map(|entry| entry.valid.block.hash());
         *arrivals = blocks.map(|block| (block, *arrivals.get(&block).unwrap_or(&now))).collect();
+    }
+
+    fn arrived_at(&self, block: &Block) -> SystemTime {
+        self.arrivals.lock().get(&block.hash()).copied().unwrap_or(self.host.clock())
     }
 
     /// A block gets one try at adoption. After that it is executed, which also shows up a damaged parent.
@@ -298,8 +323,7 @@ impl Executor {
         Job { block, before, .. }: &Job,
         abandon: impl Future<Output = ()>,
     ) -> Result<Result<State, Breach>, Abandoned> {
-        let started = self.host.clock();
-        let arrived = *self.arrivals.lock().get(&block.hash()).unwrap_or(&started);
+        let (started, arrived) = (self.host.clock(), self.arrived_at(block));
         *self.running.lock() = Some((block.weight(), started));
         let execution =
             self.execute_until(abandon, before.clone(), block.header().time, block.clone(), |it| {
@@ -323,11 +347,14 @@ impl Executor {
     async fn adopt(&self, Job { block, before, .. }: &Job, fetched: Fetched) -> Option<State> {
         let (host, started) = (self.host.clone(), self.host.clock());
         let (before, Fetched { root, bytes, .. }) = (before.clone(), fetched.clone());
-        let version = self.rules_after(&before).version;
-        let apply = move || before.adopt(version, root, &bytes, &|| host.give_way());
+        let (rules, arrived) = (self.rules_after(&before), self.arrived_at(block));
+        let apply = move || before.adopt(rules.version, root, &bytes, &|| host.give_way());
         let state = self.host.compute(Priority::Background, apply).await?;
         let took = self.host.since(started);
-        self.adoption.lock().on_adopted(block.weight(), took);
+        let weight = block.weight();
+        let usual = self.pace.lock().usual_time(&rules, weight);
+        let endorsed_after = self.write_sets.others_took(block, arrived);
+        self.adoption.lock().on_adopted(Adopted { weight, took, usual, endorsed_after });
         self.write_sets.note_used(block.hash(), fetched);
         self.metrics.stages.observe("adopt", took);
         self.metrics.adopted_blocks.inc();

@@ -86,6 +86,7 @@ impl Machines {
         Disturbance {
             latency_us: self.round_trip_ms.saturating_mul(500),
             delay_ms: if cast.slow.contains(&node) { self.slow_delay_ms } else { 0 },
+            steal_percent: if cast.slow.contains(&node) { self.steal } else { 0 },
             link_mbit_s: self.link_mbit_s,
             ..Disturbance::default()
         }

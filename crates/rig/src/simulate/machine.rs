@@ -190,6 +190,8 @@ async fn run_node(
     let (wall_clock, clock) = (move || process.wall_clock(), move || timed.clock());
     let host = Host::with_clocks(context.child("host"), workers, wall_clock, clock);
     let machine = &world.machines[context.process.machine];
+    let ailments = machine.ailments.clone();
+    host.read_steal_from(move || ailments.lock().steal);
     let room_wanted_bytes = machine.room_wanted_bytes.clone();
     let spec = Arc::new(world.spec.at_genesis());
     let (checkpoint, choice) = (machine.checkpoint.lock().clone(), *machine.choice.lock());

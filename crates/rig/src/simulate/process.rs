@@ -42,6 +42,8 @@ pub struct Ailments {
     pub burn_delay: Duration,
     /// For checking batches, deriving blocks and whatever else a vote waits for on other threads.
     pub derivation_delay: Duration,
+    /// What it is told that its host takes of each second. That slows nothing by itself.
+    pub steal: Duration,
     pub sync_delay: Duration,
     /// For the syncs that a new file takes.
     pub creation_delay: Duration,

@@ -45,6 +45,8 @@ pub struct Disturbance {
     pub clock_ahead_ms: i64,
     /// A cap on each direction of its link, in megabits a second. It is read only when the node starts.
     pub link_mbit_s: Option<NonZeroU32>,
+    /// What the node is told that its machine's host takes, in place of the kernel's count. That misses the rig's stops.
+    pub steal_percent: u32,
     /// Whenever this rises, a running node is told that its state is wrong.
     pub divergences: u32,
 }
@@ -87,6 +89,8 @@ impl Controls {
     }
 
     pub fn disturb(&self, link: Link, host: &Host, setup: &Setup) -> Link {
+        let current = self.current.clone();
+        host.read_steal_from(move || Duration::from_millis(10) * current.read().steal_percent);
         let link = match self.current.read().link_mbit_s {
             Some(mbit_s) => cap(link, mbit_s.get(), host, setup),
             None => link,

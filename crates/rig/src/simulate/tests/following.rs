@@ -59,7 +59,7 @@ impl Scene {
         self.gateway(node).node.tip.get().expect("it has a block").ordered.clone()
     }
 
-    fn times(&self, node: usize, event: &str) -> u64 {
+    pub fn times(&self, node: usize, event: &str) -> u64 {
         let mut events = events(&self.gateway(node)).into_iter();
         events.find(|(name, _)| name == event).map_or(0, |(_, times)| times)
     }

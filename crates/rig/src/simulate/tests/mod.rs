@@ -30,6 +30,7 @@ mod slices;
 mod slow_execution;
 mod slow_validators;
 mod stale_nodes;
+mod starved;
 mod twin_ledgers;
 mod uncommitted;
 mod voters;
