@@ -68,6 +68,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [blaming-leaders.md](blaming-leaders.md) | Keeping a leader while commits wait for a slow voter, and passing over bad ones sooner |
 | [slowest-machine.md](slowest-machine.md) | What a payment still waits for the slowest machine to do, with a third down or lying |
 | [two-cores.md](two-cores.md) | A machine that has lost most of its cores: why it held the chain for seconds, and the work that it is now spared |
+| [starved-machines.md](starved-machines.md) | Telling that a host takes a machine's time, so that it rests and stops leading, and blaming nobody while deaf |
 | [repair.md](repair.md) | Asking for missing batches without adding to an overload |
 | [sealed-votes.md](sealed-votes.md) | Taking the vote guard's delay off a commit |
 | [vote-guard.md](vote-guard.md) | Holding back *finalize* by one message delay, so that no old disk signs twice |

@@ -70,7 +70,7 @@ The next run had 90,000 transfers a second, 12 million accounts, and 18 machines
 
 With liars, most voted to evict the first leader after 0.5 s, and the term ended only when the last slow machine did, 0.85 s later.
 
-**Next.** A node that hears from under f + 1 peers should not call anyone silent. And a node should judge its slowness by the time that its async threads wait for a core, which needs no trial execution. Neither is built.
+**Next.** A node that hears from under f + 1 peers should not call anyone silent. And a node should judge its slowness by the time that its async threads wait for a core, which needs no trial execution. [Both were then built,](starved-machines.md) the second with another signal.
 
 ## What stands in the way
 

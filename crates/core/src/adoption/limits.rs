@@ -18,5 +18,5 @@ pub const FAR_SLOWER: f64 = 1.5;
 pub const RESTS: [u32; 4] = [0, 4, 16, 64];
 
 /// A virtual machine is starved if its host takes this much of each second in which it wants a core. Among 100
-/// the median lost 110 to 200 ms, and those that a bare quorum waited for lost 400 to 650.
+/// the median lost 60 to 220 ms, and most of those that a bare quorum waited for lost 400 to 730.
 pub const STARVING_STEAL: Duration = Duration::from_millis(400);
