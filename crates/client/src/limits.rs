@@ -156,7 +156,7 @@ pub const PROBE_ROWS: usize = 16;
 /// can spoil one request in about 500, which stays out of the p99.
 pub const PENALTY_ROUNDS: u32 = 256;
 
-/// However light the load, new transfers go to one in so many gateways, and to at least so many.
+/// A busy client's new transfers go to one in so many gateways or more, and any client's to at least so many.
 pub const PREFERRED_ONE_IN: usize = 5;
 pub const PREFERRED_MIN: usize = 4;
 

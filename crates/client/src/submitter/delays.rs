@@ -6,7 +6,8 @@
 //! - On the way in, it has *held* a request that missed a block which a later request caught.
 //! - On the way back, its *lag* is how long after a block's first certificate its own come.
 //!
-//! Where blocks have slices, each slice counts as a block here.
+//! Where blocks have slices, each slice counts as a block here. A light client is mostly alone in its slice,
+//! so it also takes an unusually long wait for a lag.
 //!
 //! A slower gateway waits between its turns in proportion to its delay. So there is no limit for a liar
 //! to stay just inside, and a far gateway gets enough requests to show when it has become the better one.
@@ -41,6 +42,8 @@ struct Block {
 #[derive(Clone, Copy, Default)]
 struct Gateway {
     last_turn: u64,
+    /// Whether it has had a turn since a request to it last ended.
+    is_awaited: bool,
     /// The longest that it is known to have held a request. That fades with each block that it serves.
     /// It is no average, since only the requests that leave just before a block can show it.
     held: Duration,
@@ -56,10 +59,12 @@ impl Delays {
     }
 
     /// Only for transfers that were submitted once. Others may have been ordered through another gateway.
+    /// The lag is taken to be no less than `lag_min`.
     pub fn on_certified(
         &mut self,
         request: &Request,
         (height, slice): (Height, Option<u8>),
+        lag_min: Duration,
         now: Duration,
     ) {
         let Request { node, sent_at, heard_at, .. } = *request;
@@ -83,7 +88,7 @@ impl Delays {
             Some(_) => sent_at,
             None => heard_at.min(sent_at + self.timing.acknowledgement),
         };
-        let lag = now - acknowledged_at.max(block.first_certified_at);
+        let lag = (now - acknowledged_at.max(block.first_certified_at)).max(lag_min);
         if acknowledged_at <= block.first_certified_at || lag > gateway.lag() {
             gateway.note_lag(commit, lag.min(self.timing.slack));
         }
@@ -93,17 +98,32 @@ impl Delays {
         }
     }
 
+    pub fn on_end(&mut self, node: usize) {
+        self.gateways[node].is_awaited = false;
+    }
+
+    /// A gateway that has not been measured may be slow, so it only replaces one that is clearly so. It ranks last
+    /// while its first certificate is awaited, or the slowest would get most just after a client starts.
+    fn delay(&self, node: usize) -> Duration {
+        match self.gateways[node] {
+            Gateway { last_lag: None, is_awaited: false, .. } => self.timing.slack / 4,
+            Gateway { last_lag: None, is_awaited: true, .. } => self.timing.slack,
+            gateway => gateway.held + gateway.lag(),
+        }
+    }
+
     /// The index of the first of `nodes` that is due a turn. The quickest so many `wanted` always are.
     pub fn choose(&mut self, nodes: &[usize], wanted: usize) -> usize {
-        let mut delays = Vec::from_iter(nodes.iter().map(|&node| self.gateways[node].delay()));
+        let mut delays = Vec::from_iter(nodes.iter().map(|&node| self.delay(node)));
         let usual = *delays.select_nth_unstable(wanted.clamp(1, nodes.len()) - 1).1;
         let is_due = |&node: &usize| {
-            let gateway = &self.gateways[node];
-            let slacks = gateway.delay().saturating_sub(usual).div_duration_f64(self.timing.slack);
-            self.turn - gateway.last_turn >= (f64::from(self.turns_a_slack) * slacks) as u64
+            let slacks = self.delay(node).saturating_sub(usual).div_duration_f64(self.timing.slack);
+            let waited = self.turn - self.gateways[node].last_turn;
+            waited >= (f64::from(self.turns_a_slack) * slacks) as u64
         };
         let index = nodes.iter().position(is_due).expect("the quickest is always due");
-        self.gateways[nodes[index]].last_turn = self.turn;
+        let gateway = &mut self.gateways[nodes[index]];
+        (gateway.last_turn, gateway.is_awaited) = (self.turn, true);
         self.turn += 1;
         index
     }
@@ -124,9 +144,5 @@ impl Gateway {
     fn lag(&self) -> Duration {
         let (_, last) = self.last_lag.unwrap_or_default();
         (self.earlier_lag * (DELAY_MEMORY_BLOCKS - 1) + last) / DELAY_MEMORY_BLOCKS
-    }
-
-    fn delay(&self) -> Duration {
-        self.held + self.lag()
     }
 }

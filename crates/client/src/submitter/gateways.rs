@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use rand::{Rng, seq::SliceRandom};
-use tollway_protocol::Epoch;
+use tollway_protocol::{Epoch, limits::SLICES};
 
 use super::{
     Kind, RequestId, crossing::Crossing, delays::Delays, pace::Paces, waits::Waits, window::Window,
@@ -160,9 +160,23 @@ impl Gateways {
     /// more than its lane is sure of. `None` if all should.
     pub fn wanted(&self, under_way: usize) -> Option<usize> {
         let in_a_block = under_way.max(self.paces.rows_in_a_block());
-        let least = (self.count() / PREFERRED_ONE_IN).max(PREFERRED_MIN);
+        // Each slow gateway that a light client finds costs it a slow payment, which is much of its p99.
+        let spread = if self.is_light(under_way) { 0 } else { self.count() / PREFERRED_ONE_IN };
+        let least = spread.max(PREFERRED_MIN);
         let wanted = in_a_block.div_ceil(self.lane_part).max(least);
         (wanted < self.count() && !self.is_network_full()).then_some(wanted)
+    }
+
+    /// Whether most slices have no two of this client's transfers, by which to compare gateways.
+    fn is_light(&self, under_way: usize) -> bool {
+        let in_a_block = under_way.max(self.paces.rows_in_a_block());
+        self.waits.longest_usual().is_some() && in_a_block < 2 * usize::from(SLICES)
+    }
+
+    /// The part of this wait that is blamed on its gateway. A busy client has better evidence: in a slow commit
+    /// this would blame just the gateways that it prefers.
+    pub fn excess(&self, wait: Duration, under_way: usize) -> Duration {
+        if self.is_light(under_way) { self.waits.excess(wait) } else { Duration::ZERO }
     }
 
     /// `None` while no gateway that is in use has room. Any that is not silent has `room_min`.

@@ -198,6 +198,8 @@ impl<T: Ticket> Submitter<T> {
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
                 let header = &certificate.inclusion.finality.header;
+                let excess =
+                    self.gateways.excess(now.elapsed - request.sent_at, self.pending.len());
                 if (kind, request.purpose, request.is_late) == (Kind::Submit, Purpose::First, false)
                 {
                     self.gateways.waits.on_certified(header, now.elapsed - request.sent_at);
@@ -238,6 +240,7 @@ impl<T: Ticket> Submitter<T> {
                     self.gateways.delays.on_certified(
                         request,
                         (height, header.slice()),
+                        excess,
                         now.elapsed,
                     );
                 }
@@ -312,6 +315,7 @@ impl<T: Ticket> Submitter<T> {
     /// `arrival` counts only if the node had not begun to answer.
     fn close(&mut self, now: Now, id: RequestId, arrival: Arrival) -> Option<Request> {
         let request = self.requests.remove(&id)?;
+        self.gateways.delays.on_end(request.node);
         if !request.is_heard {
             let window = self.gateways.window(request.node, request.kind);
             window.on_arrival((request.size, request.sent_at), arrival, now.elapsed);

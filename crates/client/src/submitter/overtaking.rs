@@ -75,6 +75,8 @@ impl Overtaking {
             self.scouted_before = self.scouted_before.max(scout.sent_at + TICK);
             self.overtaken_before = self.overtaken_before.max(self.scouted_before);
         }
+        // A newer transfer must not inherit this request's wait. The next tick chooses a scout from those that still wait.
+        self.scout.take_if(|it| it.copied_at.is_none() && request.sent_at <= it.waiting_since);
         // With several copies it may have been ordered from an earlier one.
         if request.kind == Kind::Submit && copies == 1 {
             self.overtaken_before =

@@ -24,6 +24,12 @@ impl Waits {
         };
     }
 
+    /// By how much this wait was longer than most.
+    pub fn excess(&self, wait: Duration) -> Duration {
+        let usual = self.averages.map_or(wait, |(mean, deviation)| mean + deviation);
+        wait.saturating_sub(usual)
+    }
+
     /// A wait that few exceed, if the chain has slices.
     pub fn longest_usual(&self) -> Option<Duration> {
         self.averages.map(|(mean, deviation)| mean + 4 * deviation)

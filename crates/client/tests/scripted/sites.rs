@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::SliceRandom};
 use tollway_client::{
     Policy,
     submitter::{End, Kind, RequestId, Submitter},
@@ -36,6 +36,8 @@ enum Conduct {
         one_in: u32,
         ms: [u64; 2],
     },
+    /// Has lost half of its cores: in one block of three it commits 100 to 400 ms late.
+    Starved,
 }
 
 enum Reply {
@@ -52,6 +54,8 @@ struct Sites {
     conduct: [Conduct; GATEWAYS],
     /// How often each block is cut.
     slices: u64,
+    /// Whether commits are as slow and uneven as on real machines at the peak.
+    is_crowded: bool,
     /// No block is cut in this time.
     gap_ms: Range<u64>,
     /// By fare: when it was offered, and certified.
@@ -69,6 +73,7 @@ impl Sites {
             site,
             conduct: [Honest; GATEWAYS],
             slices: 1,
+            is_crowded: false,
             gap_ms: 0..0,
             fares: Vec::new(),
             rows: [0; GATEWAYS],
@@ -113,17 +118,24 @@ impl Sites {
             Paused => return,
             Drop => return reply(accepted_ms, Reply::Accepted),
             Hold { one_in, ms } if self.rng.random_ratio(1, one_in) => ms,
-            Hold { .. } | Honest => [0, 0],
+            Hold { .. } | Honest | Starved => [0, 0],
         };
         let leaders_site = (now_ms / 8000 % 5) as usize;
         let to_leader_ms =
             self.rng.random_range(2..10) + ROUND_TRIPS_MS[node % 5][leaders_site] / 2;
         let cut = ((now_ms + hop_ms + in_ms + to_leader_ms) * self.slices).div_ceil(BLOCK_MS);
+        // At the peak a lane misses one cut in seven.
+        let is_missed =
+            self.is_crowded && ChaCha8Rng::seed_from_u64(cut << 8 | node as u64).random_ratio(1, 7);
+        let cut = if is_missed { cut + 1 } else { cut };
         let mut cut_ms = cut * BLOCK_MS / self.slices;
         if self.gap_ms.contains(&cut_ms) {
             cut_ms = self.gap_ms.end;
         }
-        let committed_ms = cut_ms + commit_ms(node, cut_ms) + back_ms + hop_ms;
+        let mut committed_ms = cut_ms + commit_ms(node, cut_ms) + back_ms + hop_ms;
+        if self.is_crowded {
+            committed_ms += crowding_ms(node, self.conduct[node], cut_ms);
+        }
         // With slices, a certificate stands in for the quorum's answer.
         let accepted_ms = if self.slices > 1 { accepted_ms.min(committed_ms) } else { accepted_ms };
         let commit = (Height(cut_ms.div_ceil(BLOCK_MS)), (cut % self.slices) as u32);
@@ -146,6 +158,17 @@ fn commit_ms(node: usize, cut_ms: u64) -> u64 {
     let mut rng = ChaCha8Rng::seed_from_u64(cut_ms + node as u64);
     let is_slow = node.is_multiple_of(11) || rng.random_ratio(1, 50);
     70 + rng.random_range(0..if is_slow { 60 } else { 10 })
+}
+
+/// What the peak adds to that: the same for all in one commit, and more on a starved machine.
+fn crowding_ms(node: usize, conduct: Conduct, cut_ms: u64) -> u64 {
+    let for_all = ChaCha8Rng::seed_from_u64(!cut_ms).random_range(30..110);
+    let mut rng = ChaCha8Rng::seed_from_u64((node as u64) << 32 | (cut_ms / BLOCK_MS));
+    match conduct {
+        Starved if rng.random_ratio(1, 3) => for_all + rng.random_range(100..400),
+        Starved => for_all + rng.random_range(0..30),
+        _ => for_all,
+    }
 }
 
 fn p99(waits: &[u64]) -> u64 {
@@ -237,17 +260,22 @@ fn pay_singly(sites: &mut Sites, payments: usize) {
 
 #[test]
 fn with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices() {
-    let mut sites = with_slices();
-    pay_singly(&mut sites, 200);
-    let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
-    assert!(copies <= 4, "{copies} of 200 were copied in calm");
+    // A client meets only one or two such gateways before it keeps to others.
+    let mut rescued = Vec::new();
+    for seed in 0..12 {
+        let client = ByHand::knowing(GATEWAYS, GATEWAYS as u16, seed);
+        let mut sites = Sites { client, ..with_slices() };
+        pay_singly(&mut sites, 200);
+        let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
+        assert!(copies <= 4, "seed {seed}: {copies} of 200 were copied in calm");
 
-    let from_ms = sites.client.ms;
-    third(true).into_iter().for_each(|node| sites.conduct[node] = Drop);
-    pay_singly(&mut sites, 200);
-    let waits = sites.waits(from_ms);
-    let rescued = Vec::from_iter(waits.into_iter().filter(|&wait| wait > 250));
-    println!("{copies} copies in calm, and then {rescued:?}");
+        let from_ms = sites.client.ms;
+        third(true).into_iter().for_each(|node| sites.conduct[node] = Drop);
+        pay_singly(&mut sites, 200);
+        rescued.extend(sites.waits(from_ms).into_iter().filter(|&wait| wait > 250));
+    }
+    rescued.sort_unstable();
+    println!("{rescued:?}");
     assert!(rescued.len() >= 10 && rescued[rescued.len() / 2] <= 500, "{rescued:?}");
 }
 
@@ -279,4 +307,61 @@ fn a_lone_payer_grows_patient_again_when_the_slices_stop() {
     pay_singly(&mut sites, 200);
     let copies = sites.rows.iter().sum::<usize>() - sites.fares.len();
     assert!(copies <= 10, "{copies} of 250 were copied");
+}
+
+/// A new client in one of the sites. The seed draws ten gateways that are slow.
+fn at_the_peak(seed: u64, slow: Conduct) -> Sites {
+    let client = ByHand::at_version(Version::SLICES, GATEWAYS, GATEWAYS as u16, seed);
+    let rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut sites =
+        Sites { client, rng, slices: 8, is_crowded: true, ..Sites::new(seed as usize % 5) };
+    sites.conduct[..10].fill(slow);
+    sites.conduct.shuffle(&mut sites.rng);
+    sites
+}
+
+/// The waits of so many new gates that pay about five times a second, in order, and the copies that they send.
+fn gates_pay(gates: u64, payments: usize, slow: Conduct) -> (Vec<u64>, usize) {
+    let (mut waits, mut copies) = (Vec::new(), 0);
+    for seed in 0..gates {
+        let mut sites = at_the_peak(seed, slow);
+        for _ in 0..payments {
+            sites.run(2, 1);
+            let pause_ms = sites.rng.random_range(0..360);
+            sites.run(pause_ms, 0);
+        }
+        waits.extend(sites.waits(0));
+        copies += sites.rows.iter().sum::<usize>() - sites.fares.len();
+    }
+    waits.sort_unstable();
+    (waits, copies)
+}
+
+#[test]
+fn a_gate_keeps_to_a_few_gateways_that_have_been_quick() {
+    for slow in [Starved, Hold { one_in: 1, ms: [0, 150] }] {
+        let (waits, _) = gates_pay(20, 100, slow);
+        println!("{slow:?}: p99 {} ms", p99(&waits));
+        // With no slow gateway it is about 320 ms. All in turn give 410 to 500.
+        assert!(p99(&waits) <= 360, "{slow:?}");
+    }
+}
+
+#[test]
+fn a_payment_is_not_copied_for_the_wait_of_an_earlier_one_that_has_its_certificate() {
+    let (_, copies) = gates_pay(5, 100, Honest);
+    assert!(copies <= 5, "{copies} of 500 were copied");
+}
+
+#[test]
+fn a_new_client_gives_no_more_to_gateways_that_have_yet_to_answer() {
+    for seed in 0..5 {
+        let mut sites = at_the_peak(seed, Hold { one_in: 1, ms: [0, 400] });
+        sites.run(1000, FARES_A_TICK);
+        let slow = (0..GATEWAYS).filter(|&node| sites.conduct[node] != Honest);
+        let requests = slow.map(|node| sites.rows[node]).sum::<usize>() / FARES_A_TICK as usize;
+        println!("seed {seed}: {requests} of 500 requests went to the ten slow gateways");
+        // Until the first certificates come, all take turns.
+        assert!(requests <= 17, "seed {seed}");
+    }
 }
