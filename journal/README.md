@@ -14,6 +14,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [unpaid-in-the-client.md](unpaid-in-the-client.md) | Every interface proves a transfer unpaid by the same code, and nodes are asked in two ways |
 | [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
 | [gates.md](gates.md) | A call with a deadline, a quick no, and leaving a silent gateway |
+| [few-gateways.md](few-gateways.md) | Why single payments and a run's first second waited twice as long |
 | [outside-keys.md](outside-keys.md) | Signing through a callback or a command |
 | [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
 | [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
