@@ -19,7 +19,10 @@ The model gained ten starved gateways, commits as uneven as at the peak, and lan
 2. While its first certificate is awaited it ranks last.
 3. A client with under 16 transfers a block uses four gateways, and not a fifth of them.
 4. For such a client, what a wait has beyond the mean and one deviation counts as that gateway's lag.
-5. A certificate ends the scout that was timed from its request.
+5. For such a client too, a certificate ends the scout that was timed from its request.
+
+All hold only once the client has seen a slice, and the first four only among 20 gateways or more. The figures below are from before those limits, which the model's networks meet.
+Without them two simulated tests failed, at k = 0 and among ten. Other seeds showed no change: blocks were 90 to 94% full with either client in 24, and one of 12 had a last p99 of 2.5 blocks or more with either. **So those two tests fail for some seeds whatever the client.**
 
 ## Each one's gain
 

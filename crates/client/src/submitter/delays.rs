@@ -17,7 +17,10 @@ use std::{collections::VecDeque, time::Duration};
 use tollway_protocol::{Height, limits::SLICES};
 
 use super::request::Request;
-use crate::{limits::DELAY_MEMORY_BLOCKS, timing::Timing};
+use crate::{
+    limits::{DELAY_MEMORY_BLOCKS, PREFERRED_MIN, PREFERRED_ONE_IN},
+    timing::Timing,
+};
 
 pub(super) struct Delays {
     timing: Timing,
@@ -27,6 +30,9 @@ pub(super) struct Delays {
     blocks: VecDeque<Block>,
     gateways: Vec<Gateway>,
     turn: u64,
+    /// Whether it may keep to gateways that have been quick, and leave the rest untried. With whole blocks a light
+    /// client cannot tell which those are, and trying all of a few costs little.
+    is_wary: bool,
 }
 
 /// A height and a slice's number. The whole block comes after its slices.
@@ -55,7 +61,7 @@ struct Gateway {
 impl Delays {
     pub fn new(gateways: usize, timing: Timing, turns_a_slack: u32) -> Self {
         let gateways = vec![Gateway::default(); gateways];
-        Self { timing, turns_a_slack, blocks: VecDeque::new(), gateways, turn: 0 }
+        Self { timing, turns_a_slack, blocks: VecDeque::new(), gateways, turn: 0, is_wary: false }
     }
 
     /// Only for transfers that were submitted once. Others may have been ordered through another gateway.
@@ -69,6 +75,8 @@ impl Delays {
     ) {
         let Request { node, sent_at, heard_at, .. } = *request;
         let commit = (height, slice.unwrap_or(SLICES));
+        self.is_wary |= slice.is_some() && self.gateways.len() >= PREFERRED_ONE_IN * PREFERRED_MIN;
+        let lag_min = if self.is_wary { lag_min } else { Duration::ZERO };
         if self.blocks.back().is_none_or(|last| last.commit < commit) {
             let commits_a_block = if slice.is_some() { SLICES } else { 1 };
             if self.blocks.len() >= DELAY_MEMORY_BLOCKS as usize * usize::from(commits_a_block) {
@@ -106,8 +114,10 @@ impl Delays {
     /// while its first certificate is awaited, or the slowest would get most just after a client starts.
     fn delay(&self, node: usize) -> Duration {
         match self.gateways[node] {
-            Gateway { last_lag: None, is_awaited: false, .. } => self.timing.slack / 4,
-            Gateway { last_lag: None, is_awaited: true, .. } => self.timing.slack,
+            Gateway { last_lag: None, is_awaited: false, .. } if self.is_wary => {
+                self.timing.slack / 4
+            }
+            Gateway { last_lag: None, is_awaited: true, .. } if self.is_wary => self.timing.slack,
             gateway => gateway.held + gateway.lag(),
         }
     }

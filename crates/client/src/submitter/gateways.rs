@@ -168,7 +168,7 @@ impl Gateways {
     }
 
     /// Whether most slices have no two of this client's transfers, by which to compare gateways.
-    fn is_light(&self, under_way: usize) -> bool {
+    pub fn is_light(&self, under_way: usize) -> bool {
         let in_a_block = under_way.max(self.paces.rows_in_a_block());
         self.waits.longest_usual().is_some() && in_a_block < 2 * usize::from(SLICES)
     }

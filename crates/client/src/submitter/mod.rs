@@ -204,6 +204,9 @@ impl<T: Ticket> Submitter<T> {
                 {
                     self.gateways.waits.on_certified(header, now.elapsed - request.sent_at);
                 }
+                if self.gateways.is_light(self.pending.len()) {
+                    self.overtaking.forget_scout_of(request);
+                }
                 if !request.is_late {
                     self.gateways.paces.on_certified(request.node, rows.len(), now.elapsed);
                     self.gateways.on_certified_in_time(request.node);

@@ -61,6 +61,12 @@ impl Overtaking {
         self.scout = None;
     }
 
+    /// `request` has brought a certificate. A light client has no later one to overtake it, so a newer transfer
+    /// would inherit its wait. The next tick chooses a scout from those that still wait.
+    pub fn forget_scout_of(&mut self, request: &Request) {
+        self.scout.take_if(|it| it.copied_at.is_none() && request.sent_at <= it.waiting_since);
+    }
+
     /// A scout is noted as it leaves, since a refusal would leave no request to choose it from.
     pub fn on_submitted(&mut self, key: Key, now: Duration) {
         let scout = self.scout.get_or_insert(Scout::new(key, now, now, Duration::ZERO));
@@ -75,8 +81,6 @@ impl Overtaking {
             self.scouted_before = self.scouted_before.max(scout.sent_at + TICK);
             self.overtaken_before = self.overtaken_before.max(self.scouted_before);
         }
-        // A newer transfer must not inherit this request's wait. The next tick chooses a scout from those that still wait.
-        self.scout.take_if(|it| it.copied_at.is_none() && request.sent_at <= it.waiting_since);
         // With several copies it may have been ordered from an earlier one.
         if request.kind == Kind::Submit && copies == 1 {
             self.overtaken_before =
