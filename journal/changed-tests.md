@@ -637,5 +637,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `a_node_that_withholds_is_avoided_and_taken_back_once_it_works` | The node had to be taken back within 120 s | Within 1,000 deliveries | A node sits out 512 turns, and each delivery waits for a block of 100 ms. So it took 54 s on idle cores, and 120 s allowed up to 1,200 turns, but too few on crowded ones | Awaits a verdict |
 | `the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup` | It judged the first coming change that the status showed | It waits for one beyond block 30,000, an hour being 36,000, and asserts the same | It once caught the appointment of the operators, which the same command makes first | Awaits a verdict |
 | `false_complaints_evict_no_one_though_an_honest_validator_complains_too` | The honest complainer heard nobody for 6 s | It gets none of the leader's frames for those 6 s | A validator that hears from under f + 1 [no longer complains](starved-machines.md), so the scene had lost its complainer. No assertion changed | Awaits a verdict |
-| `with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices` | One client had to meet ten dropping gateways, and their payments' median wait was 500 ms at most | Twelve clients have to meet ten together, with the same bounds on the median and on each one's copies. It was changed after it had failed | [A gate now keeps to a few gateways](few-gateways.md), so that client met only one, and waited 472 ms | Awaits a verdict |
 | `with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices` | One client had to meet ten dropping gateways, and their payments' median wait was 500 ms at most | Twelve clients have to meet ten together, with the same bounds on the median and on each one's copies. It was changed after it had failed | [A gate now keeps to a few gateways](few-gateways.md), so that client met only one, and waited 472 ms | Accepted. The count of ten only sets the scene, and seed 0 is the old client |
