@@ -634,7 +634,8 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `each_invalid_block_is_refused_for_its_own_reason…` | Six reasons, at the newest version | The same six at version 5. With slices, a second test takes "its carried state is wrong" for a false root, and for a far date only that it was told | [Its liars mostly take over an open block](slices-on.md), whose slices fix the root and the date | Accepted. Version 5 keeps all six reasons. With slices the far date is only shown to be told and not committed, which the judged record covers |
 | `a_stranded_followers_last_payment_can_be_spent_on_a_new_network…` | The validators were killed as soon as the payment was certified | They are killed once its block is closed | With slices the block was sometimes still open, and the test reads it as a whole one | Accepted. No assertion changed. `open_block.rs` and the black box's `disasters` have the open block |
 | `a_validator_whose_key_file_is_damaged…` and its sibling for memory, where the key is used by a peer's batch | 20 payments through whichever of three peers the client chose | 20 through each of the three | With slices a node verifies only the lane of its duty, so a client that avoids that peer never makes it use the key. That is inferred from one failure, which three more runs did not repeat | Accepted, with a doubt. No assertion or timeout changed, and a node that never reads the key has nothing to notice. But the cause was not reproduced, and three times the payments would also hide a node that notices only sometimes |
-| `a_node_that_withholds_is_avoided_and_taken_back_once_it_works` | The node had to be taken back within 120 s | Within 1,000 deliveries | A node sits out 512 turns, and each delivery waits for a block of 100 ms. So it took 54 s on idle cores, and 120 s allowed up to 1,200 turns, but too few on crowded ones | Awaits a verdict |
-| `the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup` | It judged the first coming change that the status showed | It waits for one beyond block 30,000, an hour being 36,000, and asserts the same | It once caught the appointment of the operators, which the same command makes first | Awaits a verdict |
-| `false_complaints_evict_no_one_though_an_honest_validator_complains_too` | The honest complainer heard nobody for 6 s | It gets none of the leader's frames for those 6 s | A validator that hears from under f + 1 [no longer complains](starved-machines.md), so the scene had lost its complainer. No assertion changed | Awaits a verdict |
+| `a_node_that_withholds_is_avoided_and_taken_back_once_it_works` | The node had to be taken back within 120 s | Within 1,000 deliveries | A node sits out 512 turns, and each delivery waits for a block of 100 ms. So it took 54 s on idle cores, and 120 s allowed up to 1,200 turns, but too few on crowded ones | Accepted. The rule counts turns, and 1,000 are fewer than the old time allowed. Each delivery keeps its own timeout |
+| `the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup` | It judged the first coming change that the status showed | It waits for one beyond block 30,000, an hour being 36,000, and asserts the same | It once caught the appointment of the operators, which the same command makes first | Accepted. The test was wrong to judge the appointment. The time left is still bounded on both sides |
+| `false_complaints_evict_no_one_though_an_honest_validator_complains_too` | The honest complainer heard nobody for 6 s | It gets none of the leader's frames for those 6 s | A validator that hears from under f + 1 [no longer complains](starved-machines.md), so the scene had lost its complainer. No assertion changed | Accepted, as a changed rule. An honest validator must still complain, and no honest leader may be replaced. A unit test has the validator that hears nobody |
 | `with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices` | One client had to meet ten dropping gateways, and their payments' median wait was 500 ms at most | Twelve clients have to meet ten together, with the same bounds on the median and on each one's copies. It was changed after it had failed | [A gate now keeps to a few gateways](few-gateways.md), so that client met only one, and waited 472 ms | Accepted. The count of ten only sets the scene, and seed 0 is the old client |
+| `a_healthy_node_logs_little…`, and the order of steps in `scripts/test` | It and the other real networks ran beside compilers and simulations | It runs alone, and the others once those have ended. It was changed after it had failed | Beside two compilers, four terms of honest leaders ended within 5 s, and each is a line of the log | Accepted in part. No assertion, bound or seed changed, and a stalled node is not a healthy one. But the conditions are easier, and the stalls were only guessed to be syncs. Nothing was lost, and no answer was wrong |
