@@ -233,9 +233,14 @@ async fn exports_as_it_did(root: &Path, network: &LocalNetwork, node: usize) {
     succeed(root, &format!("export --node {} --out export-{node}", probe.api()));
     let read = |folder: &str, file| fs::read_to_string(root.join(folder).join(file)).unwrap();
     let now = format!("export-{node}");
+    let (mut transfers, mut named_keys) =
+        (read(&now, "transfers.csv"), read(&now, "named-keys.csv"));
+    if root.join("export/named-keys.csv").exists() {
+        assert_eq!(std::mem::take(&mut named_keys), read("export", "named-keys.csv"));
+        assert_eq!(read(&now, "actions.csv"), read("export", "actions.csv"), "node {node}");
+    }
     // Releases up to 0.3.0 put a plain payment that names its key in actions.csv.
-    let mut transfers = read(&now, "transfers.csv");
-    for named in read(&now, "named-keys.csv").lines().skip(1) {
+    for named in named_keys.lines().skip(1) {
         let [height, index, _, signed] = cells(named);
         let position = format!("{height},{index},");
         let row = transfers.lines().find(|row| row.starts_with(&position)).unwrap().to_owned();

@@ -1,4 +1,4 @@
-//! The archive of 0.3.0: validators that keep only shares of their first blocks, a change of validators,
+//! The archives from 0.3.0 on: validators that keep only shares of their first blocks, a change of validators,
 //! backups, and payments that were saved or left unfinished. `tests/released/write` has each step.
 
 use std::{
@@ -22,19 +22,59 @@ const JOINER: usize = 4;
 const FOLLOWER: usize = 5;
 const NODES: [usize; 5] = [0, 2, 3, JOINER, FOLLOWER];
 
-/// The chain records where peers call the joiner, so that port cannot be moved.
-const JOINER_PORT: u16 = 1208;
+struct Release {
+    name: &'static str,
+    /// The chain records where peers call the joiner, so that port cannot be moved.
+    joiner_port: u16,
+    /// How many segments its validators had sealed.
+    segments: usize,
+}
+
+const V0_3_0: Release = Release { name: "0.3.0", joiner_port: 1208, segments: 2 };
+/// It also has slices, a mandate and an encrypted backup.
+const V0_4_0: Release = Release { name: "0.4.0", joiner_port: 1228, segments: 3 };
+
 /// The change raised it from 1.
 const FEE: u64 = 2;
 
 #[tokio::test]
 async fn a_network_that_0_3_0_wrote_opens_whole_and_goes_on() {
-    Archive::unpack().opens_whole_and_goes_on().await;
+    Archive::unpack(V0_3_0).opens_whole_and_goes_on().await;
+}
+
+#[tokio::test]
+async fn a_network_that_0_4_0_wrote_opens_whole_and_goes_on() {
+    let mut archive = Archive::unpack(V0_4_0);
+    archive.opens_whole_and_goes_on().await;
+    let mandate = succeed(archive.root(), "mandate --dir network --from 7 --to 8 --show");
+    assert_eq!(mandate["left"], "550", "{mandate}");
 }
 
 #[tokio::test]
 async fn backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date() {
-    let mut archive = Archive::unpack();
+    backups_restore_whole_and_can_be_brought_up_to_date(V0_3_0).await;
+}
+
+#[tokio::test]
+async fn backups_that_0_4_0_made_restore_whole_and_can_be_brought_up_to_date() {
+    backups_restore_whole_and_can_be_brought_up_to_date(V0_4_0).await;
+}
+
+/// It was made after about 20 blocks.
+#[tokio::test]
+async fn an_encrypted_backup_that_0_4_0_made_restores_with_its_key() {
+    let Archive { mut network, root, _lock, .. } = Archive::unpack(V0_4_0);
+    network.erase(FOLLOWER).unwrap();
+    let place = format!("backup-encrypted --dir network/node-{FOLLOWER}");
+    succeed(root.path(), &format!("restore {place} --key-file backup.key"));
+    let list = root.path().join("export/blocks.csv");
+    let blocks = fs::read_to_string(&list).unwrap();
+    fs::write(list, String::from_iter(blocks.split_inclusive('\n').take(20))).unwrap();
+    reads_every_block_alone(root.path(), &mut network, FOLLOWER).await;
+}
+
+async fn backups_restore_whole_and_can_be_brought_up_to_date(release: Release) {
+    let mut archive = Archive::unpack(release);
     let shares = NODES.map(|node| archive.shares(node));
     for node in NODES {
         let (network, arguments) =
@@ -63,7 +103,16 @@ async fn backups_that_0_3_0_made_restore_whole_and_can_be_brought_up_to_date() {
 
 #[tokio::test]
 async fn each_payment_that_0_3_0_left_unfinished_is_paid_once() {
-    let mut archive = Archive::unpack();
+    each_unfinished_payment_is_paid_once(V0_3_0).await;
+}
+
+#[tokio::test]
+async fn each_payment_that_0_4_0_left_unfinished_is_paid_once() {
+    each_unfinished_payment_is_paid_once(V0_4_0).await;
+}
+
+async fn each_unfinished_payment_is_paid_once(release: Release) {
+    let mut archive = Archive::unpack(release);
     archive.start(&NODES).await;
     let (root, api) = (archive.root(), archive.network.probe(0).api());
     let till = format!("--genesis till/genesis.json --key till/till.key --node {api}");
@@ -91,18 +140,19 @@ async fn each_payment_that_0_3_0_left_unfinished_is_paid_once() {
 struct Archive {
     network: LocalNetwork,
     root: TempDir,
+    segments: usize,
     /// Only one test at a time can have the joiner's port. It is dropped last.
     _lock: File,
 }
 
 impl Archive {
-    fn unpack() -> Self {
+    fn unpack(Release { name, joiner_port, segments }: Release) -> Self {
         let lock =
-            File::create(env::temp_dir().join(format!("tollway-{JOINER_PORT}.lock"))).unwrap();
+            File::create(env::temp_dir().join(format!("tollway-{joiner_port}.lock"))).unwrap();
         lock.lock().unwrap();
         let root = tempdir().unwrap();
-        let network = unpack_of(root.path(), "0.3.0", 2, &[JOINER_PORT]);
-        Self { network, root, _lock: lock }
+        let network = unpack_of(root.path(), name, 2, &[joiner_port]);
+        Self { network, root, segments, _lock: lock }
     }
 
     fn root(&self) -> &Path {
@@ -133,7 +183,8 @@ impl Archive {
 
     async fn opens_whole_and_goes_on(&mut self) {
         let shares = NODES.map(|node| self.shares(node));
-        assert_eq!(shares.each_ref().map(BTreeMap::len), [2, 2, 2, 2, 0]);
+        let kept = NODES.map(|node| if node == FOLLOWER { 0 } else { self.segments });
+        assert_eq!(shares.each_ref().map(BTreeMap::len), kept);
         for node in [JOINER, FOLLOWER] {
             reads_every_block_alone(self.root.path(), &mut self.network, node).await;
         }
