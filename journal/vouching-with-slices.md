@@ -60,8 +60,17 @@ So with IFMA no gain showed through the noise. It was first done among up to 11.
 
 Before, the p99 there was 141 to 158 ms at the peak, and 870 to 3,581 at 250,000/s. A transfer still costs about a tenth more than in 0.3.0 at that rate.
 
-The target at the peak is 130 ms. The last frame before a cut leaves its voucher 4 ms, and its check takes about 5.5, so by our reading it misses. [A trial](trials/last-call-for-vouchers.patch) sends it earlier, which should gain about 5 ms.
-It is not timed. With it `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` failed, which was not traced, so it was left out.
+The target at the peak is 130 ms. The last frame before a cut leaves its voucher 4 ms, and its check takes about 5.5, so by our reading it misses. So it now goes a tick earlier, and the voucher's rounds end by then.
+
+| The quiet box at the peak, 12 million accounts, 15 s, in turn | p99, ms | Riders' p50 | µs a transfer |
+|---|---|---|---|
+| 4a25cb70 | 139, 129, 131 | 88, 85, 86 | 48.3, 47.4, 47.1 |
+| One program, with the change switched off | 130, 130, 134 | 84, 86, 86 | 46.4, 47.1, 46.7 |
+| Switched on | **127, 125, 125** | 81, 82, 81 | 47.1, 46.9, 46.9 |
+
+Every audit was clean. No run had a gap over 508 ms, so the earlier one of 746 is still not traced. Second 0 was like any other, but for 161 ms in the box's first run.
+The trial applied it at any load, and `payments_pause_as_a_liar_that_never_finalizes_first_meets_a_very_slow_disk` had failed with that, which was not traced. A quiet voucher needs no more time, so it now applies only after a block with a full check for each lane and slice.
+That is 16,384 transfers among four without IFMA, and four times as many with it. The peak has 45,000. **That condition was added after the runs above,** no simulation reaches it, and higher rates were not timed.
 
 **Among more** the last of f vouches comes about a slice later. So a slice waits only if verifying the last block would have taken a tenth of the threads, or if blocks are nearly full. On 8 cores the first is 20,000 transfers without IFMA,
 and 82,000 with it. Vouches then go in every frame, and not once in 72 ms. A quarter more are on duty than are needed: if one machine in ten is late, five of 37 are in a third of the lanes, and nine of 41 in one of fifty.

@@ -197,6 +197,8 @@ pub struct Lanes {
     is_crowded: bool,
     /// Whether verifying all of the last block would have taken too much of the cores.
     is_verifying_costly: bool,
+    /// Whether the last block had a full check of signatures for each lane and slice.
+    fills_checks: bool,
     queued: Option<Queued>,
     stance: Stance,
     expectation: Expectation,
@@ -336,6 +338,7 @@ impl Lanes {
             is_slow: false,
             is_crowded: false,
             is_verifying_costly: false,
+            fills_checks: false,
             queued: None,
             stance: Stance::Absent,
             expectation: Expectation::new(now),

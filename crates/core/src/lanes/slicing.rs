@@ -50,12 +50,18 @@ impl Lanes {
         }
     }
 
+    /// How long before a cut the last batches for it are sent. The leader needs a tick in which to check
+    /// them, and so does a voucher that is busy.
+    pub(super) fn last_call_lead(&self) -> Duration {
+        let hops = if self.is_vouch_slow() { 2 } else { 1 };
+        (self.slicing.distance.median() + self.limits.tick()) * hops
+    }
+
     /// Until the next of the fixed times for a frame, if slices are expected.
     pub(super) fn timed_frame_pause(&self, now: SystemTime) -> Option<Duration> {
         let (spacing, tick) = (self.slice_spacing()?, self.limits.tick());
         let frames = spacing.div_duration_f64(tick * 5 / 2) as u32;
-        // The leader needs a tick in which to check the batches.
-        let last_call = self.next_block_at - self.slicing.distance.median() - tick;
+        let last_call = self.next_block_at - self.last_call_lead();
         // A frame that is a little early counts as this one.
         let early = TICK_MIN / 2;
         (frames > 0).then(|| early + until_next(last_call, spacing / frames, now + early))

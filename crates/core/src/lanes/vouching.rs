@@ -10,7 +10,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use tollway_protocol::{Block, LaneTip, ValidatorIndex};
+use tollway_protocol::{Block, LaneTip, ValidatorIndex, limits::SLICES};
 
 use super::{
     Lane, Lanes, Vouch,
@@ -84,6 +84,7 @@ impl Lanes {
         let affordable = self.checkers.signatures_in(self.limits.interval / 10);
         self.is_verifying_costly = self.is_crowded || block.weight() > affordable;
         let (count, needed) = (self.lanes.len(), self.vouchers_needed());
+        self.fills_checks = block.weight() >= self.checkers.size * count as u64 * u64::from(SLICES);
         let wanted = needed + needed / if self.cuts_await_vouches() { 4 } else { 8 };
         for (gateway, Lane { log, duty, .. }) in self.lanes.iter_mut().enumerate() {
             let (first, last) = (log.committed().number + 1, block.compact().lane(gateway).number);
@@ -132,7 +133,17 @@ impl Lanes {
         is_worth_it && self.lanes.len() > 1 && self.slice_spacing().is_some()
     }
 
-    /// A lone voucher sends a frame when it is done. Many have to wait for their next.
+    /// A lone voucher sends a frame when it is done.
+    fn cuts_await_one_vouch(&self) -> bool {
+        self.cuts_await_vouches() && self.vouchers_needed() == 1
+    }
+
+    /// Whether a cut awaits a lone voucher whose checks are so long that the last before it would miss it.
+    pub(super) fn is_vouch_slow(&self) -> bool {
+        self.cuts_await_one_vouch() && self.fills_checks
+    }
+
+    /// Many have to wait for their next.
     fn cuts_await_frames(&self) -> bool {
         self.cuts_await_vouches() && self.vouchers_needed() > 1
     }
@@ -140,6 +151,9 @@ impl Lanes {
     pub(super) fn vouches_due_in(&self, now: SystemTime) -> Duration {
         match self.timed_frame_pause(now) {
             Some(pause) if self.cuts_await_frames() => pause,
+            _ if self.is_vouch_slow() => {
+                self.next_cut_in(now).saturating_sub(self.last_call_lead())
+            }
             _ => self.next_cut_in(now),
         }
     }
@@ -161,8 +175,7 @@ impl Lanes {
 
     /// Takes a check that has verified something. The next frame might be too late for the cut that awaits its vouch.
     pub(super) fn vouch_promptly(&mut self, now: SystemTime) {
-        let is_awaited = self.cuts_await_vouches() && self.vouchers_needed() == 1;
-        if is_awaited && self.is_current && self.is_cut_near(now) {
+        if self.cuts_await_one_vouch() && self.is_current && self.is_cut_near(now) {
             self.send_frame(None, now);
         }
     }

@@ -354,6 +354,20 @@ fn with_slices_a_small_committee_verifies_each_batch_once_and_a_cut_waits_only_f
 }
 
 #[test]
+fn with_slices_the_last_batches_for_a_cut_leave_a_tick_earlier_if_their_voucher_is_busy() {
+    for (check_size, ticks) in [(2048, 1), (1, 2)] {
+        let mut network = Network::with_slices(4);
+        network.verifiers_of_a_block();
+        network.peers[0].machine.checkers.size = check_size;
+        network.verifiers_of_a_block();
+        let lead = ticks * network.limits.tick();
+        network.apply(0, Event::BlockDue(lead + Duration::from_millis(5)));
+        let pause = network.peers[0].machine.timed_frame_pause(network.now());
+        assert_eq!(pause, Some(Duration::from_millis(5)), "checks of {check_size}");
+    }
+}
+
+#[test]
 fn with_slices_a_batch_that_nobody_vouches_for_is_cut_when_patience_ends() {
     let mut network = Network::with_slices(4);
     (1..4).for_each(|node| network.apply(node, Event::Slow(true)));
