@@ -236,6 +236,17 @@ fn a_replaced_key_ends_its_own_mandates_and_not_the_controllers() {
     }
 }
 
+/// The card's profile does not say which of its controller's keys signed.
+#[test]
+#[should_panic(expected = "the thief still draws")]
+fn known_bug_a_controllers_new_key_ends_the_mandates_that_its_old_one_gave() {
+    let thief = AccountId(4);
+    let mut chain = settled(&[give(ISSUER, mandate(thief, 100))]);
+    settle(&mut chain, &[by(ISSUER, Action::ReplaceKey { account: ISSUER, owner: key(7) }, 0)]);
+    let refused = chain.propose(&[by(thief, Action::draw(RIDER), 1)]);
+    assert_eq!(refused, [(0, Code::NoMandate)], "the thief still draws");
+}
+
 #[test]
 fn a_controllers_mandate_that_the_key_has_raised_ends_with_the_key() {
     let mut chain = settled(&[give(ISSUER, mandate(OPERATOR, 100))]);

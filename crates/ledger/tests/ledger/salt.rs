@@ -15,6 +15,27 @@ fn open(state: &State, version: Version, number: u8) -> State {
     state.execute(&rules, NOW, &[&transfer]).unwrap().salted_by(version, [&signed])
 }
 
+/// Whether one who knows an opening, but not its signature, can work out the roots of balances and of keys.
+fn confirms_a_guess(version: Version) -> [bool; 2] {
+    let transfer = Transfer { to: Payee::New(key(1)), fee_limit: Amount(100), ..pay(1, 0, 5) };
+    let rules = Rules { version, ..Rules::default() };
+    let [real, guessed] = [1, 2].map(|byte| {
+        let signed = SignedTransfer { transfer, signature: Signature([byte; 64]) };
+        let state = genesis(&[1000; 2]).execute(&rules, NOW, &[&transfer]).unwrap();
+        *state.salted_by(version, [&signed]).summary()
+    });
+    [real.balances_root == guessed.balances_root, real.keys_root == guessed.keys_root]
+}
+
+/// Only a new version could change a root: `journal/bugs/bug-roots-can-be-guessed.md`.
+#[test]
+#[should_panic(expected = "a root confirms a guess")]
+fn known_bug_below_version_4_no_root_confirms_a_guess() {
+    assert_eq!(confirms_a_guess(Version::GUARDED_KEYS), [false; 2]);
+    let older = [Version(2), Version::SALTED].map(confirms_a_guess);
+    assert_eq!(older, [[false; 2]; 2], "a root confirms a guess");
+}
+
 /// Headers carry these roots for ever, so no later program may compute others.
 #[test]
 fn the_salted_roots_are_pinned() {
