@@ -50,3 +50,12 @@ Later a busy client has 0.3 to 0.4% over 380 ms, before and after, while half of
 - **Cold windows.** A steady flow passes them. A caller that stalls for 30 ms in its first second loses nothing more. One that stalls for 100 ms at its very start adds 70 to that second's p90.
 
 **Cost.** A client of middling rate may keep to gateways that are up to 25 ms slower than the best for its first 4,000 requests. A gate's four may all be liars, who can then add what they could before.
+
+**On real nodes** it ran once, among 20 on six crowded cores with two slow, at 600 a second. The audit was clean. Its 69 single payments had a p50 of 374 ms and a worst of 764, and riders 369 and 637. That is too few to show a gain, and it had no control.
+
+## What was left alone
+
+- **Readiness.** [Four times the room, with a leader that checks at once](slices-speed.md#each-changes-own-gain-among-100), gained 9 ms of the p99, where a row is good to 20. It would also give liars more to make a leader supply.
+- **The leader's prompt checks** have never been measured alone, and only the full network could do that.
+- **The nodes' own first second among 100.** Among four on one box it is like any other. The model has no cold machines, so they may be the rest of that second's wait.
+- **A client that knows five gateways** uses all of them at the peak, so none of these rules helps it.

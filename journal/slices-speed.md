@@ -134,7 +134,7 @@ No drawn schedule has 33 validators, so sealed votes go alone only in their own 
 | A view's first round is longer than a spacing | 72 ms to the notarization, and 80 between cuts. So frames miss the times that they are aimed at | Cut a slice before the last is notarized, and derive ahead. Summarize a close after its vote |
 | A commit is 110 ms, where the trips are 35 | Each round takes 26 to 30 ms for a trip of 11. Async threads run for 1.0 cores and wait 1.4 s a second for one | Fewer messages still: the word that a slice is saved, and certificates round the ring. A transport with fewer tasks a message |
 | Readiness | With a quick leader 14% of transfers, and a third of the slowest, missed a cut because their lane was over 71 transfers ahead | Sharing that room among lanes would let liars triple what a leader must supply, so it was not built |
-| The client's first seconds | A p99 of about 900 ms for 5 s | Not traced. The suspect is that it has yet to find the slow gateways |
+| The client's first seconds | A p99 of about 900 ms for 5 s | It is the first second alone, and [partly mended](few-gateways.md) |
 
 With the stages of the best row, a transfer that just misses a cut waits about 260 ms. So 200 needs a shorter commit, and no policy gives that.
 
