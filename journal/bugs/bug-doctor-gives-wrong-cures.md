@@ -13,6 +13,7 @@ Found by breaking a real network of four in about 45 ways, and reading each repo
 | A full volume of shares, by reading | Lower `retention`, which frees no share | Grow it |
 | A peer's address leads to another node or to an API | Compare the network and the release | First, check the addresses |
 | Run by a user who cannot open `data/` | The node is not running | It may be running. In JSON, `running` is null |
+| Two of four are down | No cure, and `status` said that three more were needed | Start them, and wipe nothing. `status` says that it sees no quorum |
 
 **Cause.** One piece of advice followed every error of a step, whatever the error was.
 

@@ -59,8 +59,8 @@ fn examine(dir: &Path, report: &mut Report) {
         key must be replaced: see docs/operate/changes.md.";
     let key = secret_file::read(&dir.join(&config.key));
     let Some(_) = require_readable(report, "settings", key, advice) else { return };
-    let advice = "Mend that before the node's next start. If the network's folder is lost or damaged, any \
-        operator has a copy.";
+    let advice = "Mend that before the node's next start. If the network's folder has moved, correct \
+        `network` in node.toml. If it is lost or damaged, any operator has a copy.";
     let node = require_readable(report, "settings", Checked::new(dir, &config), advice);
     let Some(node) = node else { return };
 

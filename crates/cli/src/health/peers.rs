@@ -80,7 +80,10 @@ pub fn check(node: &Checked, running: Option<(&Live, &Summary)>, report: &mut Re
             report.add(
                 "peers",
                 if is_new { Level::Warning } else { Level::Fault },
-                format_args!("the node can work with {usable} validator(s), and it takes {quorum}"),
+                format_args!(
+                    "the node can work with {usable} validator(s), and it takes {quorum}. Start or \
+                     reach the others, and wipe nothing"
+                ),
             );
         }
     }

@@ -138,7 +138,8 @@ impl fmt::Display for Summary {
             match self.spare_validators {
                 Some(spare @ 1..) => format!("{spare} more validator(s)"),
                 Some(0) => "no validator: restart none".into(),
-                Some(spare) => format!("none: this node sees {} too few voting", -spare),
+                // Without a quorum those that run stop saying that they vote, so the count would mislead.
+                Some(_) => "none: this node sees no quorum voting".into(),
                 None => "not known".into(),
             },
         )?;
