@@ -13,3 +13,4 @@ A move counts as pending for as long as answers from the old address could still
 **Cost.** One short request a second from each node to each validator. A liar can lower the count by one, as it could by saying that it does not vote. Nodes of 0.2.0 answer that they have nothing.
 
 **Tests.** `beside_a_broken_link_no_validator_says_that_the_chain_can_spare_one` and `a_second_move_is_refused_until_the_first_validator_has_moved`.
+`known_bug_the_chain_can_spare_a_validator_while_both_ends_of_a_broken_link_say_voting` shows what is open. In it the chain goes on for about 8 s after the stop, until both ends stop saying `voting`.

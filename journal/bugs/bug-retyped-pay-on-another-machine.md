@@ -19,3 +19,4 @@ and the ledger takes at most one of the two. A checksum over the network, the ke
 **The locks** are as they were. The turn, the claim and the file share one function, `record::lock`. The turn cannot replace the claim's lock, which `resolve` and 0.3.0 take without a turn.
 
 **Test.** `what_a_run_prints_before_it_sends_finishes_its_payment_where_none_of_its_files_are`.
+`known_bug_an_interrupted_pay_that_is_retyped_without_its_notes_pays_once` shows what is open.

@@ -253,6 +253,19 @@ async fn an_own_change_stays_unfinished_while_too_few_nodes_show_it() {
     assert_eq!(run(root, &change)["resumed"], true);
 }
 
+/// Nothing tells it from a first run: `journal/bugs/bug-retyped-pay-on-another-machine.md`.
+#[tokio::test]
+#[should_panic(expected = "it paid again")]
+async fn known_bug_an_interrupted_pay_that_is_retyped_without_its_notes_pays_once() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let pay = "pay --from 1 --to 2 --amount 100";
+    leave_ordered(root, pay);
+    fs::remove_dir_all(root.join("network/payments")).unwrap();
+    let retyped = run(root, pay);
+    assert_eq!(crate::payments::balance(root, 1, &retyped), BALANCE - 101, "it paid again");
+}
+
 #[tokio::test]
 async fn what_a_run_prints_before_it_sends_finishes_its_payment_where_none_of_its_files_are() {
     let root = tempfile::tempdir().unwrap();

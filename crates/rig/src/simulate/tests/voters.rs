@@ -28,3 +28,21 @@ fn a_validator_whose_votes_are_late_keeps_its_lane_and_serves_its_clients() {
         });
     }
 }
+
+/// `journal/bugs/bug-broken-link-goes-unseen.md`
+#[test]
+#[should_panic(expected = "all said that they vote")]
+fn known_bug_the_chain_can_spare_a_validator_while_both_ends_of_a_broken_link_say_voting() {
+    Scene::play(calm_network(0, Rules::default()), async |scene @ Scene(world)| {
+        let [leader, spared, one, other] = scene.by_turn();
+        scene.lose(0, [one, other], [one, other], Traffic::All);
+        world.sleep(Duration::from_secs(10)).await;
+        if (0..4).all(|node| scene.status(node).voting) {
+            world.machines[spared].stop(world, false);
+            // The two ends go on voting until they notice that no quorum answers them.
+            world.sleep(Duration::from_secs(20)).await;
+            let goes_on = scene.pays_within(Duration::from_secs(10), leader).await;
+            assert!(goes_on, "all said that they vote, and the chain stopped without one");
+        }
+    });
+}
