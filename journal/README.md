@@ -10,16 +10,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [deferred-execution.md](deferred-execution.md) | What ordering before executing buys, against k = 0 |
 | [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
 | [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
-| [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
-| [unpaid-in-the-client.md](unpaid-in-the-client.md) | Every interface proves a transfer unpaid by the same code, and nodes are asked in two ways |
-| [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
-| [gates.md](gates.md) | A call with a deadline, a quick no, and leaving a silent gateway |
 | [few-gateways.md](few-gateways.md) | Why single payments and a run's first second waited twice as long |
-| [outside-keys.md](outside-keys.md) | Signing through a callback or a command |
-| [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
-| [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
-| [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
-| [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
 | [fares.md](fares.md) | Splits, holds, lost cards, cancels and offline taps: their encoding, their state, and what they cost |
 | [mandates.md](mandates.md) | Charging a rider within a cap: all that a mandate meets, draws judged by payer, and what they cost |
 | [state-tree.md](state-tree.md) | A copy-on-write tree, and what having no rollback code costs |
@@ -41,12 +32,9 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [forwarding.md](forwarding.md) | Handing transfers to another lane, how that went wrong under overload, why liars could starve fares on full cores, and what forwarders are held to |
 | [certificates-confirm.md](certificates-confirm.md) | Letting a request's own certificates stand in for the quorum's round |
 | [slices.md](slices.md) | Committing each block in slices, so that a certificate comes before the block is whole |
-| [slices-speed.md](slices-speed.md) | Making slices quick among 100: the leader's policy, the first slice, busy lanes and the cores |
 | [slices-on.md](slices-on.md) | Making slices the default: what broke, reads that no longer wait, limits in views, and the upgrade |
 | [open-blocks.md](open-blocks.md) | Power cuts, exports, choices, halts and look-ups while a block has only slices |
 | [round-beside-the-batch.md](round-beside-the-batch.md) | Sending a transfer on before a quorum has shown that its gateway is fresh |
-| [shares-by-name.md](shares-by-name.md) | Weights for credentials, and which older rules they could not replace |
-| [lighter-mempool.md](lighter-mempool.md) | Taking the reserve and the cache misses off the mempool's one task |
 | [block-log.md](block-log.md) | Writing batches ahead of the vote, and finding an old transfer |
 | [connections.md](connections.md) | Who dials, and how a dead connection is noticed |
 | [stalling-leaders.md](stalling-leaders.md) | Shortening the views that follow a skipped one, which terms replaced |
@@ -58,26 +46,30 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [names.md](names.md) | Looking up names so that a slow resolver stops nothing |
 | [log-and-signals.md](log-and-signals.md) | Dropping lines that nobody reads, and reloading a certificate |
 | [two-clocks.md](two-clocks.md) | Why timers do not read the time of day |
+| [blaming-leaders.md](blaming-leaders.md) | Keeping a leader while commits wait for a slow voter, and passing over bad ones sooner |
+| [one-backoff.md](one-backoff.md) | Strikes alone set the leader's bound and the engine's timeouts |
+| [repair.md](repair.md) | Asking for missing batches without adding to an overload |
+| [claims.md](claims.md) | What frames cost a large committee, and what 1,000 validators need |
+| [cutting-ahead.md](cutting-ahead.md) | Cutting batches before they are ready, and what liars can make of that |
+| [vouching.md](vouching.md) | Verifying fewer signatures: two sound ways, why the chosen one is sound, and what junk still costs |
+| [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
+| [lanes-review.md](lanes-review.md) | Why tags, forks and derived blocks are safe, four faults that a review found, and what it left |
+| [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
+| [lanes-under-lies.md](lanes-under-lies.md) | Why honest lanes got half of each block beside liars that pay, and what can bound such liars |
+| [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
+| [gateway-crate.md](gateway-crate.md) | Why the gateway was first kept a module of the node |
+| [eight-crates.md](eight-crates.md) | How the node is split into eight crates, and the edges that were cut |
 
 | Recovery | |
 |---|---|
-| [one-backoff.md](one-backoff.md) | Strikes alone set the leader's bound and the engine's timeouts |
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [vote-journal.md](vote-journal.md) | Two prewritten files in place of a file for each view |
-| [time-to-commit.md](time-to-commit.md) | Syncs, writes and signatures between a block's time and its commit |
-| [following.md](following.md) | Voting on a majority's work, so that a commit waits only for the slowest machine's signatures |
-| [blaming-leaders.md](blaming-leaders.md) | Keeping a leader while commits wait for a slow voter, and passing over bad ones sooner |
-| [slowest-machine.md](slowest-machine.md) | What a payment still waits for the slowest machine to do, with a third down or lying |
-| [two-cores.md](two-cores.md) | A machine that has lost most of its cores: why it held the chain for seconds, and the work that it is now spared |
 | [starved-machines.md](starved-machines.md) | Telling that a host takes a machine's time, so that it rests and stops leading, and blaming nobody while deaf |
-| [repair.md](repair.md) | Asking for missing batches without adding to an overload |
-| [sealed-votes.md](sealed-votes.md) | Taking the vote guard's delay off a commit |
 | [vote-guard.md](vote-guard.md) | Holding back *finalize* by one message delay, so that no old disk signs twice |
 | [restored-backups.md](restored-backups.md) | How a validator notices that its `data` was put back |
 | [validators-keep-history.md](validators-keep-history.md) | Why history rests on no follower |
 | [coded-history.md](coded-history.md) | Keeping old blocks as shares, and voting before they are back |
 | [years.md](years.md) | Starts and memory that do not grow with history, and a quick return after a long absence |
-| [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
 | [deleting.md](deleting.md) | What lets a node or a backup delete a block or a share |
 | [new-genesis.md](new-genesis.md) | How controllers, freezes, holds and mandates reach a new network |
 | [status-and-doctor.md](status-and-doctor.md) | How a command finds out whether a node is well |
@@ -94,16 +86,13 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [snapshots.md](snapshots.md) | Which state to save, and whose to fetch |
 | [one-fetcher.md](one-fetcher.md) | One window for all downloads, telling a full link from a slow peer, and keeping live batches |
 | [fresh-states.md](fresh-states.md) | Serving settled states from memory, and choosing a snapshot by time |
+| [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 
 | Clients | |
 |---|---|
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
 | [fair-queue.md](fair-queue.md) | One fair queue and a paced lane, so that a backlog drains in order and a light client hardly waits |
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |
-| [vouching.md](vouching.md) | Verifying fewer signatures: two sound ways, why the chosen one is sound, and what junk still costs |
-| [claims.md](claims.md) | What frames cost a large committee, and what 1,000 validators need |
-| [cutting-ahead.md](cutting-ahead.md) | Cutting batches before they are ready, and what liars can make of that |
-| [waste-budget.md](waste-budget.md) | One budget for each lane in place of five defences against junk, and why it carries over between blocks |
 | [expiry.md](expiry.md) | Who may say that a transfer has expired, and transfers timed to be spread for no fee |
 | [lying-gateways.md](lying-gateways.md) | How a client tells that a gateway is late, what that costs the gateway, and how a first payment gets past 33 liars |
 | [quickest-gateways.md](quickest-gateways.md) | How the Rust client finds its near gateways, and leaves those that delay it |
@@ -113,15 +102,26 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [quick-client.md](quick-client.md) | What a transfer costs the client, and a bounded load for the highest rate |
 | [follower-queue.md](follower-queue.md) | A follower queues what the validators are taking now, and what is left of the node's rules for a backlog |
 | [measured-gateways.md](measured-gateways.md) | Giving a gateway what it is measured to deliver, and leaving one within a few slices |
-| [gaps-in-history.md](gaps-in-history.md) | A follower that was away for longer than validators keep blocks |
 | [closing-the-day.md](closing-the-day.md) | Old balances from saved sums, the report, postings, own feeds, references, and the index's size |
 | [statements-and-feed.md](statements-and-feed.md) | A feed that cannot skip, and an index by account |
 | [dashboard.md](dashboard.md) | Showing hot senders without tracking them |
 | [replaced-keys.md](replaced-keys.md) | What a replaced key learns, and why the index of keys stays |
 | [privacy.md](privacy.md) | Credentials, tokens and attested balances, and the indirect ways in which a gateway told of an account |
 | [proxies.md](proxies.md) | Finding out what a proxy speaks, and how many requests it takes |
-| [gateway-crate.md](gateway-crate.md) | Why the gateway was first kept a module of the node |
-| [eight-crates.md](eight-crates.md) | How the node is split into eight crates, and the edges that were cut |
+| [one-engine.md](one-engine.md) | One client for Rust, Python and TypeScript, and what Python's tests found in it |
+| [unpaid-in-the-client.md](unpaid-in-the-client.md) | Every interface proves a transfer unpaid by the same code, and nodes are asked in two ways |
+| [bulk-calls.md](bulk-calls.md) | Bulk calls, and a quick no |
+| [gates.md](gates.md) | A call with a deadline, a quick no, and leaving a silent gateway |
+| [outside-keys.md](outside-keys.md) | Signing through a callback or a command |
+| [orders.md](orders.md) | Paying once across replicas, with no storage and any clocks |
+| [ids-in-files.md](ids-in-files.md) | Which ids a file that pays may have, so that no spreadsheet makes one of another |
+| [paying-twice.md](paying-twice.md) | Proving who holds an id, and noticing a command that is typed again |
+| [files-that-people-write.md](files-that-people-write.md) | One reader for CSV files, and the rules that a new genesis keeps |
+| [audits.md](audits.md) | Statements with balances, proofs of their lines, and finding an old payment by its id |
+| [shares-by-name.md](shares-by-name.md) | Weights for credentials, and which older rules they could not replace |
+| [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
+| [read-path.md](read-path.md) | Reads as plain functions of a tip, and a name for each limit |
+| [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |
 
 | Testing | |
 |---|---|
@@ -137,10 +137,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [load-tool.md](load-tool.md) | A load that stays out of its own figures |
 | [test-schedule.md](test-schedule.md) | Running the steps of `scripts/test` side by side, without crowding the timed tests |
 | [seed-13.md](seed-13.md) | Repeating an old failure on the code of its time |
-| [false-negatives.md](false-negatives.md) | Saying "forged", "expired" or "refused" only on evidence that was checked |
 | [libraries.md](libraries.md) | Which hand-written parts a library replaced, and which it did worse |
 | [manual.md](manual.md) | Halving the manual by topics, true verdicts on the promises, and running its commands |
-| [read-path.md](read-path.md) | Reads as plain functions of a tip, and a name for each limit |
 
 | Speed | |
 |---|---|
@@ -155,8 +153,10 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [after-an-outage.md](after-an-outage.md) | Why a backlog kept itself alive |
 | [starved-cores.md](starved-cores.md) | Why the rate fell after an outage on starved cores, and why P6 breaks there |
 | [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
-| [joint-lies.md](joint-lies.md) | Attacks that break no rule, and what each did to the node |
-| [lanes-under-lies.md](lanes-under-lies.md) | Why honest lanes got half of each block beside liars that pay, and what can bound such liars |
-| [proof-of-misbehaviour.md](proof-of-misbehaviour.md) | What a node keeps of a fork or of conflicting votes, and why so little |
-| [lanes-review.md](lanes-review.md) | Why tags, forks and derived blocks are safe, four faults that a review found, and what it left |
-| [unreadable-is-not-pending.md](unreadable-is-not-pending.md) | Why a look-up in a gap or a damaged block is `not_ready` |
+| [time-to-commit.md](time-to-commit.md) | Syncs, writes and signatures between a block's time and its commit |
+| [following.md](following.md) | Voting on a majority's work, so that a commit waits only for the slowest machine's signatures |
+| [slowest-machine.md](slowest-machine.md) | What a payment still waits for the slowest machine to do, with a third down or lying |
+| [two-cores.md](two-cores.md) | A machine that has lost most of its cores: why it held the chain for seconds, and the work that it is now spared |
+| [sealed-votes.md](sealed-votes.md) | Taking the vote guard's delay off a commit |
+| [lighter-mempool.md](lighter-mempool.md) | Taking the reserve and the cache misses off the mempool's one task |
+| [slices-speed.md](slices-speed.md) | Making slices quick among 100: the leader's policy, the first slice, busy lanes and the cores |

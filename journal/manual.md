@@ -24,3 +24,11 @@ A promise that the programs contradict on purpose is called overstated, since no
 
 **Commands.** Copies of the commands in tests would drift from the pages. So the tests read the pages, and name only the commands that need a value filled in. A command that is added is run with no change to a test.
 They pass over those that install, those that need root, `scripts/test` itself, and verifying a proof of misbehaviour, which another test does with a real liar. The rig's commands run at a smaller size.
+
+## The reading before 0.4.0
+
+- **Limits left the known issues.** Seven rows were costs of the design or upgrade steps, such as the size of a snapshot. Each went to the page on its topic, where an operator meets it in time.
+- **Ten more bugs got a test that is expected to fail.** Two of them show a cause and not the symptom, which depends on the machine: a large batch that expires, and late orders with short blocks.
+  Two rows still have none. A machine that is short of cores was [not reproduced](starved-machines.md), and an idle validator's memory has [no known cause](years.md).
+- **A wrong guess.** The first test of a broken link paid at once after the spare validator stopped, and passed. The chain goes on for about 8 s before it stops.
+- **What was false.** The wire specification lacked the scope `cards`, the frames' timing was that of whole blocks, and the index of bugs called over thirty open that no test or row still shows.

@@ -33,6 +33,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |
 | [bug-late-orders-with-short-blocks.md](bug-late-orders-with-short-blocks.md) | With 50 ms blocks, an order that has missed an attempt waits several times as long |
 | [bug-finalization-of-a-lost-block.md](bug-finalization-of-a-lost-block.md) | Nodes stop short of the last block that is left, if one knows of a later block that is lost |
+| [bug-controllers-mandates-outlast-its-key.md](bug-controllers-mandates-outlast-its-key.md) | Mandates that a thief gives with a controller's key outlast that key |
 
 | Fixed, or gone with the design that had them | |
 |---|---|

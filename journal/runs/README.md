@@ -19,3 +19,4 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [slices-among-100.md](slices-among-100.md) | Slices beside 0.3.0 on the full network and on one box, and the runs that were lost |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a transfer on the full network beside its limit, and why the last machines were last |
 | [power-loss.md](power-loss.md) | Certified payments after real power cuts at the peak, on the nodes and in `export-state` |
+| [release-0.4.0.md](release-0.4.0.md) | The final code of 0.4.0 on the full network |
