@@ -250,8 +250,11 @@ impl World {
         if self.plan.segment_heights.is_some() && machine.peer.index() < self.plan.validators {
             return true;
         }
-        let time = self.record.lock().history.ledger[height.0 as usize - 1].header.time;
-        self.plan.retention.is_none() || self.now().since(time) <= self.plan.rules.lifetime_max()
+        // The record may not have copied the newest block yet.
+        let time =
+            self.record.lock().history.ledger.get(height.0 as usize - 1).map(|it| it.header.time);
+        let is_live = |time| self.now().since(time) <= self.plan.rules.lifetime_max();
+        self.plan.retention.is_none() || time.is_none_or(is_live)
     }
 
     async fn insist<Done: Future<Output = bool>>(
