@@ -639,4 +639,4 @@ It found no test that had gone, and no assertion that had been eased, without an
 | `false_complaints_evict_no_one_though_an_honest_validator_complains_too` | The honest complainer heard nobody for 6 s | It gets none of the leader's frames for those 6 s | A validator that hears from under f + 1 [no longer complains](starved-machines.md), so the scene had lost its complainer. No assertion changed | Accepted, as a changed rule. An honest validator must still complain, and no honest leader may be replaced. A unit test has the validator that hears nobody |
 | `with_slices_a_lone_payment_leaves_a_gateway_that_drops_it_within_a_few_slices` | One client had to meet ten dropping gateways, and their payments' median wait was 500 ms at most | Twelve clients have to meet ten together, with the same bounds on the median and on each one's copies. It was changed after it had failed | [A gate now keeps to a few gateways](few-gateways.md), so that client met only one, and waited 472 ms | Accepted. The count of ten only sets the scene, and seed 0 is the old client |
 | `a_healthy_node_logs_little…`, and the order of steps in `scripts/test` | It and the other real networks ran beside compilers and simulations | It runs alone, and the others once those have ended. It was changed after it had failed | Beside two compilers, four terms of honest leaders ended within 5 s, and each is a line of the log | Accepted in part. No assertion, bound or seed changed, and a stalled node is not a healthy one. But the conditions are easier, and the stalls were only guessed to be syncs. Nothing was lost, and no answer was wrong |
-| The runner's guard against hangs, for the simulations | A simulation was ended after 30 minutes of real time | After 60 | The attack by `bury` passed in 17 minutes on one machine and in 24 on another. Its bounds are in simulated time, and none changed | Awaits a verdict |
+| The runner's guard against hangs, for the simulations | A simulation was ended after 30 minutes of real time | After 60 | The attack by `bury` passed in 17 minutes on one machine and in 24 on another. Its bounds are in simulated time, and none changed | Accepted. The test had not failed, a simulation goes by no real clock, and a hang still fails |
