@@ -20,3 +20,4 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a transfer on the full network beside its limit, and why the last machines were last |
 | [power-loss.md](power-loss.md) | Certified payments after real power cuts at the peak, on the nodes and in `export-state` |
 | [release-0.4.0.md](release-0.4.0.md) | The final code of 0.4.0 on the full network |
+| [last-check.md](last-check.md) | The last independent check of 0.4.0, and the five runs of the black box that failed |
