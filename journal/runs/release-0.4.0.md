@@ -46,3 +46,26 @@ In calm the five sites' p99s were 336 to 385, and single seconds' 285 to 483. Tr
 - In the two highest rates, whole blocks came 900 ms apart at times. That was not traced.
 
 Not run: a slow machine made to lead, a lost site, a pause, a cut, a divergence, a liar that stays inside every limit, and machines without IFMA.
+
+## On one box
+
+Four validators and the load on a quiet AMD EPYC of 32 cores without IFMA, unless a row says otherwise. The releases ran in turn, each run with a new seed, and every audit was clean. A * marks a run that the load tool limited.
+
+| `tollway-rig bench` | | 0.3.0 | 3add8689 |
+|---|---|---|---|
+| `--rate 90000 --seconds 30` | p99, ms | 559, 552, 555 | 128, 129, 129 |
+| | µs a transfer | 47.1, 46.5, 46.1 | 48.1, 47.9, 48.7 |
+| The same for 140 s, while the load tool signs on 3.3 cores | p99, ms | 556, 556, 553 | 142, 151, 144 |
+| | Memory, MB | 1,788, 1,747, 1,730 | 1,621, 1,626, 1,615 |
+| `--burn-us 0 --rate 250000 --accounts 1000000 --seconds 10` | p99, ms | 622, 630, 613 | 187, 485, 331 |
+| | µs a transfer | 18.0, 17.9, 17.6 | 18.8, 18.0, 18.2 |
+| The same at 350,000 | p99, ms | 716, 689, 687 | 835, 553, 325 |
+| | The worst wait, ms | 853, 807, 771 | **4,279,** 1,254, 421 |
+| | µs a transfer | 17.5, 17.3, 18.3 | **19.9, 20.6, 20.6** |
+| The same at 420,000 | p99, s | 6.2 *, 3.8 *, 6.2 * | 6.0 *, 5.8 *, 7.0 * |
+| `--validators 100 --rate 3000 --seconds 15` | p99, s | 5.9 *, 3.4, 3.5 * | 2.7, 2.9 *, 2.6 |
+| | Memory, MB | 470, 463, 467 | 459, 459, 460 |
+
+So near the highest rate slices cost 18% more CPU, where the aim was under 5% of the rate.
+
+An old transfer took 20.32 bytes of a validator's shares among 16, in one run of 150 s at 10,000 a second. The same run of 4a25cb70 gave 20.10.
