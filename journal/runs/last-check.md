@@ -53,3 +53,20 @@ New cases were tried at 4a25cb70: 53 odd ids, columns and files; batches that we
 **One fault was found, and mended:** `pay --batch` ignored columns such as `mandate_payee`, and opened the card without its mandate. At f6db4fcc they are refused, and a used `--save` name stopped all 32 pairs of users and signers from paying again.
 
 **No new case was tried** for `fares.py`, the pruning of backups, flipped bits in memory, the dashboard, `begin` among 300, clocks that revive credentials, plain HTTP, the systemd unit, overlapping look-ups of keys, or orders signed outside the client. Nor was a real spreadsheet program used, or a starved virtual machine.
+
+## The other checks of the final code
+
+These were run by the code's authors, on the programs of 3add8689. The seeds ran in the idle class beside most of the others.
+
+| Check | Result |
+|---|---|
+| Seeds 700000 to 704999, with 500 each of `--handovers`, `--overload`, `--slow-voters` and `--fares 8` | 4,994 pass. Five met a panic of the rig's own, and pass with the mended rig: 700100, 700933, 702453, 702469 and 704769. **One fails,** as told below |
+| A rolling upgrade from 0.3.0, with its clients | Passed |
+| 16 validators rolled from 0.3.0 at 2,000 a second, then a new version, fee and validator | Nothing lost or expired, and no gap over 590 ms. There were no faults or liars |
+| 15 attacks on 16 validators, with outside bounds | **Five miss their bound on the p99,** which is calm's plus 200 or 300 ms. `scatter` and `ambush` gave 606 to 654 ms, about what whole blocks give, and `late` gave 452 against 440. Every bound on gaps and worst waits held, and nothing was lost |
+| 19 reproducers of the bugs of 0.3.0 | 11 pass, and three have their files refused before any payment. Two wait for an answer that a replaced key no longer gets, and one looks for the old layout of an id. One names a choice without its open slice, which the node refuses; it passed at 4a25cb70. **One still shows:** a first start on 900,000 unfiled shares costs 933 bytes for each |
+| 144 reproducers of older bugs | 136 pass. Two have their files refused. Six cannot reach their case: five of those passed at about 4a25cb70 once adapted, and the sixth fails alike with 0.3.0 |
+
+**Seed 702954, with `--handovers`, fails the verdict on conflicting votes.** The checker says that a validator voted to finalize a view after voting to nullify the one before, with no finalization between.
+The log shows that finalization: two of seven validators nullified, five finalized, and all seven took the certificate before the next vote. `check_terms` takes a view for unfinalized once more than f have nullified it,
+and is given one f for all epochs, in a plan that begins with six validators. So this reads as the checker's error. It is not mended, and the seed still fails.

@@ -55,6 +55,7 @@ Four validators and the load on a quiet AMD EPYC of 32 cores without IFMA, unles
 |---|---|---|---|
 | `--rate 90000 --seconds 30` | p99, ms | 559, 552, 555 | 128, 129, 129 |
 | | µs a transfer | 47.1, 46.5, 46.1 | 48.1, 47.9, 48.7 |
+| The same for 60 s, all signed ahead | p99, ms | 558, 555, 549 | 133, 127, 126 |
 | The same for 140 s, while the load tool signs on 3.3 cores | p99, ms | 556, 556, 553 | 142, 151, 144 |
 | | Memory, MB | 1,788, 1,747, 1,730 | 1,621, 1,626, 1,615 |
 | `--burn-us 0 --rate 250000 --accounts 1000000 --seconds 10` | p99, ms | 622, 630, 613 | 187, 485, 331 |
@@ -69,3 +70,16 @@ Four validators and the load on a quiet AMD EPYC of 32 cores without IFMA, unles
 So near the highest rate slices cost 18% more CPU, where the aim was under 5% of the rate.
 
 An old transfer took 20.32 bytes of a validator's shares among 16, in one run of 150 s at 10,000 a second. The same run of 4a25cb70 gave 20.10.
+
+## Beside TigerBeetle
+
+Three rounds in turn on the same 8 cores, with IFMA, on an otherwise quiet machine. Both had a closed loop of 15 s, of which the first 3 were left out, and a million accounts. Every balance was checked. TigerBeetle was 52ad553, with three replicas and 8 clients.
+Tollway had four validators, no burn, and `tollway-rig bulk` with 128 callers, or 64 for splits.
+
+| Thousands of payments a second | | Median | Cores used |
+|---|---|---|---|
+| Single transfers | 308, 238, 235 | 238 | 7.2 |
+| Splits of 8 | 1,484, 1,288, 991 | 1,288 | 7.2 to 7.5 |
+| TigerBeetle | 289, 262, 318 | 289 | 2.4 to 2.8 |
+
+Tollway's rate fell from round to round, and two of its six runs evicted a leader. Neither was traced. 0.3.0 was not run.
