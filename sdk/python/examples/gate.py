@@ -8,6 +8,7 @@ reader: its account and its counter. Run it with --settle from a timer.
 import argparse
 import asyncio
 import json
+import os
 import sqlite3
 import sys
 import time
@@ -138,6 +139,9 @@ class Gate:
 
 
 async def main(options: argparse.Namespace) -> None:
+    # It has the riders' journeys. SQLite gives its other files the mode of this one.
+    os.close(os.open(options.database, os.O_CREAT, 0o600))
+    os.chmod(options.database, 0o600)
     folder, database = Folder(options.dir), sqlite3.connect(options.database, isolation_level=None)
     database.execute("PRAGMA journal_mode = WAL")
     database.execute(TABLE)

@@ -75,6 +75,7 @@ async def test_a_gate_opens_refuses_and_falls_back_to_the_offline_tap(tmp_path: 
             "refuse: the tap was used before",
             "refuse: declined",
         ]
+        assert (tmp_path / "taps").stat().st_mode & 0o077 == 0, "other users can read journeys"
         # A paused node finds the requests when it wakes, so it may order even the refused tap.
         try:
             for node in nodes:
