@@ -6,6 +6,7 @@ mod begin;
 pub mod checkup;
 mod config;
 mod dials;
+pub mod durations;
 mod handshakes;
 mod introductions;
 mod last_addresses;

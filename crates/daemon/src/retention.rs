@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, time::Duration};
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Error, Result};
 
 /// How long committed blocks are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,15 +40,7 @@ impl FromStr for Retention {
         if text == "forever" {
             return Ok(Self::Forever);
         }
-        let duration = humantime::parse_duration(text)?;
-        let has_unit =
-            |unit| text.split(|letter: char| !letter.is_alphabetic()).any(|it| it == unit);
-        // Beside hours or seconds, as in "1h 30m", it can only be minutes.
-        ensure!(
-            !has_unit("m") || has_unit("h") || has_unit("s"),
-            "the `m` in a retention of {text:?} could be minutes or months: write `minutes` or `months`"
-        );
-        Ok(Self::For(duration))
+        Ok(Self::For(crate::durations::parse(text)?))
     }
 }
 

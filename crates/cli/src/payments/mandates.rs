@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
 use tollway_client::{Client, Signer};
+use tollway_daemon::durations;
 use tollway_protocol::{AccountId, Amount, Code, Height, Mandate, Timestamp, Transfer, api};
 
 use super::{look, pay::Options};
@@ -19,7 +20,7 @@ pub struct Limit {
     /// The most that the payee may draw in one period, in minor units.
     #[arg(long, value_name = "AMOUNT", requires = "period", value_parser = cap)]
     cap: Option<Amount>,
-    /// The length of a period, such as 1d or 7d.
+    /// The length of a period, such as 1d or 31d. Months and years have no one length.
     #[arg(long = "per", value_name = "DURATION", requires = "cap", value_parser = period_length)]
     period: Option<Duration>,
     /// Any moment at which a period begins, such as 2027-01-04T04:30:00+01:00 [default: now, unless
@@ -58,14 +59,14 @@ fn cap(text: &str) -> Result<Amount> {
 }
 
 fn period_length(text: &str) -> Result<Duration> {
-    let period = humantime::parse_duration(text)?;
+    let period = durations::parse_period(text)?;
     let is_whole = period.subsec_nanos().is_multiple_of(1_000_000);
     ensure!(is_whole && !period.is_zero(), "a period is a whole number of milliseconds, and not 0");
     Ok(period)
 }
 
 pub fn in_words(cap: Amount, period_ms: u64) -> String {
-    format!("{cap} per {}", humantime::format_duration(Duration::from_millis(period_ms)))
+    format!("{cap} per {}", durations::in_days(Duration::from_millis(period_ms)))
 }
 
 /// A mandate and what it has used.
