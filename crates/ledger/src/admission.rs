@@ -13,8 +13,7 @@ use crate::{Profile, summary::MandateNote};
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
-    /// Its own [`Transfer::worst_case_debit`]. That is slow for an opening, so it is found along
-    /// with the lookups, on all cores even if one sender fills the block.
+    /// Its own [`Transfer::worst_case_debit`].
     pub debit: Result<Amount, Code>,
     /// How many accounts exist after block n - k.
     pub accounts: u32,

@@ -6,7 +6,8 @@ use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Claim, Code, Height, Rules, Signatory, SignedTransfer, Timestamp, Transfer,
+    AccountId, Amount, Claim, Code, Height, PublicKey, Rules, Signatory, SignedTransfer, Timestamp,
+    Transfer,
 };
 
 use self::draws::Draws;
@@ -178,11 +179,22 @@ impl Reserve {
     /// Senders are judged in parallel. So the transfers that take from a second account come after all others,
     /// with the draws first among them.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
+        self.admit_knowing(time, transfers, PublicKey::is_weak)
+    }
+
+    /// The same for a caller that has checked the new keys. It does no cryptography of its own.
+    pub fn admit_knowing(
+        &self,
+        time: Timestamp,
+        transfers: &[&Transfer],
+        is_weak: impl Fn(&PublicKey) -> bool + Sync,
+    ) -> Admission {
         let (mut ids, mut shards, judged) = by_home(transfers, |earlier, indexes, transfers| {
             // The lookups are the slow part, and need no order. So they are spread over the cores even
             // when one sender fills the block.
             let tasks = transfers.par_chunks(2 * TASK_ITEMS_MIN);
-            let all_facts: Vec<Vec<Facts>> = tasks.map(|task| self.all_facts(time, task)).collect();
+            let all_facts: Vec<Vec<Facts>> =
+                tasks.map(|task| self.all_facts(time, task, &is_weak)).collect();
             let (mut refused, mut spanning, mut draws) = (Vec::new(), Vec::new(), Draws::default());
             for ((&index, transfer), mut facts) in
                 indexes.iter().zip(transfers).zip(all_facts.into_iter().flatten())
@@ -272,13 +284,19 @@ impl Reserve {
         all_facts
     }
 
-    /// Checking a new account's key takes as long as a signature, so it is skipped for a transfer that
-    /// is refused anyway. Otherwise junk, which is free to send, would be slow to judge.
-    fn all_facts(&self, time: Timestamp, transfers: &[&Transfer]) -> Vec<Facts> {
+    /// A weak key is the reason only for a transfer that the chain gives no other reason to refuse.
+    fn all_facts(
+        &self,
+        time: Timestamp,
+        transfers: &[&Transfer],
+        is_weak: impl Fn(&PublicKey) -> bool,
+    ) -> Vec<Facts> {
         let mut all_facts = self.facts_of_each(transfers);
         for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-            if transfer.new_key().is_some() && self.decide(time, transfer, facts).is_ok() {
-                facts.debit = transfer.worst_case_debit(&self.rules);
+            if transfer.new_key().is_some_and(&is_weak)
+                && self.decide(time, transfer, facts).is_ok()
+            {
+                facts.debit = Err(Code::WeakKey);
             }
         }
         all_facts

@@ -1,12 +1,12 @@
 //! A batch: the transfers that one gateway sends on together.
 
-use std::ops::Range;
+use std::{ops::Range, sync::OnceLock};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
 
 use crate::{
-    Hash, Malformed, SignedTransfer,
+    Hash, Malformed, PublicKey, SignedTransfer,
     limits::{BATCH_TRANSFERS_MAX, TRANSFER_BYTES_MIN},
     merkle::Tree,
 };
@@ -20,6 +20,7 @@ pub struct Batch {
     transfers: Vec<SignedTransfer>,
     tree: Tree,
     weight: u64,
+    weak_keys: OnceLock<Vec<PublicKey>>,
 }
 
 impl Batch {
@@ -53,7 +54,7 @@ impl Batch {
         }
         let tree = Tree::new(Hash::of_each(&leaves));
         let weight = transfers.iter().map(|signed| u64::from(signed.transfer.weight())).sum();
-        Ok(Self { bytes, transfers, tree, weight })
+        Ok(Self { bytes, transfers, tree, weight, weak_keys: OnceLock::new() })
     }
 
     /// The batch without the transfers at `slots`, which ascend. `None` if nothing is left.
@@ -74,6 +75,27 @@ impl Batch {
         }
         let encoded = Vec::from_iter(ends.windows(2).map(|ends| &bytes[ends[0]..ends[1]]));
         Hash::of_each(&encoded) == self.tree.leaves()[slots]
+    }
+
+    /// The keys that its transfers would give to accounts, and that no account may have.
+    ///
+    /// Each new key takes as long to check as a signature, so the answer is kept. Lanes ask as the batch
+    /// arrives, and no view's deadline runs while they do.
+    pub fn weak_keys(&self) -> &[PublicKey] {
+        self.weak_keys.get_or_init(|| {
+            let new_keys = self.transfers.iter().filter_map(|signed| signed.transfer.new_key());
+            new_keys.filter(|key| key.is_weak()).copied().collect()
+        })
+    }
+
+    /// Whether [`Self::weak_keys`] costs nothing now.
+    pub fn has_checked_keys(&self) -> bool {
+        self.weak_keys.get().is_some()
+    }
+
+    /// For the gateway that has checked each new key as it accepted the transfer.
+    pub fn with_sound_keys(self) -> Self {
+        Self { weak_keys: Vec::new().into(), ..self }
     }
 
     pub fn digest(&self) -> Hash {

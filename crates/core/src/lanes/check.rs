@@ -1,4 +1,4 @@
-//! The two steps of checking a batch. *Opening* it shows that its gateway signed these bytes, and is cheap.
+//! The two steps of checking a batch. *Opening* it shows that its gateway signed these bytes, and is cheap but for new keys.
 //! *Verifying* it shows that its senders signed every transfer, and is not.
 
 use std::{sync::Arc, time::Duration};
@@ -81,6 +81,8 @@ impl Check {
             let is_signed = || all_signed || SignedBatchHeader::are_signed(spec, [job.signed()]);
             let batch = job.opened.clone().or_else(|| job.decode().filter(|_| is_signed()));
             let stage = batch.map(|batch| {
+                // A batch is claimed only after this, so a cut names no keys that a quorum has yet to check.
+                batch.weak_keys();
                 let senders = batch.transfers().iter().map(|signed| signed.transfer.last_signer());
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),

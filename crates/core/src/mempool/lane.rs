@@ -77,7 +77,7 @@ impl Batching {
             previous = header.tip();
             OwnBatch {
                 sent: LaneBatch::new(header.sign(spec, key), &batch),
-                batch: batch.into(),
+                batch: batch.with_sound_keys().into(),
                 callers,
             }
         };

@@ -1,6 +1,6 @@
 //! A block is a function of its parent, its time and its cut. This is that function.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_ledger::{Reserve, Summary};
@@ -34,7 +34,7 @@ pub struct Weights {
 }
 
 /// Applies the admission rule to the named transfers, and keeps those that it admits. It checks no
-/// signature: the lanes have.
+/// signature and no new key: the lanes have.
 ///
 /// `reserve` has to count the slices of `stem`.
 ///
@@ -79,7 +79,8 @@ pub fn derive(
         named.iter().flat_map(|(_, batch)| batch.transfers()).map(|signed| &signed.transfer),
     );
 
-    let admission = reserve.admit(time, &transfers);
+    let weak_keys: HashSet<_> = named.iter().flat_map(|(_, batch)| batch.weak_keys()).collect();
+    let admission = reserve.admit_knowing(time, &transfers, |key| weak_keys.contains(key));
     let refused = &admission.refused;
     if refused.iter().any(|&(_, code)| code == Code::NotReady) {
         return Err(Doubt::Stale.into());

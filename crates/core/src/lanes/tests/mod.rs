@@ -12,7 +12,7 @@ mod vouching;
 mod writing;
 
 use tollway_protocol::{
-    AccountId, Amount, LaneTip, Payee, SecretKey, Signature, SignedTransfer, Transfer,
+    AccountId, Amount, LaneTip, Payee, PublicKey, SecretKey, Signature, SignedTransfer, Transfer,
 };
 
 use self::network::*;
@@ -228,6 +228,25 @@ fn a_batch_with_an_unknown_sender_holds_up_its_lane_until_that_account_is_opened
     network.finalize(network.node.child(network.node.top(), 100, &[opening]));
     network.show_all();
     assert_eq!((network.held(0, 1), &network.disconnects), (2, &vec![]));
+}
+
+#[test]
+fn new_keys_are_checked_before_a_batch_is_claimed_and_so_before_any_view_needs_them() {
+    let mut network = Network::new(4, 1);
+    let (weak, sound) = (PublicKey([0; 32]), SecretKey::from_seed([9; 32]).public());
+    let openings = network.fares(2).into_iter().zip([weak, sound]).map(|(fare, key)| {
+        network.node.sign(Transfer { to: Payee::New(key), fee_limit: Amount(100), ..fare.transfer })
+    });
+    let openings = Vec::from_iter(openings);
+    let sent = network.batch(1, LaneTip::default(), &openings);
+    let cut = network.cut_to(&[(1, tip(&sent))]);
+    network.send(1, 0, &[sent]);
+    network.run(50);
+    assert_eq!(network.held(0, 1), 1);
+    let Named(runs) = network.named(0, &cut).unwrap().unwrap();
+    let (_, batch) = &runs[1][0];
+    assert!(batch.has_checked_keys());
+    assert_eq!(batch.weak_keys(), [weak]);
 }
 
 /// A node measures its pace by the sound ones, so a liar could otherwise raise its budget at no cost.

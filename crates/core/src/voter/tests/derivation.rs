@@ -74,6 +74,20 @@ fn junk_and_copies_are_left_out_and_reserve_nothing() {
 }
 
 #[test]
+fn a_new_key_is_judged_by_what_its_batch_knows_and_is_not_checked_again() {
+    let rules = Rules { opening_fee: Amount(1), ..Rules::default() };
+    let node = Node::among(LANES, rules, &[Amount(BALANCE); 3]);
+    let to = tollway_protocol::Payee::New(tollway_protocol::PublicKey([0; 32]));
+    let opening = node.sign(Transfer { to, ..node.payment(1, 2).transfer });
+    let mut named = named(&node, Timestamp(0), [&[&[opening]], &[], &[]]);
+    assert_eq!(derived(&node, &named).unwrap().1, 1);
+
+    // Only a look at the key would show that this is false.
+    named.0[0][0].1 = Batch::new(&[opening]).with_sound_keys().into();
+    assert_eq!(derived(&node, &named).unwrap().1, 0);
+}
+
+#[test]
 fn a_wholly_refused_batch_has_no_entry_and_still_moves_its_lane() {
     let mut node = node();
     let (junk, fare) = ([node.payment(1, BALANCE + 1)], [node.payment(2, 2)]);
