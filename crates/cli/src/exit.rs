@@ -17,6 +17,8 @@ Exit codes:
 pub enum Exit {
     #[error("failed")]
     Failed = 1,
+    #[error("the command line is wrong")]
+    Usage = 2,
     #[error("refused")]
     Refused = 3,
     #[error("the outcome is not known")]

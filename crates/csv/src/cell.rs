@@ -28,6 +28,7 @@ pub const LOST_DIGITS: &str = "which a spreadsheet has rounded. No format brings
 pub struct Cell<'a> {
     pub(super) column: &'a str,
     pub(super) bytes: &'a [u8],
+    pub(super) is_money: bool,
 }
 
 impl Cell<'_> {
@@ -47,7 +48,15 @@ impl Cell<'_> {
 
     /// Nothing but digits will do: 1.000 may be one or a thousand, and 1E+11 has lost its last digits.
     /// They may stand in square brackets, which keep a spreadsheet from rounding them.
+    ///
+    /// Money is also [`Self::unrounded`], unless it is so round that it was most likely meant.
     pub fn number<T: FromStr>(self) -> Result<T> {
+        let is_round = has_only_zeros_after(ROUND_AMOUNT_DIGITS_MAX, self.bytes.trim_ascii());
+        if self.is_money && !is_round { self.unrounded() } else { self.even_if_rounded() }
+    }
+
+    /// For a number that a proof checks, or that is no real money.
+    pub fn even_if_rounded<T: FromStr>(self) -> Result<T> {
         let text = str::from_utf8(self.bytes.trim_ascii()).unwrap_or_default();
         let bytes = in_brackets(text).map_or(self.bytes, str::as_bytes);
         Self { bytes, ..self }.parse(if is_number(bytes) {
@@ -59,9 +68,9 @@ impl Cell<'_> {
         })
     }
 
-    /// As [`Self::number`], but not if it has zeros for all the digits that a spreadsheet drops.
+    /// A whole number, but not if it has zeros for all the digits that a spreadsheet drops.
     pub fn unrounded<T: FromStr>(self) -> Result<T> {
-        let (number, digits) = (self.number()?, self.bytes.trim_ascii());
+        let (number, digits) = (self.even_if_rounded()?, self.bytes.trim_ascii());
         let kept = if digits.len() > DIGITS_KEPT { DIGITS_KEPT } else { DIGITS_BEFORE_EXPONENT };
         ensure!(
             digits.len() <= DIGITS_WITHOUT_EXPONENT_MAX || !has_only_zeros_after(kept, digits),
@@ -71,14 +80,6 @@ impl Cell<'_> {
             digits = shown(digits)
         );
         Ok(number)
-    }
-
-    /// As [`Self::unrounded`], but large amounts are often meant to be round.
-    pub fn amount(self) -> Result<u64> {
-        if has_only_zeros_after(ROUND_AMOUNT_DIGITS_MAX, self.bytes.trim_ascii()) {
-            return self.number();
-        }
-        self.unrounded()
     }
 
     /// The id of an order or a tap.

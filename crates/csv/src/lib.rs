@@ -89,6 +89,7 @@ impl<'a> Row<'a> {
         Cell {
             column: place.map_or("", |place| place.name),
             bytes: place.and_then(|place| self.cells.get(place.index)).unwrap_or_default(),
+            is_money: place.is_some_and(|place| place.content == Content::Money),
         }
     }
 
@@ -214,7 +215,7 @@ impl<'a> CsvFile<'a> {
             "it has fewer values than the header. Give every row all the columns, even empty ones"
         );
         for index in 0..self.header.places.len() {
-            let Cell { column, bytes } = self.row().cell(index);
+            let Cell { column, bytes, .. } = self.row().cell(index);
             // After a space, quotes would be read as part of the value.
             let is_late = !bytes.starts_with(b"\"") && bytes.trim_ascii().starts_with(b"\"");
             ensure!(!is_late, "remove the space before the quote in `{column}`");
@@ -248,7 +249,7 @@ impl<'a> CsvFile<'a> {
         let required = (0..columns.len()).filter(|&index| columns[index].is_required);
         let cells = Vec::from_iter(required.map(|index| self.row().cell(index)));
         cells.iter().all(|cell| !cell.is_empty())
-            && cells.iter().any(|cell| cell.number::<u64>().is_ok())
+            && cells.iter().any(|cell| cell.even_if_rounded::<u64>().is_ok())
     }
 }
 

@@ -4,15 +4,27 @@
 //! the row `1,020,2` can therefore be 1 to account 20, or 1020 to account 2. A row is refused if it can be read
 //! in both ways, whichever columns follow the amount.
 
-use std::io::Read;
+use std::{io::Read, sync::LazyLock};
 
 use anyhow::{Result, bail};
+use regex::bytes::Regex;
 
 use super::{
     Content, KEY_DIGITS, Place,
     cell::{is_blank, is_number, shown},
     rows::Rows,
 };
+
+static NO_AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+    let forms = r"(?x-u) ^(
+        (19|20)\d\d [-/.] \d\d? [-/.] \d\d? (T|\s|$)             # 2027-01-10
+        | [0-3]?\d [-/.] [0-3]?\d [-/.] (19|20)?\d\d (\s|$)      # 10.01.2027
+        | [0-2]?\d : [0-5]\d (:|\s|$)                            # 10:30
+        | [[:xdigit:]]{8} (-[[:xdigit:]]{4}){3} -[[:xdigit:]]{12} $
+        | [[:xdigit:]]{64} $
+    )";
+    Regex::new(forms).expect("the pattern is sound")
+});
 
 pub struct Shifts<'a> {
     money: Place<'a>,
@@ -96,15 +108,8 @@ fn could_hold(place: &Place, value: &[u8]) -> bool {
     }
 }
 
-/// Whether it could be the rest of an amount: any digits, as in 12,5 and 1234,567, then perhaps decimals or an
-/// exponent, and any words or signs, such as € or Swedish kronor. The rest of a date, a time or an id has digits.
+/// Whether it could be the rest of an amount. People write anything after one, as in `1,500 (2 adults)`, so whatever
+/// begins with a digit could, unless it is known to be something else.
 fn could_follow_comma(end: &[u8]) -> bool {
-    fn after_digits(text: &[u8]) -> &[u8] {
-        &text[text.iter().take_while(|it| it.is_ascii_digit()).count()..]
-    }
-    let unit = match after_digits(end) {
-        [b'.', rest @ ..] | [b'E' | b'e', b'+', rest @ ..] => after_digits(rest),
-        unit => unit,
-    };
-    end.first().is_some_and(u8::is_ascii_digit) && !unit.iter().any(u8::is_ascii_digit)
+    end.first().is_some_and(u8::is_ascii_digit) && !NO_AMOUNT.is_match(end)
 }

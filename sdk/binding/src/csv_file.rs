@@ -40,7 +40,7 @@ pub fn read(
                 values.push(match kind {
                     Kind::Id => cell.id(ids)?,
                     Kind::Number => cell.unrounded::<u64>()?.to_string(),
-                    Kind::Money => cell.amount()?.to_string(),
+                    Kind::Money => cell.number::<u64>()?.to_string(),
                 });
             }
             rows.push((row.line, values));

@@ -199,7 +199,8 @@ async def test_every_command_that_signs_takes_a_signing_command(
     tollway(private, f"{pay} 10 --save {tmp_path / 'fare'}", payer, code=4)
     rows = "".join(f"fare-{n},[{ago(0)}],20,21,2\n" for n in range(1000))
     (tmp_path / "orders").write_text(f"order,placed_at,from,to,amount\n{rows}")
-    assert tollway(private, f"pay --batch {tmp_path / 'orders'}", payer)["counts"] == {"paid": 1000}
+    batch = f"pay --batch {tmp_path / 'orders'} --total 2000"
+    assert tollway(private, batch, payer)["counts"] == {"paid": 1000}
 
     tollway(private, "mandate --from 20 --to 21 --cap 100 --per 1d", payer)
     tollway(private, "draw --from 20 --to 21 --amount 100", payee)

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use rayon::prelude::*;
 use serde::Serialize;
 use tollway_client::{Client, Key, OrderOutcome, Update};
@@ -72,6 +72,9 @@ pub async fn pay(
     connection: &Connection,
     output: Output,
 ) -> Result<()> {
+    if key.is_given() {
+        declared.require_total().context(Exit::Usage)?;
+    }
     let client = connection.client()?;
     let (names, orders) = csv_file::read(file, |file| batch_file::read(file, declared))?;
     let keys = keys(&orders, key, &client, connection).await?;

@@ -55,6 +55,7 @@ impl Accounts {
         let file = CsvFile::new(file, &COLUMNS)?;
         let [number_column, _, balance_column] = std::array::from_fn(|index| file.name(index));
         let (mut numbers, mut keys, mut balances) = (Vec::new(), Vec::new(), Vec::new());
+        let is_export = balance_column == Some(EXPORTED_BALANCE);
         let mut others = OtherColumns::default();
         file.for_each(|row| {
             let [number, key, balance] = row.cells();
@@ -65,7 +66,8 @@ impl Accounts {
                 row.others().for_each(|(place, cell)| others.note(place, keys.len(), cell));
             }
             keys.push(key.parse::<PublicKey>("a public key of 64 hexadecimal digits")?.0);
-            balances.push(Amount(balance.number()?));
+            let balance = if is_export { balance.even_if_rounded() } else { balance.number() };
+            balances.push(Amount(balance?));
             Ok(())
         })?;
         if let Some(place) = others.first_numbering() {
@@ -86,7 +88,6 @@ impl Accounts {
         if let Some(account) = keys.par_iter().position_first(|key| PublicKey(*key).is_weak()) {
             bail!("the key of account {account} is not safe to use");
         }
-        let is_export = balance_column == Some(EXPORTED_BALANCE);
         Ok(Self { keys: keys.into_flattened().into(), balances, is_export, profiles: None })
     }
 
@@ -223,6 +224,22 @@ mod tests {
         }
         let both = format!("phone,account,key,balance\n5550100,0,{},10\n", key(10));
         assert!(Accounts::parse(both.as_bytes()).is_ok());
+    }
+
+    #[test]
+    fn a_balance_that_a_spreadsheet_may_have_rounded_is_refused_unless_a_proof_checks_it() {
+        let read = |column, balance| {
+            let file = format!("key,{column}\n{},{balance}\n", key(10));
+            Accounts::parse(file.as_bytes()).map(|accounts| accounts.balances[0].0)
+        };
+        for rounded in ["999999998765432000", "1234570000000"] {
+            let message = format!("{:#}", read("balance", rounded).unwrap_err());
+            assert!(message.contains("line 2") && message.contains("rounded"), "{message}");
+            assert_eq!(read(EXPORTED_BALANCE, rounded).unwrap().to_string(), rounded);
+        }
+        assert_eq!(read("balance", "[1234570000000]").unwrap(), 1_234_570_000_000);
+        assert_eq!(read("balance", "999999998765432109").unwrap(), 999_999_998_765_432_109);
+        assert_eq!(read("balance", "1000000000000000000").unwrap(), 10_u64.pow(18));
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub fn read(file: impl Read) -> Result<Vec<Amount>> {
     CsvFile::new(file, &COLUMNS)?.for_each(|row| {
         let [first, count, balance] = row.cells();
         let (first, count) = (first.number::<u32>()? as usize, count.number::<u32>()?);
-        let balance = Amount(balance.number()?);
+        let balance = Amount(balance.even_if_rounded()?);
         if balances.is_empty() {
             ensure!(first == 0, "the first row must start at account 0");
             ensure!(

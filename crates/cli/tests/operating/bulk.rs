@@ -142,6 +142,32 @@ async fn an_id_that_a_spreadsheet_may_have_made_pays_nothing_and_its_order_is_fi
 }
 
 #[tokio::test]
+async fn a_real_key_pays_a_file_only_if_it_adds_up_to_the_total_at_its_source() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let owner = succeed(root, "new-key --out new.key")["public_key"].take();
+    let open = format!("open --dir network --from 1 --owner {}", owner.as_str().unwrap());
+    let opened = succeed(root, &format!("{open} --amount 5000"));
+    let (payer, now) = (opened["opened"].as_u64().unwrap(), Timestamp::from(SystemTime::now()));
+    let write = |amounts: &[u32]| {
+        let row = |(number, amount)| format!("fare-{number},[{now}],{payer},2,{amount}\n");
+        let rows = String::from_iter(amounts.iter().enumerate().map(row));
+        fs::write(root.join("orders.csv"), format!("order,placed_at,from,to,amount\n{rows}"))
+            .unwrap();
+    };
+    let batch = "pay --dir network --batch orders.csv --key new.key";
+    // It is cut between rows, and then a format shows only hundreds.
+    for damaged in [&[1250][..], &[13, 3]] {
+        write(damaged);
+        exit_with(root, batch, 2, "give --total");
+        fail(root, &format!("{batch} --total 1525"), "--total is 1525");
+    }
+    write(&[1250, 275]);
+    let report = succeed(root, &format!("{batch} --total 1525"));
+    assert_eq!(report["counts"], json!({ "paid": 2 }));
+}
+
+#[tokio::test]
 async fn long_ids_that_follow_one_another_are_paid_in_several_batches() {
     let root = tempfile::tempdir().unwrap();
     let (_network, root) = (running_network(root.path(), "").await, root.path());

@@ -109,7 +109,7 @@ async fn a_batch_under_a_replaced_key_is_unfinished_until_it_has_its_new_account
     let rows = format!("order,placed_at,from,to,amount\ncard-1,{},1,{owner},5\n", now.as_millis());
     fs::write(root.join("cards.csv"), rows).unwrap();
 
-    let batch = "pay --dir network --batch cards.csv --key new.key";
+    let batch = "pay --dir network --batch cards.csv --total 5 --key new.key";
     let hasty = tollway(root, &format!("{batch} --timeout 1500ms")).output().unwrap();
     let has_number = String::from_utf8_lossy(&hasty.stdout).contains("opened account");
     assert_eq!(hasty.status.code(), Some(if has_number { 0 } else { UNKNOWN }));

@@ -42,11 +42,24 @@ pub struct Declared {
     /// The form of that file's ids. A spreadsheet would change any other, and the order be paid twice.
     #[arg(long, value_name = "FORM", value_enum, default_value_t, conflicts_with = "from")]
     ids: IdForm,
-    /// The sum of that file's amounts. It shows a row that is lost, added or changed.
+    /// The sum of that file's amounts. It shows a row that is lost, added or changed, so a real key
+    /// pays no file without it.
     #[arg(long, value_name = "AMOUNT", conflicts_with = "from")]
     total: Option<u128>,
     #[command(flatten)]
     mandate: AtOpening,
+}
+
+impl Declared {
+    /// Nothing in a file shows that it was cut between rows, or that a format has dropped digits.
+    pub fn require_total(self) -> Result<()> {
+        ensure!(
+            self.total.is_some(),
+            "this run sent nothing: give --total, the sum of the file's amounts. Take it from where the file was \
+             made, and not from the file, which may have lost rows or digits on its way"
+        );
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Default, ValueEnum)]
@@ -91,7 +104,7 @@ pub fn read(file: impl Read, declared: Declared) -> Result<(Names, Vec<Order>)> 
         }
         let name = id(name, ids)?;
         let (placed_at, from) = (Timestamp(placed_at.unrounded()?), AccountId(from.number()?));
-        let (to, amount) = (payee(to, controller)?, Amount(amount.amount()?));
+        let (to, amount) = (payee(to, controller)?, Amount(amount.number()?));
         let to = match to.terms().action {
             Action::Open { owner, controller } => {
                 Action::open(owner, controller, declared.mandate.get()).into()

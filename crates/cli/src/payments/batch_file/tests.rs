@@ -81,6 +81,28 @@ fn the_rest_of_an_amount_with_its_currency_is_not_taken_for_a_note() {
 }
 
 #[test]
+fn whatever_follows_the_comma_of_an_amount_is_not_taken_for_a_note() {
+    let with_end = |end: &str| orders_in(&format!("{HEADER},note\na,1800000000001,1,2,{end}\n"));
+    for end in [
+        "1,500 (2 adults)",
+        "12,50 EUR/24h",
+        "12,50/24h",
+        "12,50EUR24",
+        "12,50x2",
+        "1,500-2",
+        "12,50:30",
+        "1,500.000.25",
+        "12,10 2027-01-10",
+    ] {
+        assert_refused(with_end(end), "line 2: `amount` may be");
+    }
+    let (key, uuid) = ("1".repeat(63) + "f", "123e4567-e89b-12d3-a456-426614174000");
+    for note in ["2027-01-10T08:00:00Z", "1/10/27 8:00", "10.01.2027", "8:05", &key, uuid] {
+        assert_eq!(with_end(&format!("5,{note}")).unwrap(), orders(ROW).unwrap(), "{note}");
+    }
+}
+
+#[test]
 fn mistakes_are_named() {
     for (row, expected) in [
         ("a,1800000000001,1,3,6\n", "line 3: an earlier row"),

@@ -18,7 +18,7 @@ pub fn run_commands(till: &Till) {
     till.run("pay --from 1 --leg 2:5 --leg 3:6 --key 1.key");
     let rows = format!("order,placed_at,from,to,amount\nfare-1,{now},1,2,5\nfare-2,{now},1,3,5\n");
     std::fs::write(root.join("orders.csv"), rows).unwrap();
-    till.run("pay --batch orders.csv --key 1.key");
+    till.run("pay --batch orders.csv --total 10 --key 1.key");
 
     let hold = till.run("hold --from 1 --to 2 --amount 50 --for 1h --key 1.key")["hold"].take();
     till.run(&format!("capture --hold {} --amount 20 --key 2.key", hold.as_str().unwrap()));

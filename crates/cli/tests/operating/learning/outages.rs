@@ -71,7 +71,7 @@ async fn a_batch_does_not_ask_about_each_of_many_payers() {
     };
     let first = client.latest_block(TIMEOUT).await.unwrap().carried.accounts;
     write(&till, vec![format!("{TILL},{owner},100"); PAYERS]);
-    till.run("pay --batch orders.csv --key 2.key");
+    till.run("pay --batch orders.csv --total 50000 --key 2.key");
 
     let (node, reads) = (till.nodes[0].clone(), Arc::new(AtomicUsize::new(0)));
     let counted = reads.clone();
@@ -84,7 +84,10 @@ async fn a_batch_does_not_ask_about_each_of_many_payers() {
     });
     till.nodes = vec![counting.await];
     write(&till, (first..).take(PAYERS).map(|payer| format!("{payer},2,5")).collect());
-    assert_eq!(till.run("pay --batch orders.csv --key 1.key")["counts"]["paid"], PAYERS);
+    assert_eq!(
+        till.run("pay --batch orders.csv --total 2500 --key 1.key")["counts"]["paid"],
+        PAYERS
+    );
     assert!(reads.load(Relaxed) < PAYERS, "{reads:?}");
 }
 
