@@ -19,7 +19,7 @@ use crate::limits::{
 /// It gives balances, so it is fresh or refused like any other read (P4).
 pub async fn read(node: &Node, limiter: &ReadLimiter) -> Result<(Activity, Arc<Tip>), Code> {
     let fresh = tips::fresh(node, Height::GENESIS, |tip| Some(tip.reserve.base().height())).await?;
-    let heights = (1..=fresh.ordered.height.0).rev().take(ACTIVITY_BLOCKS_MAX).map(Height);
+    let heights = (1..=fresh.whole.height.0).rev().take(ACTIVITY_BLOCKS_MAX).map(Height);
     let mut recent: Vec<_> = heights.map_while(|it| node.store.cached_block_at(it)).collect();
     recent.reverse();
     let describe = |block: &Arc<Block>| RecentBlock {

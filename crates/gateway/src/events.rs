@@ -203,7 +203,7 @@ impl Events {
             let left = self.deadline.duration_since(host.clock()).unwrap_or_default();
             // Each row is looked up at least once, however short the wait.
             let may_look = is_watching && (looked.is_none() || !left.is_zero());
-            let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.ordered.height) > looked;
+            let is_new = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|it| it.whole.height) > looked;
             let (slices, looked_in_view) =
                 (&self.lookup.node.open_slice().newest, self.looked_in_view);
             let is_new_slice = |newest: &_| view_of(newest) > looked_in_view;

@@ -116,7 +116,7 @@ impl History {
         let executed = tip.and_then(|tip| tip.recent.iter().find(|it| it.height() == height));
         let executed = executed.map(|state| (*state.summary(), None));
         let stored = || self.node.store.history().map(|kept| *kept.end());
-        if Some(carrier) > tip.map(|tip| tip.ordered.height).or_else(stored) {
+        if Some(carrier) > tip.map(|tip| tip.whole.height).or_else(stored) {
             return Ok(executed);
         }
         match self.finality(carrier).await {

@@ -238,7 +238,7 @@ fn fresh_by_promise(node: &Node) -> Option<Arc<Tip>> {
 }
 
 fn check_bound(node: &Node, tip: &Tip, bound: Option<Height>) -> Result<(), Code> {
-    let (ordered, executed) = (tip.ordered.height, tip.executed.height());
+    let (ordered, executed) = (tip.whole.height, tip.executed.height());
     Lag { quorum: bound, stored: ordered, ordered, executed }.check(node.spec.k())
 }
 
@@ -280,8 +280,8 @@ fn lag_of(node: &Node) -> Result<Lag, Code> {
     let quorum = node.quorum_height();
     let stored = node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
     // Before the first block there is no block time to judge an expiry by.
-    let tip = node.tip.get().filter(|tip| tip.ordered.height > Height::GENESIS);
+    let tip = node.tip.get().filter(|tip| tip.whole.height > Height::GENESIS);
     let tip = tip.ok_or(Code::NotReady)?;
-    let (ordered, executed) = (tip.ordered.height, tip.executed.height());
+    let (ordered, executed) = (tip.whole.height, tip.executed.height());
     Ok(Lag { quorum, stored, ordered, executed })
 }

@@ -214,7 +214,7 @@ impl Gateway {
         for _ in 0..2 {
             let (mut answer, tip) =
                 self.hinted(accounts::read(&self.node, account, query).await)?;
-            if let Some(pending) = self.mempool.debits(account, tip.ordered.height).await {
+            if let Some(pending) = self.mempool.debits(account, tip.whole.height).await {
                 answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
                 return Ok((answer, tip));
             }
@@ -232,7 +232,7 @@ impl Gateway {
             let (mut activity, tip) =
                 self.hinted(activity::read(&self.node, &self.limiter).await)?;
             for sender in &mut activity.senders {
-                let pending = self.mempool.debits(sender.account, tip.ordered.height).await;
+                let pending = self.mempool.debits(sender.account, tip.whole.height).await;
                 let Some(pending) = pending else { continue 'read };
                 sender.pending = pending.min(sender.spendable);
                 sender.spendable = sender.spendable.checked_sub(sender.pending).unwrap_or_default();
@@ -290,7 +290,7 @@ impl Gateway {
         let tip = self.hinted(tips::executed(&self.node).await)?;
         let now = self.node.host.now();
         if BlockTimes::at(&tip, now).is_clock_far_ahead(tip.reserve.rules()) {
-            let seconds = now.since(tip.ordered.time).as_secs();
+            let seconds = now.since(tip.whole.time).as_secs();
             let detail = format!("this node's clock is {seconds} s past its last block");
             return self.hinted(Err(Rejection::because(Code::NotReady, detail)));
         }

@@ -245,7 +245,7 @@ impl Task {
             let mut decided = Vec::new();
             match input {
                 Input::Update(update) => {
-                    height = update.tip.as_ref().map_or(height, |tip| tip.ordered.height);
+                    height = update.tip.as_ref().map_or(height, |tip| tip.whole.height);
                     mempool = self.follow(mempool, update).await;
                     is_taking = check_lasting_lag(node).is_ok();
                 }

@@ -47,7 +47,7 @@ pub async fn report(
         return Ok(TransferReport { transfer: Some(signed.into()), ..report(Stage::Pending) });
     }
     // The live ids may be ahead of this tip, and after an outage far enough to have dropped it.
-    if expires_at.is_some_and(|it| it >= tip.ordered.time && node.live_ids.remembers(it)) {
+    if expires_at.is_some_and(|it| it >= tip.whole.time && node.live_ids.remembers(it)) {
         return Ok(report(Stage::Unknown));
     }
 
@@ -55,7 +55,7 @@ pub async fn report(
     let sought = Transfer {
         from,
         id,
-        expires_at: expires_at.unwrap_or(tip.ordered.time),
+        expires_at: expires_at.unwrap_or(tip.whole.time),
         to: Payee::Account(from),
         amount: Amount::ZERO,
         fee_limit: Amount::ZERO,
@@ -90,7 +90,7 @@ async fn report_ordered(
     tip: &Tip,
 ) -> Result<TransferReport, Rejection> {
     // The live ids and the store may be one block ahead of the tip.
-    tips::wait_for(&history.node, |tip| tip.ordered.height >= position.height).await?;
+    tips::wait_for(&history.node, |tip| tip.whole.height >= position.height).await?;
     report_certified(history, position, tip).await
 }
 

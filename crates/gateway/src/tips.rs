@@ -73,7 +73,7 @@ pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
 /// A tip that has executed all but the last k of the blocks that this node holds. It needs no quorum.
 pub async fn caught_up_with_itself(node: &Node) -> Result<Arc<Tip>, Code> {
     let stored = node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
-    let floor = current(node)?.ordered.height.max(stored).minus(node.spec.k());
+    let floor = current(node)?.certified().height.max(stored).minus(node.spec.k());
     wait_for(node, |tip| tip.executed.height() >= floor).await
 }
 
@@ -107,7 +107,7 @@ pub async fn reaching(node: &Node, height: Height) -> Result<Option<Arc<Tip>>, R
         let is_stored = node.store.history().is_some_and(|kept| height <= *kept.end());
         return if is_stored { Ok(None) } else { Err(Code::NotReady.into()) };
     };
-    if tip.ordered.height >= height {
+    if tip.whole.height >= height {
         return Ok(Some(tip));
     }
     let bound = node.certified_bound().await.ok_or(Code::NotReady)?;
@@ -115,7 +115,7 @@ pub async fn reaching(node: &Node, height: Height) -> Result<Option<Arc<Tip>>, R
         let detail = format!("the highest block so far is at most {bound}");
         return Err(Rejection::because(Code::NotFound, detail));
     }
-    Ok(Some(wait_for(node, |tip| tip.ordered.height >= height).await?))
+    Ok(Some(wait_for(node, |tip| tip.whole.height >= height).await?))
 }
 
 /// Waits a little for a tip of which `holds` is true.

@@ -492,7 +492,8 @@ impl Chain {
         };
         let carrier = self.committed.get(self.spec.k() as usize).and_then(|it| it.finality.clone());
         Some(Tip {
-            ordered: last.header().clone(),
+            whole: last.header().clone(),
+            open: self.final_slice().cloned(),
             block: last.clone(),
             reserve: self.reserve(last.hash()).or_else(cautious)?,
             settled: carrier.map(|carrier| (recent[0].clone(), Finality::clone(&carrier))),

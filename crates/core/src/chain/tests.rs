@@ -191,7 +191,7 @@ impl Node {
     fn stream(&mut self) -> Vec<[Option<u64>; 3]> {
         let heights = |Update { commit, settled, tip, .. }| {
             let commit = commit.map(|it| it.block.height());
-            [commit, settled.map(|it| it.state.height()), tip.map(|it| it.ordered.height)]
+            [commit, settled.map(|it| it.state.height()), tip.map(|it| it.whole.height)]
         };
         self.updates.drain(..).map(|update| heights(update).map(|it| Some(it?.0))).collect()
     }
@@ -281,8 +281,8 @@ fn a_state_from_another_chains_snapshot_diverges_at_the_block_that_carries_its_r
 fn the_tips_reserve_counts_every_committed_debit_once_however_execution_lags() {
     let mut node = Node::new(2);
     let available = |node: &Node| {
-        let Tip { ordered, reserve, .. } = node.chain.tip().unwrap();
-        assert_eq!(reserve.height(), ordered.height.next());
+        let Tip { whole, reserve, .. } = node.chain.tip().unwrap();
+        assert_eq!(reserve.height(), whole.height.next());
         (reserve.available(AccountId(1)).unwrap().0, reserve.is_exact())
     };
     node.commit_next(&[node.payment(1, 10)]);

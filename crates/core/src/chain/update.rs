@@ -40,9 +40,11 @@ pub struct Settled {
 
 /// What a current node knows for certain: all that its gateway may answer from.
 pub struct Tip {
-    /// The highest committed block, and its header.
+    /// The highest whole block that is committed, and its header. Clients may hold certificates above it.
     pub block: Arc<Block>,
-    pub ordered: Header,
+    pub whole: Header,
+    /// The newest final slice of the next block.
+    pub open: Option<FinalSlice>,
     /// For the block after it. While execution lags it is [`Reserve::cautious`].
     pub reserve: Reserve,
     /// After the highest committed block that is executed.
@@ -51,4 +53,11 @@ pub struct Tip {
     pub settled: Option<(State, Finality)>,
     /// The states from the settled one to the executed one.
     pub recent: Vec<State>,
+}
+
+impl Tip {
+    /// The header of the newest block or slice of which a client can hold a certificate from this node.
+    pub fn certified(&self) -> &Header {
+        self.open.as_ref().map_or(&self.whole, |open| open.slice.header())
+    }
 }

@@ -30,7 +30,7 @@ pub struct BlockTimes {
 
 impl BlockTimes {
     pub fn at(tip: &Tip, now: Timestamp) -> Self {
-        Self::new(tip.reserve.rules(), tip.ordered.time, now)
+        Self::new(tip.reserve.rules(), tip.whole.time, now)
     }
 
     fn new(rules: &Rules, committed: Timestamp, now: Timestamp) -> Self {

@@ -350,11 +350,11 @@ impl<R: Clone> Mempool<R> {
             self.backlog.pass_block();
         }
         let Some(tip) = tip else { return };
-        assert_eq!(tip.reserve.height(), tip.ordered.height.next(), "a debit would count twice");
+        assert_eq!(tip.reserve.height(), tip.whole.height.next(), "a debit would count twice");
         // A cautious reserve refuses transfers that a block would take, so it blames nobody.
-        if tip.reserve.is_exact() && tip.ordered.height != self.backlog.waste.settled {
+        if tip.reserve.is_exact() && tip.whole.height != self.backlog.waste.settled {
             self.backlog.waste.charge_spent_fees(|signer| tip.reserve.available(signer));
-            self.backlog.waste.settle(tip.ordered.height);
+            self.backlog.waste.settle(tip.whole.height);
             self.resubmit(&tip, BlockTimes::at(&tip, now), &mut notify);
             self.backlog.queue_repeats();
         }
@@ -366,7 +366,7 @@ impl<R: Clone> Mempool<R> {
 
     /// The account's worst-case debits that are under way, if the last tip is of block `ordered`.
     pub fn debits(&self, account: AccountId, ordered: Height) -> Option<Amount> {
-        let is_level = self.tip.as_ref()?.ordered.height == ordered;
+        let is_level = self.tip.as_ref()?.whole.height == ordered;
         is_level.then(|| self.backlog.pending.under_way(account).debits)
     }
 

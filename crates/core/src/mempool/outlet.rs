@@ -199,7 +199,7 @@ impl Outlet {
         now: Timestamp,
         ready_batches: impl Fn(ValidatorIndex, u64) -> Vec<Arc<Batch>>,
     ) {
-        let Some(overdue) = self.reviews.hold(tip.ordered.time, load, now) else { return };
+        let Some(overdue) = self.reviews.hold(tip.whole.time, load, now) else { return };
         backlog.overdue = overdue;
         for key in self.forwarder.review(|at| overdue.covers(at, now), ready_batches) {
             backlog.requeue(key, Stage::Forwarded);
@@ -246,7 +246,7 @@ impl Outlet {
 
     pub fn wake_at(&self, tip: &Tip, load: &Load, now: Timestamp) -> Option<Timestamp> {
         let lane = self.lane.as_ref().and_then(|lane| lane.wake_at(load, now));
-        let review = (self.reviews.next_in(tip.ordered.time, load))
+        let review = (self.reviews.next_in(tip.whole.time, load))
             .filter(|_| self.forwarder.is_waiting())
             .map(|wait| now.plus(wait.max(TICK_MIN)));
         [lane, self.forward_at, review].into_iter().flatten().min()

@@ -128,12 +128,12 @@ impl Lookup {
             let expires_at = transfer.expires_at;
             let ordered = self.node.live_ids.find_expiring(transfer.from, transfer.id, expires_at);
             let ordered = ordered.or_else(|| self.live_holder(&transfer));
-            let ordered = ordered.filter(|it| it.position.height <= tip.ordered.height);
+            let ordered = ordered.filter(|it| it.position.height <= tip.whole.height);
             let may_be_taken_yet = question == Question::Vacancy
-                && tip.ordered.time <= self.decided_at(&asked, question);
+                && tip.whole.time <= self.decided_at(&asked, question);
             if may_be_taken_yet && ordered.is_none() {
                 unordered.push(asked);
-            } else if expires_at < tip.ordered.time || !self.node.live_ids.remembers(expires_at) {
+            } else if expires_at < tip.whole.time || !self.node.live_ids.remembers(expires_at) {
                 expired.push(asked);
             } else if let Some(ordered) = ordered {
                 findings.locate(ordered.position, asked);
@@ -146,7 +146,7 @@ impl Lookup {
         if !expired.is_empty() {
             self.search(expired, &mut findings).await;
         }
-        (Some(tip.ordered.height), self.conclude(findings, question, asker).await)
+        (Some(tip.whole.height), self.conclude(findings, question, asker).await)
     }
 
     fn live_holder(&self, transfer: &Transfer) -> Option<Ordered> {
@@ -159,7 +159,7 @@ impl Lookup {
     /// The newest final slice, unless the tip has its whole block. The store may have that a moment sooner.
     fn open_slice(&self) -> Option<Arc<Slice>> {
         let newest = self.node.open_slice().newest.get().and_then(|open| open.slice);
-        let ordered = self.node.tip.get().map(|tip| tip.ordered.height);
+        let ordered = self.node.tip.get().map(|tip| tip.whole.height);
         newest.filter(|slice| Some(slice.height()) > ordered)
     }
 
@@ -256,12 +256,12 @@ impl Lookup {
         }
         for asked @ (_, SignedTransfer { transfer, .. }) in take(&mut findings.absent) {
             let last_rival_expiry = transfer.expires_at.plus(lifetime);
-            let Some(tip) = tip.as_ref().filter(|tip| tip.ordered.time <= last_rival_expiry) else {
+            let Some(tip) = tip.as_ref().filter(|tip| tip.whole.time <= last_rival_expiry) else {
                 rows.push((asked, last_rival_expiry));
                 continue;
             };
             match self.live_holder(&transfer) {
-                Some(Ordered { position, .. }) if position.height <= tip.ordered.height => {
+                Some(Ordered { position, .. }) if position.height <= tip.whole.height => {
                     findings.locate(position, asked);
                 }
                 _ => findings.unordered.push(asked),
@@ -338,7 +338,7 @@ impl Lookup {
             return findings.unreadable.extend(rows);
         };
         let verdicts = self.judge(&keys, &rows, asker).await;
-        let time = self.node.tip.get().map(|tip| tip.ordered.time);
+        let time = self.node.tip.get().map(|tip| tip.whole.time);
         for (Duplicate { asked, holder, inclusion }, verdict) in
             duplicates.into_iter().zip(verdicts)
         {

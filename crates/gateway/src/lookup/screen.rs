@@ -113,7 +113,7 @@ impl Lookup {
     ) -> Vec<Asked> {
         let transfers = Vec::from_iter(rows.iter().map(|&(_, signed)| signed));
         let screened = self.signers.screen(&tip.executed, &transfers, asker).await;
-        let has_expired = |asked: &Asked| expiry_of(asked) < tip.ordered.time;
+        let has_expired = |asked: &Asked| expiry_of(asked) < tip.whole.time;
         let (mut admitted, mut in_flight, mut untold) = (Vec::new(), Vec::new(), Vec::new());
         for (&asked, screened) in rows.iter().zip(screened) {
             match screened {
@@ -127,7 +127,7 @@ impl Lookup {
                 }
                 Screened::Key(Ok(_)) => untold.push(asked),
                 Screened::Key(Err(code)) if has_expired(&asked) => findings.refuse(asked, code),
-                Screened::Ordered(position) if position.height <= tip.ordered.height => {
+                Screened::Ordered(position) if position.height <= tip.whole.height => {
                     findings.locate(position, asked);
                 }
                 Screened::Key(Err(_)) | Screened::Ordered(_) => findings.unreadable.push(asked),

@@ -12,7 +12,7 @@ impl Signers {
     /// [`Finding::Absent`] says nothing of later blocks.
     pub async fn search_before(&self, rows: &[(Transfer, Replacement)]) -> Vec<Finding> {
         let (node, lifetime) = (&*self.node, self.node.spec.longest_lifetime());
-        let time = node.tip.get().map_or(Timestamp(u64::MAX), |tip| tip.ordered.time);
+        let time = node.tip.get().map_or(Timestamp(u64::MAX), |tip| tip.whole.time);
         let (mut findings, mut old) = (Vec::new(), Vec::new());
         for (row, (transfer, replacement)) in rows.iter().enumerate() {
             let holder = self.live_holder_before(transfer, *replacement);

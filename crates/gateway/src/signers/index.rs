@@ -113,7 +113,7 @@ impl Index {
 
     async fn keep(self: Arc<Self>) {
         let node = &*self.history.node;
-        let height_of = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|tip| tip.ordered.height);
+        let height_of = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|tip| tip.whole.height);
         node.tip.find(height_of).await;
         self.load().await;
         loop {
@@ -159,7 +159,7 @@ impl Index {
         if failure.is_some() {
             let node = &self.history.node;
             // No verdict can be given while the newest block is not entered.
-            let height_of = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|tip| tip.ordered.height);
+            let height_of = |tip: &Option<Arc<Tip>>| tip.as_ref().map(|tip| tip.whole.height);
             let top = node.tip.read(height_of);
             let moved = node.tip.until(|tip| height_of(tip) != top);
             node.host.timeout(node.epoch().rules().block_interval(), moved).await;

@@ -377,7 +377,7 @@ async fn is_own_block(node: &Node, height: Height, hash: Hash) -> bool {
 
 /// The highest committed block, unless the node is halted, out of touch with a quorum or behind it.
 fn current_height(gateway: &Gateway) -> Option<Height> {
-    gateway.node.tip.get().filter(|_| gateway.is_current()).map(|tip| tip.ordered.height)
+    gateway.node.tip.get().filter(|_| gateway.is_current()).map(|tip| tip.whole.height)
 }
 
 /// See [`Extent::reach`].

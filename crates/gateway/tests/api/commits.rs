@@ -34,7 +34,7 @@ fn a_transfer_counts_against_its_sender_exactly_once_as_its_block_commits() {
         let tip_when = async |holds: fn(&Tip) -> bool| {
             gateway.node.tip.until(|tip| tip.as_deref().is_some_and(holds)).await;
         };
-        tip_when(|tip| tip.ordered.height.0 > 1).await;
+        tip_when(|tip| tip.whole.height.0 > 1).await;
         assert_eq!(refused(&gateway, &[BALANCE - 100]).await, []);
         tip_when(|tip| tip.reserve.available(PAYER) == Some(Amount(100))).await;
         assert_eq!(gateway.status().pending, 1, "the block is committed, and not yet delivered");
@@ -48,7 +48,7 @@ fn a_transfer_counts_against_its_sender_exactly_once_as_its_block_commits() {
 fn an_ordered_transfer_is_not_called_unknown_as_the_block_that_outlives_it_commits() {
     simulate(Workers::Simulated(Arc::new(|_| Duration::from_millis(1))), async |gateway| {
         let node = &gateway.node;
-        node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.ordered.height.0 > 1)).await;
+        node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.whole.height.0 > 1)).await;
         let expires_at = node.host.now().plus(Duration::from_secs(30));
         let transfer = Transfer { expires_at, ..unsigned(PAYER.0, 2, 1) };
         let signed = transfer.sign(&node.spec, &SEED.account_key(PAYER));

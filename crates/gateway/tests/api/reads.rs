@@ -105,7 +105,7 @@ fn a_transfer_is_still_found_while_a_block_that_uses_its_id_again_is_being_commi
         let (node, Transfer { id, expires_at, .. }) = (&served.gateway.node, first.transfer);
         let again = Transfer { expires_at: Timestamp(expires_at.0 + 1000), ..first.transfer };
         let block = Summary::of(position.height.plus(1_000_000), &[&again]);
-        node.live_ids.commit(&block, node.tip.get().unwrap().ordered.time);
+        node.live_ids.commit(&block, node.tip.get().unwrap().whole.time);
 
         let path = format!("/v1/transfers/1/{id}?expires_at={}", expires_at.0);
         let report: TransferReport = served.read(&path).await;
@@ -139,7 +139,7 @@ fn a_paid_transfer_asked_about_with_wrong_terms_is_never_called_expired() {
         let Transfer { id, expires_at, .. } = paid.transfer;
         served.pay(paid).await;
         let is_long_over = |tip: &Option<Arc<Tip>>| {
-            tip.as_ref().is_some_and(|tip| tip.ordered.time.0 > expires_at.0 + 1000)
+            tip.as_ref().is_some_and(|tip| tip.whole.time.0 > expires_at.0 + 1000)
         };
         served.gateway.node.tip.until(is_long_over).await;
 

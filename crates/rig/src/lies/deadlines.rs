@@ -136,10 +136,8 @@ impl Deadlines {
     pub async fn wait_for_last_cut(&self, parent_view: u64) {
         let (host, interval) = (&self.liar.host, self.liar.epoch().rules().block_interval());
         let (leads_from, backstop) = (self.leads_from(), host.clock() + VIEW_GRACE);
-        let is_committed = self
-            .node
-            .tip
-            .until(|tip| tip.as_ref().is_some_and(|it| it.ordered.view >= parent_view));
+        let is_committed =
+            self.node.tip.until(|tip| tip.as_ref().is_some_and(|it| it.whole.view >= parent_view));
         if self.slice_from.is_none() {
             host.timeout(ALLOWANCE, is_committed).await;
             host.sleep(MARGIN).await;
@@ -172,7 +170,7 @@ impl Deadlines {
             return self.time_finalization(view, proposed_at).await;
         }
         let committed = self.node.tip.find(|tip| {
-            tip.as_ref().map(|tip| tip.ordered.view).filter(|&committed| committed >= view)
+            tip.as_ref().map(|tip| tip.whole.view).filter(|&committed| committed >= view)
         });
         if host.timeout(VIEW_GRACE, committed).await == Some(view) {
             self.commits.push_front(host.since(proposed_at));

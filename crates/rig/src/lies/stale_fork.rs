@@ -22,7 +22,7 @@ const STEP: Duration = Duration::from_millis(2);
 
 pub async fn run(liar: Arc<Liar>, node: Node) {
     let (host, views) = (&liar.host, node.lanes().view());
-    let committed = || node.tip.read(|tip| Some(tip.as_ref()?.ordered.clone()));
+    let committed = || node.tip.read(|tip| Some(tip.as_ref()?.whole.clone()));
     // From the end of a view to its commit, and how much sooner than that the proof leaves.
     let (mut commit_takes, mut lead) = (None::<Duration>, Duration::ZERO);
     loop {
@@ -39,7 +39,7 @@ pub async fn run(liar: Arc<Liar>, node: Node) {
                 send_proof(&liar, last.time);
             });
         }
-        node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.ordered.view >= view)).await;
+        node.tip.until(|tip| tip.as_ref().is_some_and(|tip| tip.whole.view >= view)).await;
         let took = host.since(ended_at);
         commit_takes = Some(commit_takes.map_or(took, |usual| (usual * 3 + took) / 4));
         if !liar.lane.lock().is_fork_passed_on {

@@ -69,12 +69,12 @@ fn withholds_endorsements(liar: &Liar) -> bool {
 pub async fn endorse_false_states(liar: Arc<Liar>, node: Node) {
     let mut height = Height::GENESIS;
     loop {
-        let is_new = |tip: &Arc<Tip>| tip.ordered.height > height;
+        let is_new = |tip: &Arc<Tip>| tip.whole.height > height;
         let tip = node.tip.find(|tip| tip.clone().filter(is_new)).await;
-        height = tip.ordered.height;
+        height = tip.whole.height;
         let parent = tip.recent.iter().find(|state| state.height().next() == height);
         let Some((parent, frame)) = parent.zip(liar.memory.lock().frame.clone()) else { continue };
-        if tip.ordered.transfers == 0 || !liar.tells(Lie::FalseEndorsements) {
+        if tip.whole.transfers == 0 || !liar.tells(Lie::FalseEndorsements) {
             continue;
         }
         let state = parent.execute(liar.spec.epoch_at(height).rules(), Default::default(), &[]);

@@ -209,7 +209,7 @@ fn a_final_slice_is_published_once_and_is_neither_executed_nor_the_tip() {
     let [update] = &node.updates[..] else { panic!("{} updates", node.updates.len()) };
     assert_eq!(update.slice.as_ref().unwrap().slice.hash(), later);
     assert!(update.commit.is_none() && node.chain.next_to_execute().is_none());
-    assert_eq!(update.tip.as_ref().unwrap().ordered.height, Height::GENESIS);
+    assert_eq!(update.tip.as_ref().unwrap().whole.height, Height::GENESIS);
     assert_eq!(
         (node.chain.ordered_view(), node.chain.last_final().unwrap().height),
         (Some(2), Height(1))

@@ -70,9 +70,9 @@ impl Filler {
         let liar = self.liar.clone();
         let lifetime = liar.spec.batch_lifetime();
         // What it signed before a restart has to expire, as an honest gateway's does.
-        let first = self.node.tip.find(|tip| Some(tip.as_ref()?.ordered.time)).await;
+        let first = self.node.tip.find(|tip| Some(tip.as_ref()?.whole.time)).await;
         let opens_at = first.plus(lifetime);
-        self.node.tip.until(|tip| tip.as_ref().is_some_and(|it| it.ordered.time >= opens_at)).await;
+        self.node.tip.until(|tip| tip.as_ref().is_some_and(|it| it.whole.time >= opens_at)).await;
         liar.lies.have_begun.until(|&have_begun| have_begun).await;
         // The gateway may have been signing a batch when it lost the lane.
         liar.host.sleep(TICK).await;

@@ -56,7 +56,7 @@ impl Scene {
     }
 
     fn top(&self, node: usize) -> Header {
-        self.gateway(node).node.tip.get().expect("it has a block").ordered.clone()
+        self.gateway(node).node.tip.get().expect("it has a block").whole.clone()
     }
 
     pub fn times(&self, node: usize, event: &str) -> u64 {

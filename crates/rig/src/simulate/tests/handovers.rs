@@ -55,7 +55,7 @@ impl Scene {
     /// What a client that has seen the last block would save.
     pub(super) fn checkpoint(&self) -> Arc<ChainSpec> {
         let node = self.gateway(0).node;
-        let proof = node.blocks().commit_at(node.tip.get().expect("it is current").ordered.height);
+        let proof = node.blocks().commit_at(node.tip.get().expect("it is current").whole.height);
         proof.expect("it is the last").finality.verify(&self.0.spec).unwrap();
         self.0.spec.clone()
     }
@@ -265,7 +265,7 @@ fn no_node_takes_a_handover_from_the_chain_that_the_operators_gave_up() {
         let handover = world.spec.newest_epoch().first_height().0;
         assert!(scene.within(LIMIT, || scene.height(0) > handover + 2).await);
         world.sleep(world.interval() / 4).await;
-        let last = scene.gateway(0).node.tip.get().expect("it is current").ordered.clone();
+        let last = scene.gateway(0).node.tip.get().expect("it is current").whole.clone();
         let (number, height, hash) = (NonZeroU8::MIN, last.height, last.hash());
         for machine in chosen.map(|node| &world.machines[node]) {
             *machine.choice.lock() =

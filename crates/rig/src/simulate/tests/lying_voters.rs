@@ -44,7 +44,7 @@ impl Attack<'_> {
     async fn commits(&self, blocks: usize) -> Vec<Duration> {
         let (scene, node, mut delays) = (self.scene, self.honest[0], Vec::new());
         let tip = scene.gateway(node).node.tip.clone();
-        let time = || tip.get().expect("it has a block").ordered.time;
+        let time = || tip.get().expect("it has a block").whole.time;
         for _ in 0..blocks {
             let last = time();
             let has_grown = || time() > last;

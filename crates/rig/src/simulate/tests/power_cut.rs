@@ -62,16 +62,16 @@ fn commits_that_a_slow_node_publishes_together_outlive_a_power_cut() {
             // As the last of a group is published, the store may show the next, which is not synced yet.
             let earlier = Mutex::new(None);
             let is_within_group = |tip: &Tip| {
-                let (height, stored) = (tip.ordered.height, stored());
+                let (height, stored) = (tip.whole.height, stored());
                 let before = earlier.lock().replace((height, stored));
                 before.is_some_and(|(lower, top)| lower < height && top == stored)
                     && stored > height.next()
             };
             let is_due = |tip: &Arc<Tip>| {
-                assert!(tip.ordered.height < Height(100), "seed {seed}: it made no group");
-                tip.ordered.height >= Height(from) && is_within_group(tip)
+                assert!(tip.whole.height < Height(100), "seed {seed}: it made no group");
+                tip.whole.height >= Height(from) && is_within_group(tip)
             };
-            let published = node.tip.find(|tip| tip.clone().filter(is_due)).await.ordered.height;
+            let published = node.tip.find(|tip| tip.clone().filter(is_due)).await.whole.height;
             let (last, _) = node.store.header(stored()).await.expect("it is stored");
             let mut disks = Vec::from_iter(world.machines.iter().map(|it| it.stop(world, true)));
             let disk = disks.remove(slow);

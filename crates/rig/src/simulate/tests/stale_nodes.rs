@@ -256,8 +256,7 @@ fn with_k_0_a_node_whose_disk_stalls_before_it_publishes_a_block_admits_nothing(
         async |scene @ Scene(world)| {
             let [.., stalled] = scene.by_turn();
             let node = scene.gateway(stalled).node;
-            let is_unpublished =
-                || scene.height(stalled) > node.tip.get().unwrap().ordered.height.0;
+            let is_unpublished = || scene.height(stalled) > node.tip.get().unwrap().whole.height.0;
             // A sync that is under way already would not stall.
             assert!(scene.within(PATIENCE, || !is_unpublished()).await);
             world.machines[stalled].ailments.lock().sync_delay = Duration::from_secs(3);

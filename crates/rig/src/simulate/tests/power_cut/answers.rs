@@ -61,7 +61,7 @@ fn a_node_that_is_catching_up_shows_only_blocks_whose_proofs_are_durable() {
             let mut shown = Height::GENESIS;
             while shown.0 < last {
                 let known = gateway.node.store.next_height().minus(1);
-                let published = gateway.node.tip.get().map(|tip| tip.ordered.height);
+                let published = gateway.node.tip.get().map(|tip| tip.whole.height);
                 let said = gateway.status().ordered_height.max(published.unwrap_or_default());
                 if said > shown {
                     let proof = gateway.node.store.finality(said).await.expect("it has a proof");
