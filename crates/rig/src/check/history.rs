@@ -220,6 +220,15 @@ pub enum Act {
     },
     /// A header that some vote may name. Those in the ledger need not be noted.
     Saw(Box<Header>),
+    /// A vote to finalize that it sent sealed, noted when it could first be opened.
+    Opened {
+        view: u64,
+        block: Hash,
+    },
+    /// The highest finalization that it has. Note it just before each vote to finalize.
+    KnowsFinalized {
+        view: u64,
+    },
 }
 
 impl History {

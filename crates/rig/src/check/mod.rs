@@ -47,6 +47,6 @@ pub fn check(history: &History) -> Result<Findings, GenesisError> {
         spendable::check(&model, diary, &mut findings);
     }
     pages::check(&model, &mut findings);
-    votes::check(&model, spec.newest_epoch().faults(), &mut findings);
+    votes::check(&model, &mut findings);
     Ok(findings)
 }

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use tollway_core::term::TERM_VIEWS;
-use tollway_protocol::{Hash, Header};
+use tollway_protocol::{Hash, Header, Height};
 
 use super::{
-    Act, Findings, Moment, NodeNumber,
+    Act, Findings, History, Moment, NodeNumber,
     Promise::{CaughtUp, Votes},
     VoteLog,
     model::Model,
@@ -32,7 +32,7 @@ enum VotingState {
     WithdrawnSince(Moment),
 }
 
-pub fn check(model: &Model, faults: usize, findings: &mut Findings) {
+pub fn check(model: &Model, findings: &mut Findings) {
     let history = model.history;
     let seen =
         history.vote_logs.iter().flat_map(|log| &log.acts).filter_map(|(_, act)| match act {
@@ -45,15 +45,24 @@ pub fn check(model: &Model, faults: usize, findings: &mut Findings) {
     for log in history.vote_logs.iter().filter(|log| history.binds(Some(log.validator))) {
         check_log(model, log, &headers, &mut ballots, findings);
     }
-    check_terms(&ballots, faults, findings);
+    check_terms(&ballots, history, findings);
+}
+
+/// The f of the committee whose view this is. Each committee's views begin with that of its first block.
+fn faults_in(history: &History, view: u64) -> usize {
+    let has_begun = |first: &Height| {
+        history.ledger.get(first.0 as usize - 1).is_some_and(|block| block.header.view <= view)
+    };
+    let sitting = history.handovers.iter().rfind(|(first, _)| has_begun(first));
+    (sitting.map_or(history.genesis.validators.len(), |(_, numbers)| numbers.len()) - 1) / 3
 }
 
 /// A nullification skips the rest of its term. So a validator that has voted to nullify a view may vote
 /// to finalize a later view of that term only once a view from the first on has been finalized.
 ///
-/// The logs do not show what a validator saw. They do show that a view was never finalized, if more
-/// than f validators were barred from voting for it.
-fn check_terms(ballots: &Ballots, faults: usize, findings: &mut Findings) {
+/// [`check_log`] goes by what each validator says that it knows. This needs nobody's word: a view was never
+/// finalized if more than f validators were barred from voting for it.
+fn check_terms(ballots: &Ballots, history: &History, findings: &mut Findings) {
     let mut by_view: BTreeMap<u64, BTreeMap<NodeNumber, &Ballot>> = BTreeMap::new();
     for (&(validator, view), ballot) in ballots {
         by_view.entry(view).or_default().insert(validator, ballot);
@@ -76,7 +85,7 @@ fn check_terms(ballots: &Ballots, faults: usize, findings: &mut Findings) {
                 barred.insert(validator);
             }
         }
-        if barred.len() <= faults {
+        if barred.len() <= faults_in(history, view) {
             barred.clear();
         }
     }
@@ -96,8 +105,18 @@ fn check_log(
     let mut state = VotingState::Starting;
     // The highest view that it has voted to finalize in each term.
     let mut finalized: HashMap<u64, u64> = HashMap::default();
+    // The highest that it has voted to nullify in each term, and the highest finalization that it has had.
+    let (mut nullified, mut known) = (HashMap::<u64, u64>::default(), None);
     for &(at, ref act) in acts {
+        let act = match *act {
+            Act::Opened { view, block } => &Act::Finalize { view, block },
+            _ => act,
+        };
         let view = match *act {
+            Act::KnowsFinalized { view } => {
+                known = known.max(Some(view));
+                continue;
+            }
             Act::Notarize { view, .. } | Act::Nullify { view } | Act::Finalize { view, .. } => view,
             _ => {
                 state = state.after(at, act);
@@ -120,8 +139,20 @@ fn check_log(
         }
         let finalized_view = finalized.entry(term_of(view)).or_default();
         match act {
-            Act::Finalize { .. } => *finalized_view = view.max(*finalized_view),
+            Act::Finalize { .. } => {
+                *finalized_view = view.max(*finalized_view);
+                if let Some((&barred_by, known)) = nullified.get(&term_of(view)).zip(known) {
+                    findings.require(Votes, view <= barred_by || barred_by <= known, || {
+                        format!(
+                            "validator {validator} signed {act:?} after it signed to nullify view \
+                             {barred_by}, though the last finalization that it had was of view {known}"
+                        )
+                    });
+                }
+            }
             Act::Nullify { .. } if !ballot.has_nullified => {
+                let highest = nullified.entry(term_of(view)).or_default();
+                *highest = view.max(*highest);
                 findings.require(Votes, *finalized_view <= view, || {
                     format!(
                         "validator {validator} signed {act:?} after it signed to finalize view \

@@ -24,13 +24,14 @@ use super::{
     plan::Plan,
     process::{Ailments, Process},
     runtime::Context,
+    seals::view_of_sealed,
     start_time,
     world::{Record, World},
 };
 use crate::{
     check::{Act, Heard, moment},
     lies::{Liar, Plot},
-    tap::{act_of, block_and_parent_view},
+    tap::{act_of, block_and_parent_view, finalization_known},
 };
 
 pub struct Machine {
@@ -72,6 +73,8 @@ struct Tap {
     process: Arc<Process>,
     gateway: Weak<OnceLock<Gateway>>,
     record: Arc<Mutex<Record>>,
+    /// Each sealed vote is sent once for each peer.
+    last_sealed: Mutex<u64>,
 }
 
 impl Machine {
@@ -140,6 +143,7 @@ impl Machine {
             process: process.clone(),
             gateway: Arc::downgrade(&gateway),
             record: world.record.clone(),
+            last_sealed: Mutex::new(0),
         };
         tap.note(Act::Started);
 
@@ -308,6 +312,26 @@ impl Tap {
         }
     }
 
+    fn note_finalization_known(&self, view: u64) {
+        let gateway = self.gateway.upgrade();
+        let node = gateway.as_ref().and_then(|it| Some(&*it.get()?.node));
+        self.note(finalization_known(node, view));
+    }
+
+    fn note_sealed(&self, bytes: &Bytes) {
+        let Some(view) = view_of_sealed(bytes) else { return };
+        if std::mem::replace(&mut *self.last_sealed.lock(), view) == view {
+            return;
+        }
+        self.note_finalization_known(view);
+        let gateway = self.gateway.upgrade();
+        let Some(gateway) = gateway.as_ref().and_then(|it| it.get()) else { return };
+        let Record { seals, history, .. } = &mut *self.record.lock();
+        for (machine, act) in seals.note(self.process.machine, &gateway.node, bytes) {
+            history.vote_logs[machine].acts.push((moment(self.elapsed()), act));
+        }
+    }
+
     fn is_voting(&self) -> bool {
         let gateway = self.gateway.upgrade();
         gateway.is_some_and(|gateway| gateway.get().is_some_and(|it| it.node.status().voting))
@@ -326,11 +350,17 @@ impl Outbox for Tap {
             if let Act::Notarize { .. } = act {
                 self.note(Act::Voting(self.is_voting()));
             }
+            if let Act::Finalize { view, .. } = act {
+                self.note_finalization_known(view);
+            }
             tracing::debug!(?act, "sent");
             self.note_grounds(&act, &bytes);
             self.note(act);
         } else if self.plan.is_honest(self.peer) {
             self.record.lock().grounds.note_sent(&self.process, channel, &bytes);
+        }
+        if channel == Channel::SealedVotes {
+            self.note_sealed(&bytes);
         }
         self.outbox.send(to, channel, bytes);
     }

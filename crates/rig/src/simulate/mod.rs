@@ -23,6 +23,7 @@ mod rejoining;
 mod request;
 mod run;
 mod runtime;
+mod seals;
 mod slices;
 #[cfg(test)]
 mod slowness;

@@ -61,6 +61,7 @@ pub struct Record {
     pub grounds: Grounds,
     pub lanes: LaneTraffic,
     pub slices: Slices,
+    pub seals: super::seals::Seals,
     /// Who disconnected whom, and when.
     pub disconnections: Vec<(PeerId, PeerId, Duration)>,
     /// How often each rare thing has happened.
@@ -131,6 +132,7 @@ impl World {
             grounds,
             lanes,
             slices: Slices::default(),
+            seals: Default::default(),
             disconnections,
             events,
             view,

@@ -37,6 +37,14 @@ pub fn act_of(bytes: Bytes) -> Option<Act> {
     })
 }
 
+/// What `node` knows as it sends a vote to finalize `view`. If it cannot tell, because it is starting or has
+/// left that committee, the vote is its own excuse.
+pub fn finalization_known(node: Option<&Node>, view: u64) -> Act {
+    let seat = node.map(Node::seat).filter(|seat| seat.witness.entered_view() >= view);
+    let known = seat.map(|seat| seat.witness.finalized_view()).filter(|&known| known > 0);
+    Act::KnowsFinalized { view: known.unwrap_or(view) }
+}
+
 /// What a vote to notarize names.
 pub fn block_and_parent_view(bytes: Bytes) -> Option<(Hash, u64)> {
     let Vote::<VoteScheme, sha256::Digest>::Notarize(vote) = Vote::decode(bytes).ok()? else {
@@ -144,6 +152,9 @@ impl Outbox for Tapped {
             if let Act::Notarize { block, .. } = act {
                 self.scribe.note_voting();
                 self.scribe.clone().note_header(block);
+            }
+            if let Act::Finalize { view, .. } = act {
+                self.scribe.note(finalization_known(self.scribe.node.get(), view));
             }
             self.scribe.note(act);
         }

@@ -1,4 +1,4 @@
-use tollway_protocol::{Hash, Header};
+use tollway_protocol::{Hash, Header, Height};
 use tollway_rig::check::{Act, Promise, Promise::*, VoteLog};
 
 use crate::story::Story;
@@ -55,6 +55,38 @@ fn a_nullify_bars_finalizing_the_rest_of_its_term_unless_a_finalization_may_have
         story.history.liars.insert(1);
         story.breaks(&[]);
     }
+}
+
+/// Two of four leave no quorum to finalize the view that they nullify, and two of seven do.
+#[test]
+fn the_f_of_a_view_is_that_of_its_committee() {
+    for (validators, broken) in [(4, &[Votes][..]), (7, &[])] {
+        let mut story = Story::new();
+        story.empty_blocks(2).history.handovers.insert(Height(2), (0..validators).collect());
+        story.life([Act::Nullify { view: 5003 }, finalize(5004, 1)]);
+        let acts = vec![(0, Act::Nullify { view: 5003 })];
+        story.history.vote_logs.push(VoteLog { validator: 1, acts });
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn one_validator_that_finalizes_after_its_nullify_needs_a_finalization_of_its_own_between() {
+    let sealed = Act::Opened { view: 5005, block: Hash([1; 32]) };
+    for vote in [finalize(5005, 1), sealed] {
+        for (known, broken) in [(5002, &[Votes][..]), (5003, &[]), (5004, &[])] {
+            let knows = Act::KnowsFinalized { view: known };
+            Story::new().life([Act::Nullify { view: 5003 }, knows, vote.clone()]).breaks(broken);
+        }
+    }
+}
+
+#[test]
+fn a_sealed_vote_conflicts_as_a_plain_one_does() {
+    let sealed = || Act::Opened { view: 3, block: Hash([1; 32]) };
+    Story::new().life([sealed(), finalize(3, 1)]).breaks(&[]);
+    Story::new().life([sealed()]).life([finalize(3, 2)]).breaks(&[Votes]);
+    Story::new().life([sealed()]).life([Act::Nullify { view: 3 }]).breaks(&[Votes]);
 }
 
 #[test]

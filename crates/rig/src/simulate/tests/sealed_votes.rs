@@ -55,6 +55,10 @@ fn a_large_committee_sends_plain_votes_only_while_sealed_ones_do_not_open() {
             let (before, goal) = (plain_votes(), scene.height(0) + 4);
             assert!(scene.within(5 * world.interval(), || scene.height(0) >= goal).await);
             assert_eq!(plain_votes() > before, are_seals_lost);
+            let logs = &world.record.lock().history.vote_logs;
+            let is_opened = |(_, act): &(_, Act)| matches!(act, Act::Opened { .. });
+            let judged = logs.iter().filter(|log| log.acts.iter().any(is_opened)).count();
+            assert!(3 * judged > 2 * SEALS_ALONE_VALIDATORS_MIN, "the checker saw {judged} voters");
         }
         assert_eq!(Term::of(world.record.lock().view), term);
     });
