@@ -297,6 +297,16 @@ fn f_liars_that_bury_forwarded_fares_hold_up_no_commit_and_no_payment_for_five_s
     run_attacks(|lies| lies.contains(&Lie::Bury));
 }
 
+/// Each liar's term is a strike, so the next one has a longer bound.
+#[test]
+#[should_panic(expected = "no commit gap or wait passes")]
+fn known_bug_eight_liars_that_lead_in_a_row_hold_up_no_payment_for_five_seconds() {
+    let (validators, liars_in_a_row) = (Some(25), Some(8));
+    let plan = Attack { validators, liars_in_a_row, lies: vec![Lie::Postpone] }.plan(0);
+    let tally = simulate(std::iter::once(plan), None, |_| {});
+    assert!(tally.failures.is_empty(), "{:#?}", tally.failures);
+}
+
 fn run_attacks(is_chosen: fn(&[Lie]) -> bool) {
     let seeds = (0..ATTACKS.len() as u64).filter(|&seed| is_chosen(ATTACKS[seed as usize]));
     let plans = seeds.map(|seed| Attack::default().plan(seed));

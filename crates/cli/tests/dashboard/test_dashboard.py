@@ -236,3 +236,24 @@ def test_a_node_that_dies_and_loses_its_disk_is_unreachable_then_recovering(brow
             sees(browser, "#alarm", "recovering: ")
         sees(browser, "#condition", "voting")
         assert texts(browser, "main.stale") == []
+
+
+class ShownAsPaidError(Exception):
+    """A hold looks exactly like a payment."""
+
+
+@pytest.mark.xfail(raises=ShownAsPaidError, strict=True)
+def test_known_bug_a_drawn_hold_is_not_shown_as_a_payment(browser, devnet):
+    def run(words):
+        line = [devnet.program, *words.split(), "--json", "--dir", devnet.folder]
+        return json.loads(subprocess.check_output([*line, "--from", "17", "--to", "18"]))
+
+    def shown(drawn):
+        finds(browser, "transfer", f"{drawn['from']}/{drawn['id']}", f"Settled.*{drawn['id']}")
+        facts = zip(texts(browser, "#found-body dt"), texts(browser, "#found-body dd"), strict=True)
+        return {name: value for name, value in facts if name not in ("Position", "Id")}
+
+    run("mandate --cap 5000 --per 1d")
+    paid, held = run("draw --amount 9"), run("draw --amount 9 --for 2h")
+    if shown(paid) == shown(held):
+        raise ShownAsPaidError

@@ -167,6 +167,21 @@ async fn a_real_key_pays_a_file_only_if_it_adds_up_to_the_total_at_its_source() 
     assert_eq!(report["counts"], json!({ "paid": 2 }));
 }
 
+/// `journal/bugs/bug-amount-before-words-with-digits.md` says why nothing shows it.
+#[tokio::test]
+#[should_panic(expected = "it was paid again")]
+async fn known_bug_a_batch_whose_ids_have_changed_case_is_not_paid_again() {
+    let root = tempfile::tempdir().unwrap();
+    let (_network, root) = (running_network(root.path(), "").await, root.path());
+    let now = Timestamp::from(SystemTime::now());
+    let [first, second] = ["fare-1", "Fare-1"].map(|id| {
+        let file = format!("order,placed_at,from,to,amount\n{id},[{now}],1,2,5\n");
+        fs::write(root.join("orders.csv"), file).unwrap();
+        succeed(root, "pay --dir network --batch orders.csv")["orders"][0]["position"].take()
+    });
+    assert!(first == second, "it was paid again");
+}
+
 #[tokio::test]
 async fn long_ids_that_follow_one_another_are_paid_in_several_batches() {
     let root = tempfile::tempdir().unwrap();

@@ -242,3 +242,15 @@ async fn the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup
     assert!(findings(root, dir, "warning").contains("validator 3 cannot be reached"));
     assert_eq!(findings(root, dir, "fault"), "");
 }
+
+#[tokio::test]
+#[should_panic(expected = "though it hears nobody")]
+async fn known_bug_the_status_of_a_follower_that_hears_nobody_does_not_say_how_far_behind_it_is() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) =
+        (folder.path(), running_network(folder.path(), "--followers 1").await);
+    (0..4).for_each(|node| network.kill(node));
+    let is_alone = |status: &Value| status["silent_validators"] == json!([0, 1, 2, 3]);
+    let behind = &status_once(root, "network/node-4", is_alone).await["blocks_behind"];
+    assert!(behind.is_null(), "it says {behind}, though it hears nobody");
+}

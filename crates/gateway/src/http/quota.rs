@@ -164,6 +164,19 @@ mod tests {
 
     use super::*;
 
+    /// Each download of the balances keeps a state, which is over 100 MB with 12 million accounts.
+    #[test]
+    #[should_panic(expected = "as many downloads")]
+    fn known_bug_a_machine_with_little_memory_allows_fewer_downloads() {
+        let allowed = |memory_bytes| {
+            let quotas = Quotas::new(Resources { open_files: 1 << 20, memory_bytes });
+            let holder = |address| Holder::from(Caller::new(Source::from_key(address), 1));
+            let permits = (0..1000).map_while(|it| quotas.downloads.take(&holder(it), 1).ok());
+            Vec::from_iter(permits).len()
+        };
+        assert!(allowed(2 << 30) < allowed(64 << 30), "2 GB allow as many downloads as 64");
+    }
+
     #[test]
     fn a_stream_is_broken_off_once_its_source_holds_too_many_unsent_bytes() {
         let quota = Quota::new(Limit::UnsentBytes, 600);

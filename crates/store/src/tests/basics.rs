@@ -342,3 +342,13 @@ fn the_newest_proof_of_a_slice_outlasts_a_power_cut_and_commits_nothing() {
         assert_eq!((store.history(), store.proved()), (None, Height::GENESIS));
     });
 }
+
+/// Each page of the feed then reads and hashes the whole block again.
+#[test]
+#[should_panic(expected = "it was let go at once")]
+fn known_bug_the_block_read_last_stays_in_memory_whatever_its_size() {
+    let (mut recent, block) = (crate::state::Recent::default(), chain(1, 160, 1000).remove(0));
+    let hash = block.hash();
+    drop(recent.insert(block));
+    assert!(recent.get(hash).is_some(), "it was let go at once");
+}

@@ -240,3 +240,17 @@ fn a_fare_that_an_attacker_brought_first_is_ordered_though_the_repeats_are_used_
     });
     assert!(is_ordered);
 }
+
+/// Each becomes a hot sender, and an empty flow always has room for one.
+#[test]
+#[should_panic(expected = "blocks' worth")]
+fn known_bug_riders_with_eight_fares_each_are_queued_no_deeper_than_others() {
+    let mut network = Network::new(1);
+    network.budget = 400;
+    let mut accepted = 0;
+    for rider in 10..5010 {
+        let fares = Vec::from_iter((0..8).map(|id| network.payment(rider, id, 2)));
+        accepted += fares.len() - network.offer(0, ATTACKER, &fares).len();
+    }
+    assert!(accepted <= 8 * 400, "it accepted {} blocks' worth", accepted / 400);
+}

@@ -238,3 +238,32 @@ fn a_payer_who_spends_ahead_of_a_draw_throttles_only_the_draws_from_itself() {
     assert_eq!(network.offer(0, TILL, &other), []);
     assert_eq!(network.offer(0, TILL, &same), [(1, Code::SenderThrottled)]);
 }
+
+/// The second change to an account is parked for k blocks, and only so many may be.
+#[test]
+#[should_panic(expected = "were dropped")]
+fn known_bug_an_idle_gateway_orders_every_change_that_it_has_accepted() {
+    let mut network = Network::with_fares();
+    let (riders, mut accepted) = (10..19_000, 0);
+    let controlled = |rider| {
+        let action =
+            Action::SetController { account: AccountId(rider), controller: AccountId(DEPOT) };
+        network.with_terms(rider, 1, action, 0)
+    };
+    let controlled = Vec::from_iter(riders.clone().map(controlled));
+    network.run_elsewhere(&controlled);
+    (0..4).for_each(|_| _ = network.run());
+    let owner = network.node.key.public();
+    let changes = riders.flat_map(|rider| {
+        let account = AccountId(rider);
+        let actions = [Action::Freeze { account }, Action::ReplaceKey { account, owner }];
+        (2 * rider..).zip(actions)
+    });
+    let changes =
+        Vec::from_iter(changes.map(|(id, action)| network.with_terms(DEPOT, id, action, 0)));
+    for request in changes.chunks(2000) {
+        accepted += request.len() - network.offer(0, TILL, request).len();
+    }
+    let ordered: usize = (0..40).map(|_| network.run().header().transfers as usize).sum();
+    assert!(ordered == accepted, "{} of {accepted} were dropped", accepted - ordered);
+}

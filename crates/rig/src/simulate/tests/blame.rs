@@ -153,3 +153,33 @@ fn with_f_down_a_voter_that_has_yet_to_fetch_an_inherited_block_costs_the_new_le
         assert_eq!(Term::of(chain().ordered().expect("it has a block").view), term);
     });
 }
+
+/// Crowded cores stall every node so, and a bound learns only by evictions.
+#[test]
+#[should_panic(expected = "an honest leader was evicted")]
+fn known_bug_a_leader_keeps_its_term_where_every_validator_stalls_now_and_then() {
+    let plan = ten(0);
+    let leader = plan.leaders().next().expect("someone leads");
+    let others = (0..VALIDATORS).filter(|&node| node != leader);
+    let stall = |(node, at_ms)| between(at_ms, at_ms + 400, Fault::Pause(Aim::Machine(node)));
+    let episodes = others.chain([leader]).zip((3000..).step_by(1000)).map(stall).collect();
+    let Outcome { failures, headers, .. } = run(Plan { episodes, ..plan });
+    assert_eq!(failures, [""; 0]);
+    let term = Term::of(headers[0].view);
+    assert!(headers.iter().all(|it| Term::of(it.view) == term), "an honest leader was evicted");
+}
+
+/// States are saved every so many blocks, however long those take to execute again.
+#[test]
+#[should_panic(expected = "no block for")]
+fn known_bug_a_busy_chain_goes_on_within_five_seconds_of_a_power_cut_of_all() {
+    let busy = Fault::SlowExecution { machines: Group::from_iter(0..4), delay: ms(400) };
+    let cut = Fault::CrashAll { fuse: None, loses_power: true };
+    let episodes = vec![between(0, 45_000, busy), between(15_000, 15_100, cut)];
+    let calm = calm_network(0, Rules::default());
+    let Outcome { headers, .. } =
+        run(Plan { episodes, snapshot_interval: 32, storm: ms(45_000), ..calm });
+    let gaps = headers.array_windows().map(|[block, next]| next.time.0 - block.time.0);
+    let longest = gaps.max().expect("there are blocks");
+    assert!(longest < 5000, "no block for {longest} ms");
+}
