@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::Rules;
 
-use super::{Plan, between, calm_network, scene::Scene};
+use super::{Plan, between, calm_network, handovers::with_joiners, scene::Scene};
 use crate::simulate::{
     plan::{Aim, Fault},
     run::run,
@@ -25,6 +25,23 @@ fn the_chain_goes_on_after_most_clocks_were_an_hour_wrong_for_a_moment() {
         let plan = Plan { validators, episodes, storm, ..calm_network(seed, Rules::default()) };
         assert_eq!(run(plan).failures, [""; 0], "{case:?}");
     }
+}
+
+#[test]
+fn the_chain_goes_on_after_the_clocks_were_an_hour_fast_for_the_moment_of_a_handover() {
+    Scene::play(with_joiners(1), async |scene @ Scene(world)| {
+        scene.change(0, Vec::new()).await;
+        set_clocks(scene, HOUR_MS);
+        scene.replace(0, 1).await;
+        let goal = scene.height(0) + 3;
+        assert!(scene.within(Duration::from_secs(4), || scene.height(0) >= goal).await);
+        set_clocks(scene, 0);
+        world.sleep(Duration::from_secs(2)).await;
+        assert!(
+            scene.pays_within(Duration::from_secs(20), 0).await,
+            "the chain waits for the clocks"
+        );
+    });
 }
 
 /// Every validator starts with the wrong time, so none has a reason to doubt it.
