@@ -5,7 +5,7 @@
 
 mod edits;
 
-use std::cell::RefCell;
+use std::{any::type_name, cell::RefCell};
 
 use allocation_counter::measure;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +19,11 @@ const INPUTS: u32 = 20_000;
 const ALLOCATED_BYTES_A_BYTE: u64 = 128;
 /// Borsh sets up to a mebibyte aside for a run of bytes before it finds that they are not there.
 const ALLOCATED_BYTES_BESIDES: u64 = (1 << 20) + (256 << 10);
+
+/// Of this, a factor of two is the room that a growing list has to spare.
+const KEPT_BYTES_A_BYTE: usize = 6;
+/// For lists that are bounded by their count. The most edits take 25 kB.
+const KEPT_BYTES_BESIDES: usize = 48 << 10;
 
 /// Feeds `accepts` damaged copies of `samples`, each of which it must accept as it is.
 pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> bool) {
@@ -35,9 +40,14 @@ pub fn fuzz(name: &str, samples: &[Vec<u8>], mut accepts: impl FnMut(&[u8]) -> b
     assert!(has_refused, "{name} accepts anything");
 }
 
-/// The value that `bytes` encode, which must have no other encoding.
+/// The value that `bytes` encode, which must have no other encoding, and take only a few times their memory.
 pub fn decode_exactly<T: BorshSerialize + BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-    decode(bytes).ok().inspect(|value| assert_eq!(encode(value), bytes))
+    let mut value = None;
+    let kept = measure(|| value = decode(bytes).ok()).bytes_current;
+    let allowed = KEPT_BYTES_BESIDES + KEPT_BYTES_A_BYTE * bytes.len();
+    let (name, length) = (type_name::<T>(), bytes.len());
+    assert!(kept <= allowed as i64, "{length} bytes decode to {kept}, as {name}");
+    value.inspect(|value| assert_eq!(encode(value), bytes))
 }
 
 /// Picks the few inputs that get a check too dear for all.

@@ -192,7 +192,7 @@ pub(super) mod tests {
             let sent = [floods.concat(), vec![(2, 1)]].concat();
             let [read, blocked] = deliver(&bed, Channel::Votes, &sent).await;
             let expected = (2 * limits::VOTES_QUEUED_A_PEER + 1, Some(&PeerId(2)), 0);
-            assert_eq!((read.len(), read.last(), blocked.len()), expected);
+            assert_eq!((read.len(), read.get(2), blocked.len()), expected);
         });
     }
 

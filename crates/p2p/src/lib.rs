@@ -300,18 +300,19 @@ impl Peers {
         length
     }
 
-    /// A peer is charged only for what it was not asked for: an answer to no request, a second
-    /// answer, or one longer than any honest answer to its request.
+    /// What was not asked for is charged and dropped: an answer to no request, a second answer, or one
+    /// longer than any honest answer to its request.
     async fn take_responses(self) {
         let mut inbox = self.take_inbox(Channel::Responses);
         while let Some((peer, bytes)) = inbox.next().await {
             let number = bytes.first_chunk().copied().map(u64::from_le_bytes);
             let asked = number.and_then(|number| self.0.unanswered.lock().take((peer, number)));
-            let is_free = asked.as_ref().is_some_and(|asked| bytes.len() <= asked.answer_bytes_max);
-            if (is_free || self.charge(peer, bytes.len()))
-                && let Some(asker) = asked.and_then(|asked| asked.asker)
-            {
-                let _ = asker.send(bytes.slice(size_of::<u64>()..));
+            match asked.filter(|asked| bytes.len() <= asked.answer_bytes_max) {
+                Some(Asked { asker: Some(asker), .. }) => {
+                    let _ = asker.send(bytes.slice(size_of::<u64>()..));
+                }
+                Some(Asked { asker: None, .. }) => {}
+                None => _ = self.charge(peer, bytes.len()),
             }
         }
     }
@@ -333,15 +334,18 @@ mod tests {
         Testbed::run(100, 3, async |testbed| {
             let long = Response::Chunk(vec![0; limits::MESSAGE_BYTES_MAX - 64].into());
             let parts = Response::Batches(vec![Bytes::new(); limits::FETCH_BATCHES_MAX + 1]);
-            let peers = testbed.peers(move |peer, _| {
-                ready(Some(if peer == PeerId(1) { long.clone() } else { parts.clone() }))
+            let peers = testbed.peers(move |peer, request| {
+                let is_long = peer == PeerId(1) && request == Request::Progress;
+                ready(Some(if is_long { long.clone() } else { parts.clone() }))
             });
-            let ask = |peer| peers.ask(PeerId(peer), Request::Progress, limits::FETCH_TIMEOUT);
+            let ask = |peer, request| peers.ask(PeerId(peer), request, limits::FETCH_TIMEOUT);
             for _ in 0..limits::UNASKED_BURST_BYTES / limits::MESSAGE_BYTES_MAX {
-                assert!(ask(1).await.is_some());
+                assert!(ask(1, Request::Progress).await.is_none(), "a long answer is taken");
+                assert!(ask(1, Request::Links).await.is_some(), "it is within its rate");
             }
-            assert!(ask(1).await.is_none());
-            assert!(matches!(ask(2).await, Some(Response::Nothing)));
+            assert!(ask(1, Request::Progress).await.is_none());
+            assert!(ask(1, Request::Links).await.is_none(), "the peer is still connected");
+            assert!(matches!(ask(2, Request::Progress).await, Some(Response::Nothing)));
         });
     }
 

@@ -55,7 +55,7 @@ pub const FETCH_TIMEOUT: Duration = tollway_core::sync::fetch::limits::ANSWER_TI
 pub const UNANSWERED_MEMORY: Duration = Duration::from_secs(30);
 
 /// The longest answer that holds no blocks, state or long proof. A vote report has three
-/// certificates, and the proof of block 1 is at most [`super::FIRST_BLOCK_BYTES_MAX`].
+/// certificates, and the proof of block 1 is at most half of [`REQUEST_BYTES_MAX`].
 pub const ROUTINE_ANSWER_BYTES_MAX: usize = 16 << 10;
 
 /// The delay before a further peer is asked grows by one step for every so many that are outstanding.

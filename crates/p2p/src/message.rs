@@ -1,7 +1,5 @@
 //! What nodes ask one another, and the answers. Nothing in an answer is believed unchecked.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollway_core::{
@@ -14,10 +12,12 @@ use tollway_core::{
 };
 use tollway_protocol::{
     Boundary, CompactBlock, Finality, Finalization, Hash, Header, Height, SignedChange,
-    SignedHeight, limits::CHANGE_BYTES_MAX, stream::FRAME_BYTES_MAX,
+    SignedHeight, at_most,
+    limits::{CHANGE_BYTES_MAX, VALIDATORS_MAX},
+    stream::FRAME_BYTES_MAX,
 };
 
-use crate::limits::{self, FETCH_BATCHES_MAX};
+use crate::limits::{self, FETCH_BATCHES_MAX, OFFERS_MAX};
 
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,7 @@ pub enum Request {
     Batches {
         block: Hash,
         height: Height,
+        #[borsh(deserialize_with = "at_most::<FETCH_BATCHES_MAX, _>")]
         wanted: Vec<u32>,
     },
     /// Committed headers, from `top` downwards.
@@ -133,8 +134,8 @@ impl Request {
         }
     }
 
-    /// No honest answer is longer. Routine questions go to every peer again and again, so a liar
-    /// must not be free to answer each with megabytes.
+    /// No honest answer is longer, and one that is gets dropped undecoded. So these may rise from release to
+    /// release, but not fall.
     pub(super) fn answer_bytes_max(&self) -> usize {
         match self {
             Self::Headers { count: 1, .. } => limits::ROUTINE_ANSWER_BYTES_MAX,
@@ -149,11 +150,10 @@ impl Request {
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             Self::WriteSet { length, .. } => limits::ROUTINE_ANSWER_BYTES_MAX + *length as usize,
             // Any proof that a node gives fits in a client's frame.
-            Self::Snapshot(SnapshotRequest::Offers) => limits::OFFERS_MAX * FRAME_BYTES_MAX,
+            Self::Snapshot(SnapshotRequest::Offers) => OFFERS_MAX * FRAME_BYTES_MAX,
             Self::Compare(_) => FRAME_BYTES_MAX,
-            Self::Change(_) | Self::Boundary(_) | Self::Cut(_) => {
-                limits::ROUTINE_ANSWER_BYTES_MAX + CHANGE_BYTES_MAX
-            }
+            Self::Boundary(_) => FRAME_BYTES_MAX + CHANGE_BYTES_MAX,
+            Self::Change(_) | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::VoteReport
             | Self::EnteredView
             | Self::Progress
@@ -176,12 +176,12 @@ pub enum Response {
     Nothing,
     CompactBlock(CompactBlock),
     /// One for each that was wanted.
-    Batches(#[borsh(deserialize_with = "few_parts")] Vec<Bytes>),
+    Batches(#[borsh(deserialize_with = "at_most::<FETCH_BATCHES_MAX, _>")] Vec<Bytes>),
     Headers(Vec<(Header, Option<Finalization>)>),
     VoteReport(VoteReport),
     Progress(Progress),
     /// For each state that the peer serves, the block that carries it: those on disk, and then those in memory.
-    Offers(Vec<Finality>),
+    Offers(#[borsh(deserialize_with = "at_most::<OFFERS_MAX, _>")] Vec<Finality>),
     Chunk(Bytes),
     /// The highest block that the peer can prove, at or below the height in question.
     Compared(Box<Finality>),
@@ -201,12 +201,15 @@ pub enum Response {
     Pieces(Pieces),
     Stripe(Stripe),
     /// Ascending.
-    Finalizations(Vec<(Height, Finalization)>),
+    Finalizations(
+        #[borsh(deserialize_with = "at_most::<FETCH_BATCHES_MAX, _>")] Vec<(Height, Finalization)>,
+    ),
     WriteSet(Bytes),
     Links {
         committee: u64,
         /// By place in that committee. Empty from a follower that could not note its votes, to which 0.3.0
         /// gives no meaning.
+        #[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")]
         answering: Vec<bool>,
         /// Whether the peer's clock keeps it from voting, or would if it were a validator.
         is_clock_behind: bool,
@@ -233,15 +236,6 @@ pub struct VoteReport {
     /// The highest finalization that it knows.
     pub tip: Option<Finalization>,
     /// Votes and certificates, in the encoding of the engine's journal.
-    #[borsh(deserialize_with = "few_parts")]
+    #[borsh(deserialize_with = "at_most::<FETCH_BATCHES_MAX, _>")]
     pub evidence: Vec<Bytes>,
-}
-
-/// A million empty parts would take far more memory and time to decode than to send.
-fn few_parts(reader: &mut impl io::Read) -> io::Result<Vec<Bytes>> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > FETCH_BATCHES_MAX {
-        return Err(io::ErrorKind::InvalidData.into());
-    }
-    (0..count).map(|_| Bytes::deserialize_reader(reader)).collect()
 }

@@ -3,14 +3,18 @@
 //! The transport's queues count messages of any length, and a channel has no reader while the node starts or
 //! changes its committee. So each is emptied from the first byte into a queue in which every peer has its own
 //! room. What does not fit is lost, as it would be on a full queue.
+//!
+//! The reader gets the peers' messages in turns, so a peer's next waits for at most one of each other peer's.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::sync::{Semaphore, mpsc};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tollway_host::Host;
 
-use super::{Channel, Inbox, Link, Outbox, RateLimit, committees::LABEL_BYTES};
+use super::{Channel, Inbox, Link, Outbox, PeerId, RateLimit, committees::LABEL_BYTES};
 use crate::limits;
 
 /// Reads every channel of a transport's link from now on, whether or not anything reads the result.
@@ -39,18 +43,59 @@ pub(super) fn queue(
     room: usize,
     cost: fn(usize) -> usize,
 ) -> Inbox {
-    let rooms = Vec::from_iter((0..peers).map(|_| Arc::new(Semaphore::new(room))));
-    let (sender, mut queue) = mpsc::unbounded_channel();
+    let backlog = || Backlog { messages: VecDeque::new(), room };
+    let backlogs = std::iter::repeat_with(backlog).take(peers).collect();
+    let unread = Arc::new(Mutex::new(Unread { backlogs, turns: VecDeque::new(), cost }));
+    // One signal for each message. Tokio makes a reader that always finds one give way to other tasks.
+    let (signal, mut signals) = mpsc::unbounded_channel();
+    let filled = unread.clone();
     host.spawn("inbound", async move {
         while let Some((peer, bytes)) = inbox.next().await {
-            let room = rooms[peer.index()].clone();
-            if let Ok(place) = room.try_acquire_many_owned(cost(bytes.len()) as u32) {
-                let _ = sender.send(((peer, bytes), place));
+            if !signal.is_closed() && filled.lock().add(peer, bytes) {
+                let _ = signal.send(());
             }
         }
     });
-    let queued = stream::poll_fn(move |context| queue.poll_recv(context));
-    queued.map(|(message, _place)| message).boxed()
+    let signals = stream::poll_fn(move |context| signals.poll_recv(context));
+    signals.map(move |()| unread.lock().take().expect("each signal has a message")).boxed()
+}
+
+struct Unread {
+    /// By [`PeerId`].
+    backlogs: Vec<Backlog>,
+    /// The peers that have messages waiting, each once.
+    turns: VecDeque<PeerId>,
+    cost: fn(usize) -> usize,
+}
+
+struct Backlog {
+    messages: VecDeque<Bytes>,
+    room: usize,
+}
+
+impl Unread {
+    /// Returns whether it fitted.
+    fn add(&mut self, peer: PeerId, bytes: Bytes) -> bool {
+        let backlog = &mut self.backlogs[peer.index()];
+        let Some(room) = backlog.room.checked_sub((self.cost)(bytes.len())) else { return false };
+        if backlog.messages.is_empty() {
+            self.turns.push_back(peer);
+        }
+        backlog.room = room;
+        backlog.messages.push_back(bytes);
+        true
+    }
+
+    fn take(&mut self) -> Option<(PeerId, Bytes)> {
+        let peer = self.turns.pop_front()?;
+        let backlog = &mut self.backlogs[peer.index()];
+        let bytes = backlog.messages.pop_front()?;
+        backlog.room += (self.cost)(bytes.len());
+        if !backlog.messages.is_empty() {
+            self.turns.push_back(peer);
+        }
+        Some((peer, bytes))
+    }
 }
 
 /// For channels on which an honest peer says next to nothing. One that says much is disconnected.
@@ -72,12 +117,11 @@ pub fn limit_rate(host: &Host, inbox: Inbox, peers: usize, outbox: Arc<dyn Outbo
 mod tests {
     use std::time::Duration;
 
-    use bytes::Bytes;
     use futures::FutureExt;
     use tollway_host::testing::Testbed;
 
     use super::*;
-    use crate::{Directory, PeerId, inbound::tests::Blocked};
+    use crate::{Directory, inbound::tests::Blocked};
 
     /// Peer 1 sends so many messages of this length, and then peer 2 sends a short one.
     fn flood(count: usize, bytes: usize) -> Inbox {
@@ -109,6 +153,24 @@ mod tests {
                 assert_eq!(waiting(inbox), [room.min(limits::UNREAD_A_PEER), 1], "{channel:?}");
             }
             assert_eq!(*blocked.0.lock(), []);
+        });
+    }
+
+    #[test]
+    fn peers_are_read_in_turns_each_in_its_own_order_and_get_their_room_back() {
+        Testbed::run(4, 3, async |bed| {
+            let (wire, inbox) = futures::channel::mpsc::unbounded();
+            let mut inbox = queue(&bed.host, inbox.boxed(), 4, 4, |_| 1);
+            for _ in 0..2 {
+                let sent = [(1, 0), (1, 1), (1, 2), (1, 3), (1, 4), (2, 0), (2, 1), (3, 0)];
+                for (peer, number) in sent {
+                    wire.unbounded_send((PeerId(peer), Bytes::from(vec![number]))).unwrap();
+                }
+                bed.host.sleep(Duration::from_millis(10)).await;
+                let read = std::iter::from_fn(|| inbox.next().now_or_never()?);
+                let read = Vec::from_iter(read.map(|(peer, bytes)| (peer.0, bytes[0])));
+                assert_eq!(read, [(1, 0), (2, 0), (3, 0), (1, 1), (2, 1), (1, 2), (1, 3)]);
+            }
         });
     }
 

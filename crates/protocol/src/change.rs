@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, ChainSpec, Epoch, EpochMark, Hash, Height, PublicKey, Rules, SecretKey, Signature,
-    Timestamp, Validator, ValidatorSecret, Version, encode,
-    limits::{CHANGE_EDITS_MAX, EDITS_BYTES_MAX, NOTICE_MAX_MS},
+    Timestamp, Validator, ValidatorSecret, Version, at_most, encode,
+    limits::{CHANGE_EDITS_MAX, EDITS_BYTES_MAX, NOTICE_MAX_MS, VALIDATORS_MAX},
     verifier,
 };
 
@@ -58,6 +58,7 @@ pub struct Change {
     /// The latest time of a block that may record it. Otherwise whoever approves last could keep it
     /// back, and use it when the others no longer want it.
     pub expires_at: Timestamp,
+    #[borsh(deserialize_with = "at_most::<CHANGE_EDITS_MAX, _>")]
     pub edits: Vec<Edit>,
 }
 
@@ -169,6 +170,7 @@ pub struct Approval {
 pub struct SignedChange {
     pub change: Change,
     /// By ascending validator.
+    #[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")]
     pub approvals: Vec<Approval>,
 }
 

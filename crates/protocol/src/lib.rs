@@ -86,3 +86,22 @@ pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {
 pub fn decode<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T, Malformed> {
     borsh::from_slice(bytes).map_err(|_| Malformed("encoding"))
 }
+
+/// Decodes a list, and refuses one of over `MAX` items before it reads any. For `#[borsh(deserialize_with)]`.
+///
+/// A message's length bounds a list only if each item takes about as much memory and work as it has bytes. Any
+/// other list that a peer can send needs this.
+pub fn at_most<const MAX: usize, T: borsh::BorshDeserialize>(
+    reader: &mut impl std::io::Read,
+) -> std::io::Result<Vec<T>> {
+    let count = <u32 as borsh::BorshDeserialize>::deserialize_reader(reader)? as usize;
+    if count > MAX {
+        return Err(std::io::ErrorKind::InvalidData.into());
+    }
+    // The items may not be there, so only a page is set aside on trust.
+    let mut items = Vec::with_capacity(count.min(4096 / size_of::<T>()));
+    for _ in 0..count {
+        items.push(T::deserialize_reader(reader)?);
+    }
+    Ok(items)
+}

@@ -8,7 +8,7 @@ use tollway_protocol::{
 };
 
 /// The network at genesis, and the start of its next epoch.
-fn sample() -> (ChainSpec, Boundary) {
+pub fn sample() -> (ChainSpec, Boundary) {
     let mut sample = None;
     Testbed::run(4, 1, async |testbed| {
         let (spec, genesis) = (testbed.spec.at_genesis(), testbed.spec.genesis_header());

@@ -4,5 +4,6 @@ mod access;
 mod clients;
 mod epochs;
 mod lanes;
+mod long_lists;
 mod p2p;
 mod settings;

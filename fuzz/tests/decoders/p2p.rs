@@ -17,7 +17,7 @@ use tollway_protocol::{
     encode,
 };
 
-use super::lanes;
+use super::{epochs, lanes};
 
 #[test]
 fn batches() {
@@ -55,9 +55,8 @@ fn compact_blocks() {
     });
 }
 
-#[test]
-fn requests() {
-    let valid = [
+pub fn sample_requests() -> Vec<Request> {
+    vec![
         Request::CompactBlock(Hash::ZERO, Some(Height(3))),
         Request::Batches { block: Hash::ZERO, height: Height(3), wanted: vec![0, 1] },
         Request::Cut(3),
@@ -80,16 +79,22 @@ fn requests() {
         Request::Ancestors { top: Height(3), count: 2 },
         Request::Snapshot(SnapshotRequest::Offers),
         Request::Snapshot(SnapshotRequest::Chunk { height: Height(9), number: 1 }),
-    ];
-    let valid = valid.map(|body| encode(&Numbered { number: 1, body }));
-    fuzz("requests", &valid, |bytes| decode_exactly::<Numbered<Request>>(bytes).is_some());
+        Request::Record(epochs::sample().1.signed.into()),
+    ]
 }
 
 #[test]
-fn responses() {
+fn requests() {
+    let numbered = |body| encode(&Numbered { number: 1, body });
+    let valid = Vec::from_iter(sample_requests().into_iter().map(numbered));
+    fuzz("requests", &valid, |bytes| decode_exactly::<Numbered<Request>>(bytes).is_some());
+}
+
+pub fn sample_responses() -> Vec<Response> {
+    let (_, boundary) = epochs::sample();
     let Samples { block, finality, .. } = Samples::new();
     let (tip, bytes) = (Some(finality.finalization.clone()), Bytes::from_static(b"checked later"));
-    let valid = [
+    vec![
         Response::CompactBlock(block.compact().clone()),
         Response::Batches(vec![bytes.clone(), Bytes::new()]),
         Response::WriteSet(bytes.clone()),
@@ -118,11 +123,18 @@ fn responses() {
             signature: Signature([0; 64]),
         }),
         Response::EnteredView(3),
+        Response::Finalizations(vec![(Height(3), finality.finalization.clone())]),
+        Response::Change(boundary.signed.clone().into()),
+        Response::Boundary(boundary.into()),
         Response::Offers(vec![finality]),
         Response::Chunk(bytes),
         Response::Cut(Box::new(lanes::cut(&Samples::new()))),
-    ];
-    let valid = valid.map(|response| encode(&response));
+    ]
+}
+
+#[test]
+fn responses() {
+    let valid = Vec::from_iter(sample_responses().iter().map(encode));
     fuzz("responses", &valid, |bytes| decode_exactly::<Response>(bytes).is_some());
 }
 

@@ -7,10 +7,15 @@ use bytes::Bytes;
 use siphasher::sip::SipHasher13;
 use tollway_protocol::{
     Batch, ForkProof, Hash, Height, LaneTip, SignedBatchHeader, SignedChange, StateSummary,
-    Timestamp,
+    Timestamp, at_most,
+    limits::{BLOCK_BATCHES_MAX, VALIDATORS_MAX},
 };
 
+use super::{limits::ANSWER_TRANSFERS_MAX, repair::HEADER_TRANSFERS};
 use crate::{adoption::Endorsement, term::Term};
+
+/// An answer counts each batch's header among its transfers.
+const ANSWER_BATCHES_MAX: usize = (ANSWER_TRANSFERS_MAX / HEADER_TRANSFERS) as usize;
 
 /// A batch as it travels. Nothing in it is believed until it is checked.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,8 +44,10 @@ pub struct Frame {
     pub stance: Stance,
     pub salt: Salt,
     /// By lane, or empty. `None` leaves the sender's last claim as it is.
+    #[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")]
     pub claims: Vec<Option<Claim>>,
     /// At most one for each lane.
+    #[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")]
     pub vouches: Vec<Vouch>,
     /// Of the blocks that the sender has executed since its last frame. The lanes only carry them.
     pub endorsements: Vec<Endorsement>,
@@ -148,6 +155,7 @@ pub struct Cut {
     pub carried: StateSummary,
     pub salt: Salt,
     /// One for each lane.
+    #[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")]
     pub reaches: Vec<Reach>,
     pub kind: CutKind,
 }
@@ -198,16 +206,18 @@ pub enum Repair {
     /// The first of those batches. There are none if the asker has used up its share for now.
     Batches {
         lane: u16,
+        #[borsh(deserialize_with = "at_most::<ANSWER_BATCHES_MAX, _>")]
         batches: Vec<LaneBatch>,
     },
     /// The answer of a node whose lane does not pass through `after`: the headers of all that it holds.
     Headers {
         lane: u16,
+        #[borsh(deserialize_with = "at_most::<{ BLOCK_BATCHES_MAX as usize }, _>")]
         headers: Vec<SignedBatchHeader>,
     },
     Fork(Box<ForkProof>),
     /// To a leader: the lanes in which the asker lacks something that the cut names.
-    Lacking(Vec<u16>),
+    Lacking(#[borsh(deserialize_with = "at_most::<VALIDATORS_MAX, _>")] Vec<u16>),
     /// The leader's answer: what it cut of those lanes before it was ready, each batch with its lane.
-    Ahead(Vec<(u16, LaneBatch)>),
+    Ahead(#[borsh(deserialize_with = "at_most::<ANSWER_BATCHES_MAX, _>")] Vec<(u16, LaneBatch)>),
 }

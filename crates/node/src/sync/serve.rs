@@ -1,5 +1,8 @@
 //! Answers peers' requests. Each peer has its own queue and its own share of the link, so that a
 //! few peers cannot use up either.
+//!
+//! What reads and votes wait for is answered at once, in the one loop that takes all peers in turns. Only what
+//! needs no disk, and no more work than its answer's length, may be answered there.
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -9,7 +12,9 @@ use tokio::sync::mpsc;
 use tollway_core::lanes::Cut;
 use tollway_history::Reader;
 use tollway_host::{Host, Watch};
-use tollway_p2p::{Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport};
+use tollway_p2p::{
+    Channel, Numbered, PeerId, RateLimit, Request, Response, VoteReport, limits::MESSAGE_COST_BYTES,
+};
 use tollway_protocol::{Hash, Height, Timestamp, decode};
 use tollway_store::Store;
 
@@ -74,7 +79,7 @@ impl Server {
                 Request::SignedHeight(challenge) => {
                     surveys.answer(challenge).map_or(Response::Nothing, Response::SignedHeight)
                 }
-                Request::Cut(view) => match deriver.cut(view) {
+                Request::Cut(view) => match deriver.own_cut(view) {
                     Some(cut) => Response::Cut(Box::new(Cut::clone(&cut))),
                     None => Response::Nothing,
                 },
@@ -86,7 +91,11 @@ impl Server {
                     }
                 }
             };
-            peers.respond(peer, number, response);
+            // The request has paid for a short answer.
+            let sent = peers.respond(peer, number, response);
+            if sent > MESSAGE_COST_BYTES {
+                peers.charge(peer, sent);
+            }
         }
     }
 
@@ -109,7 +118,7 @@ impl Server {
         }
     }
 
-    /// What a request is charged as, however short its answer: what it makes this node read.
+    /// What a request is charged as, however short its answer: what it makes this node read or verify.
     fn work_for(&self, request: &Request) -> usize {
         let reading = match request {
             Request::Headers { count, .. }
@@ -123,6 +132,8 @@ impl Server {
                     * limits::REQUEST_COST_BYTES
                     / 4
             }
+            // A false proof costs a pairing, and after a handover it cannot be told from an honest one.
+            Request::Compare(_) => 32 * limits::REQUEST_COST_BYTES,
             _ => 0,
         };
         reading.max(limits::REQUEST_COST_BYTES)
