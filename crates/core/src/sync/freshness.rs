@@ -29,9 +29,9 @@ pub struct Progress {
 pub struct VotedHeight {
     height: Height,
     is_known: bool,
-    /// The view of the latest block that it may have voted to finalize.
+    /// The latest view in which it may have voted to finalize.
     latest_view: u64,
-    /// Whether that is its committee's last.
+    /// Whether that vote is for its committee's last block.
     has_voted_for_last: bool,
 }
 
@@ -40,9 +40,12 @@ impl VotedHeight {
     /// its successors have got, and any real height would prove old balances fresh for ever.
     pub const HANDED_OVER: Height = Height(1 << 62);
 
-    /// Call it before a *finalize* vote for a block can be signed. `view` is the one in its header.
-    pub fn note_block(&mut self, view: u64, is_last: bool) {
-        // No block of a later view is notarized once the last block is finalized.
+    /// Call it before a *finalize* vote in `view` can be signed.
+    ///
+    /// The last block has no children, so once it is finalized in a view, only its repeats are notarized in later
+    /// ones. The view in a block's header would not do: a repeat keeps that of its first proposal, and a rival
+    /// may have been notarized in between.
+    pub fn note_vote(&mut self, view: u64, is_last: bool) {
         if view >= self.latest_view {
             (self.latest_view, self.has_voted_for_last) = (view, is_last);
         }

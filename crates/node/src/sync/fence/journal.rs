@@ -114,8 +114,9 @@ impl Journal {
     }
 
     /// The blocks above the highest finalization that this node voted to finalize, or that the
-    /// engine may vote to finalize without asking again, in the order of their views.
-    pub fn open_votes(&self) -> Vec<Hash> {
+    /// engine may vote to finalize without asking again, in the order of their views. Each comes with the view
+    /// of the vote, which is the latest for a block that was repeated.
+    pub fn open_votes(&self) -> Vec<(u64, Hash)> {
         let certified = self.certified_views();
         let proposals = self.artifacts.iter().filter_map(|artifact| match artifact {
             Artifact::Finalize(vote) => Some(&vote.proposal),
@@ -128,9 +129,10 @@ impl Journal {
         });
         let finalized_view = self.votes.finalized_view();
         let open = proposals.filter(|proposal| proposal.view().get() > finalized_view);
-        let mut hashes: Vec<Hash> = open.map(|proposal| proposal.payload.into()).collect();
-        hashes.dedup();
-        hashes
+        let mut votes = Vec::from_iter(open.map(|it| (it.view().get(), it.payload.into())));
+        votes.sort_unstable();
+        let by_block = votes.chunk_by(|(_, one), (_, next)| one == next);
+        by_block.filter_map(<[_]>::last).copied().collect()
     }
 
     pub fn lost_vote(&self) -> Option<Signed> {

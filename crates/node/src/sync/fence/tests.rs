@@ -170,7 +170,7 @@ fn only_genuine_signatures_raise_a_floor_or_have_a_journal_removed() {
                 assert_eq!(kept.evidence.is_empty(), floors[1] > 0, "{case}");
                 assert_eq!(
                     kept.open_votes(),
-                    Vec::from_iter((floors[1] == 0).then(|| block_in(5011)))
+                    Vec::from_iter((floors[1] == 0).then(|| (5011, block_in(5011))))
                 );
             }
         }
@@ -334,7 +334,11 @@ fn a_journal_that_cannot_be_read_counts_as_empty() {
         let journal = bed.host.timeout(Duration::from_secs(60), bed.journal()).await;
         assert!(journal.expect("an unreadable journal stops the node").evidence.is_empty());
         faults.write().read_rate = None;
-        assert_eq!(bed.journal().await.open_votes(), [block_in(5011)], "it was not left alone");
+        assert_eq!(
+            bed.journal().await.open_votes(),
+            [(5011, block_in(5011))],
+            "it was not left alone"
+        );
     });
 }
 
