@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     check::{Act, Heard, moment},
-    lies::{Liar, Plot},
+    lies::{Liar, Plot, Script},
     tap::{act_of, block_and_parent_view, finalization_known},
 };
 
@@ -40,6 +40,8 @@ pub struct Machine {
     pub ailments: Arc<Mutex<Ailments>>,
     /// While a liar runs on it.
     pub liar: Mutex<Weak<Liar>>,
+    /// What it plays from its next start.
+    pub script: Mutex<Script>,
     /// What a node on it is told that its disk lacks.
     pub room_wanted_bytes: Arc<Mutex<u64>>,
     /// Whether it next starts without the plan's retention.
@@ -84,6 +86,7 @@ impl Machine {
             peer,
             ailments: Arc::default(),
             liar: Mutex::default(),
+            script: Mutex::default(),
             room_wanted_bytes: Arc::default(),
             first_height: Mutex::new(tollway_protocol::Height(1)),
             keeps_all: Mutex::default(),
@@ -202,8 +205,6 @@ async fn run_node(
     let epochs =
         SavedEpochs::load(context.child("epochs"), &host, &spec, checkpoint.as_deref(), choice)
             .await;
-    let link = epochs.label.apply(link);
-    let mut link = Link { outbox: Arc::new(Tap { outbox: link.outbox, ..tap }), ..link };
     let setup = Setup {
         spec,
         epochs,
@@ -221,6 +222,8 @@ async fn run_node(
         last_vote: machine.last_vote.lock().clone().unwrap_or_default(),
         choice,
     };
+    let (link, cues) = machine.script.lock().wrap(link, &host, &setup);
+    let mut link = Link { outbox: Arc::new(Tap { outbox: link.outbox, ..tap }), ..link };
     let mut liar = None;
     if world.plan.liars.contains(&peer.index()) {
         let allies = world.plan.liars.iter().map(|&liar| liar as u16).collect();
@@ -235,6 +238,7 @@ async fn run_node(
     let serve = async {
         let node = tollway_node::start(context.child("parts"), host.clone(), link, setup).await;
         liar.iter().for_each(|liar| liar.possess(&node));
+        cues.begin(&node);
         gateway.get_or_init(|| Gateway::start(node.clone()));
         if world.plan.is_honest(peer) {
             let voting = world.watch_voting(context.process.machine, &node);

@@ -36,6 +36,7 @@ const SIMULATED_ADOPTION: [Lie; 3] = [FalseEndorsements, FalseWriteSets, StallWr
 const SIMULATED: [Lie; 8] =
     [Backdate, Lapse, Bide, Pad, StaleFork, Blindside, NoFinalize, BareMajority];
 const SIMULATED_LEADING: [Lie; 2] = [LeaveOut, LeaveOutForGood];
+const SIMULATED_ORDER: [Lie; 2] = [RepeatParent, LateNotarization];
 const SIMULATED_SHARING: [Lie; 7] =
     [PaidFlood, HalfPaidFlood, OverfillSlightly, NoCapacity, BareSpread, FalseRoom, FalseLacking];
 const SIMULATED_VOTING: [Lie; 8] =
@@ -66,6 +67,7 @@ fn every_lie_is_in_some_test() {
         &SIMULATED_LEADING,
         &SIMULATED_SHARING,
         &SIMULATED_VOTING,
+        &SIMULATED_ORDER,
     ];
     let mut tested = tested.concat();
     tested.sort();

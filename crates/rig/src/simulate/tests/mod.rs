@@ -23,6 +23,7 @@ mod power_cut;
 mod replaced_keys;
 mod restarts;
 mod scene;
+mod scripted;
 mod sealed_votes;
 mod searches;
 mod shares;
