@@ -23,6 +23,14 @@ fn the_fee_collector_sends_and_receives_like_any_account() {
     assert_eq!(balances(&state), [22, 10]);
 }
 
+/// So whoever holds account 0 can fill the spare room of every block for nothing.
+#[test]
+#[should_panic(expected = "its transfers are free")]
+fn known_bug_the_fee_collector_pays_for_its_own_transfers() {
+    let state = execute(&genesis(&[100, 0]), &[pay(0, 1, 10)]).unwrap();
+    assert!(balances(&state)[0] < 90, "its transfers are free");
+}
+
 #[test]
 fn no_credit_or_fee_in_the_block_covers_for_an_overdraft() {
     let state = genesis(&[10, 100, 10]);

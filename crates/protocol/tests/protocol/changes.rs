@@ -284,6 +284,19 @@ fn a_retired_committee_proves_its_own_blocks_and_no_later_one() {
     assert_eq!(by_child.verify(&network.spec), Err(ProofError::Headers));
 }
 
+/// Only hashes from a later block could show which of the two is the chain's.
+#[test]
+#[should_panic(expected = "a forged block is proved")]
+fn known_bug_retired_keys_forge_no_old_block_for_a_client_with_a_checkpoint() {
+    let (mut network, retired) = (with_a_replacement(), with_operators());
+    network.secrets[3] = ValidatorSecret::from_seed([4; 32]);
+    let last = Header { height: Height(29), ..network.spec.genesis_header() };
+    let checkpoint = Header { height: Height(30), parent: last.hash(), ..last.clone() };
+    network.finality(checkpoint).verify(&network.spec).unwrap();
+    let forged = retired.finality(Header { transfers: 1, ..last });
+    assert!(forged.verify(&network.spec).is_err(), "a forged block is proved");
+}
+
 #[test]
 fn a_retired_committee_proves_nothing_fresh_to_a_client_that_has_seen_a_later_block() {
     let (mut network, nonce) = (with_a_replacement(), Nonce([1; 16]));
