@@ -1,5 +1,7 @@
 # An interrupted `pay` pays again when it is retyped on another machine
 
+This records 0.4.0. Since then [real money needs an order](../orders-for-real-money.md), which ends the bug and replaces the tests below.
+
 It breaks C8 as that is worded, and no program can keep that wording together with C15.
 
 **Why not.** Take two histories. In the first, a run on one machine sends its transfer and is killed just before it prints the outcome. In the second it prints that and exits with 0.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tollway_client::{Client, Error};
 use tollway_datadir::{EPOCHS_FILE, Folder, add_saved_epochs, read_json};
+use tollway_host::{durable, owner};
 use tollway_protocol::{ChainSpec, api};
 
 use crate::{
@@ -37,6 +38,15 @@ pub struct Trust {
 impl Trust {
     pub fn folder(&self) -> Option<Folder> {
         self.dir.as_ref().map(Folder::new)
+    }
+
+    /// What root saves in a network's folder goes to its user, who could otherwise save nothing there. A folder
+    /// that has only a copy of genesis is given nothing.
+    pub fn keep_owner(&self) {
+        let folder = self.dir.as_deref().or(self.genesis.as_deref().map(durable::folder_of));
+        if let Some(folder) = folder.filter(|folder| Folder::new(folder).has_accounts()) {
+            owner::keep(folder, None);
+        }
     }
 
     /// Where to save the epochs that are known: beside genesis. A file that does not follow from this

@@ -40,6 +40,11 @@ pub fn signs(key: clap::Arg) -> clap::Arg {
 }
 
 impl KeyOptions {
+    /// With no file, it gives a test network's keys.
+    pub fn in_file(key: Option<PathBuf>) -> Self {
+        Self { key, ..Self::default() }
+    }
+
     /// Otherwise the key is a test network's, and so its account's first.
     pub fn is_given(&self) -> bool {
         self.key.is_some() || self.sign_with.is_some()

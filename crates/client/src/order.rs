@@ -75,12 +75,12 @@ pub struct Payment {
 pub enum Canceller {
     Payer,
     /// With this key. It works even if the payer cannot afford a fee. An order that is neither a payment
-    /// nor a hold has no one payee, and is cancelled by its payer.
+    /// nor a hold has no one payee, and is cancelled by its signer.
     Payee(Key),
 }
 
 impl Client {
-    /// Pays the order with its payer's `key`, unless it is paid already, and returns that one payment.
+    /// Pays the order with its signer's `key`, unless it is paid already, and returns that one payment.
     ///
     /// Any number of programs may call this for one order, at once or days apart, whatever their clocks
     /// say. None has to save anything. Concurrent calls share requests.
@@ -125,7 +125,7 @@ impl Client {
         answer
     }
 
-    /// As [`Self::pay`], for any number of orders, each with its payer's key. It signs on all cores, and
+    /// As [`Self::pay`], for any number of orders, each with its signer's key. It signs on all cores, and
     /// reports each decline and outcome as it happens.
     ///
     /// # Panics
@@ -162,7 +162,7 @@ impl Client {
         self.start(orders, or_cancel.map_or(Goal::Pay, Goal::PayOrCancel), timeout)
     }
 
-    /// Ends the order, unless it is paid or has expired already. `key` is its payer's.
+    /// Ends the order, unless it is paid or has expired already. `key` is its signer's.
     ///
     /// A payee's cancel quotes the signed payment, which a lying node can then have ordered in its place.
     pub async fn cancel(

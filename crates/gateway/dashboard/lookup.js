@@ -14,7 +14,7 @@ const KINDS = {
   block: { title: "Block", hint: "height", form: /^(\d+)$/, describe: block },
   transfer: { title: "Transfer", hint: "sender/id", form: /^(\d+)\/([0-9a-f]{32})(?:\/(\d+))?$/i, describe: transfer },
   payment: { title: "Transfer", hint: "height/index", form: /^(\d+)\/(\d+)$/, describe: payment },
-  order: { title: "Order", hint: "payer time-in-ms id", form: /^(\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
+  order: { title: "Order", hint: "signer time-in-ms id", form: /^(\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
   reference: { title: "Reference", hint: "account reference", form: /^(\d+)[\s/](.+)$/, describe: byReference, isText: true },
 };
 
@@ -114,10 +114,10 @@ async function byReference(number, text) {
 }
 
 /** An order fixes its transfers' id and expiries, as docs/wire.md says. */
-async function order(payer, placedAt, name) {
+async function order(signer, placedAt, name) {
   if (!crypto.subtle) return { Status: "A browser can find an order only on a page that is served over HTTPS." };
   const numbers = new DataView(new ArrayBuffer(12));
-  numbers.setUint32(0, Number(payer), true);
+  numbers.setUint32(0, Number(signer), true);
   numbers.setBigUint64(4, BigInt(placedAt), true);
   const text = new TextEncoder().encode(name);
   const hashed = await new Blob(["tollway/order", numbers, Uint32Array.of(text.length), text]).arrayBuffer();
@@ -126,11 +126,11 @@ async function order(payer, placedAt, name) {
 
   const lifetime = Math.floor((await read("genesis")).rules.lifetime_max_ms / 2);
   for (let attempt = 1; attempt <= ORDER_ATTEMPTS; attempt++) {
-    const report = await read(`transfers/${payer}/${id}?expires_at=${Number(placedAt) + attempt * lifetime}`);
-    if (report.status !== "unknown") return { Order: name, ...describeReport(payer, id, report) };
+    const report = await read(`transfers/${signer}/${id}?expires_at=${Number(placedAt) + attempt * lifetime}`);
+    if (report.status !== "unknown") return { Order: name, ...describeReport(signer, id, report) };
   }
   const end = new Date(Number(placedAt) + ORDER_ATTEMPTS * lifetime).toLocaleString();
-  return { Order: name, Status: "This node has no payment for exactly that payer, time and id.", "Payable until": end };
+  return { Order: name, Status: "This node has no payment for exactly that signer, time and id. The payee signs a draw, a capture or a tap.", "Payable until": end };
 }
 
 function describeReport(from, id, { status, transfer, position, receipt }) {

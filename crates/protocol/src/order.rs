@@ -10,7 +10,10 @@ use crate::{
     limits::{ORDER_ATTEMPTS, ORDER_TIMES_MS, ORDERS_REMEMBERED},
 };
 
-/// The payer, the order's id and its time say which order it is. The payee and amount are its terms.
+/// The signer, the order's id and its time say which order it is. The payee and amount are its terms.
+///
+/// The signer is `from`, which for a draw, a capture or a tap is the account that is paid. So a payment and a draw
+/// are two orders, whatever their ids, and a payee needs another id for each account that it draws from.
 ///
 /// The ledger forgets an id when its transfer expires, so an id alone cannot prevent a second payment.
 /// An order therefore fixes the expiries too. It has [`ORDER_ATTEMPTS`] attempts, which share an id and
@@ -67,7 +70,7 @@ impl Order {
         Ok(Self { transfer_id, placed_at, from, to, amount })
     }
 
-    /// The same order, for a payer that has to [name its key](Payee::with_key).
+    /// The same order, for a signer that has to [name its key](Payee::with_key).
     pub fn with_key(self, key: impl Into<Option<PublicKey>>) -> Self {
         Self { to: self.to.with_key(key), ..self }
     }
@@ -82,6 +85,7 @@ impl Order {
         self.transfer_id
     }
 
+    /// The account that signs it and pays its fee. A draw, a capture or a tap takes the amount from another.
     pub fn payer(&self) -> AccountId {
         self.from
     }

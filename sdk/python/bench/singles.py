@@ -92,7 +92,6 @@ def command_trials(folder: Folder, program: str, scratch: Path) -> dict[str, Tri
 
     order = "--order fare --placed-at {now}"
     return {
-        "transfer": trial(f"--amount {FARE}"),
         "order": trial(f"--amount {FARE} {order}"),
         "order with a deadline": trial(f"--amount {FARE} {order} --deadline 10s"),
         "decline": trial(f"--amount {TOO_DEAR} {order} --deadline 10s", 8),

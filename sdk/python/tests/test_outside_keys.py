@@ -193,40 +193,43 @@ async def test_every_command_that_signs_takes_a_signing_command(
     pay, public = "pay --from 20 --to 21 --amount", private.test_key(20).public.hex()
     order = f"{pay} 1 --order a --placed-at {ago(35)}"
     assert tollway(private, order, payer)["position"] == tollway(private, order, payer)["position"]
-    for _ in range(2):
-        tollway(private, f"{pay} 10 --save {tmp_path / 'fare'}", payer)
+    saved = f"{pay} 10 --save {tmp_path / 'fare'}"
+    tollway(private, f"{saved} --order b --placed-at {ago(0)}", payer)
+    tollway(private, saved, payer)
     (tmp_path / "fare").unlink()
-    tollway(private, f"{pay} 10 --save {tmp_path / 'fare'}", payer, code=4)
+    assert "--order" in tollway(private, saved, payer, code=2)["error"]
     rows = "".join(f"fare-{n},[{ago(0)}],20,21,2\n" for n in range(1000))
     (tmp_path / "orders").write_text(f"order,placed_at,from,to,amount\n{rows}")
     batch = f"pay --batch {tmp_path / 'orders'} --total 2000"
     assert tollway(private, batch, payer)["counts"] == {"paid": 1000}
 
     tollway(private, "mandate --from 20 --to 21 --cap 100 --per 1d", payer)
-    tollway(private, "draw --from 20 --to 21 --amount 100", payee)
+    tollway(private, f"draw --from 20 --to 21 --amount 100 --order c --placed-at {ago(0)}", payee)
     tap = f"tap --from 20 --to 21 --amount 10000 --counter 1 --out {tmp_path / 'tap'}"
     assert "--public-key" in tollway(private, tap, payer, code=1)["error"]
     tollway(private, f"{tap} --public-key {public}", payer)
-    tollway(private, f"collect {tmp_path / 'tap'}", payee)
-    tollway(private, f"{pay} {BALANCE} --save {tmp_path / 'dear'} --timeout 3s", payer, code=4)
-    tollway(private, f"cancel {tmp_path / 'dear'}", payer)
+    tollway(private, f"collect {tmp_path / 'tap'} --order d --placed-at {ago(0)}", payee)
+    unwanted = f"{pay} {BALANCE} --order e --placed-at {ago(0)}"
+    tollway(private, f"{unwanted} --timeout 3s", payer, code=4)
+    tollway(private, f"{unwanted} --cancel", payer)
     dear = f"{pay} {BALANCE} --order dear --placed-at {ago(0)} --deadline 1m"
     assert "insufficient_reserve" in tollway(private, dear, payer, code=8)["error"]
     assert "cancelled" in tollway(private, f"{dear} --or-cancel", payer, code=3)["error"]
     assert await received(private, 21) == 1 + 10 + 2000 + 100 + 10_000 - 2
 
 
-async def test_a_saved_name_pays_once_across_a_key_file_and_a_signing_command(
+async def test_an_order_pays_once_across_a_key_file_and_a_signing_command(
     private: Folder, tmp_path: Path
 ) -> None:
     private.test_key(24).save(tmp_path / "key")
     forms = [["--key", str(tmp_path / "key")], ["--sign-with", signing_command(private, 24)]]
     for name, turns in ("a", forms), ("b", forms[::-1]):
         pay = f"{PROGRAM} pay --from 24 --to 25 --amount 5 --dir {private.path}".split()
-        for form, code in zip(turns, (0, 4), strict=True):
-            words = [*pay, "--save", str(tmp_path / name), *form]
-            assert subprocess.run(words, capture_output=True).returncode == code
-            (tmp_path / name).unlink(missing_ok=True)
+        order = ["--order", name, "--placed-at", str(ago(0))]
+        for form in turns:
+            words = [*pay, *order, "--save", str(tmp_path / name), *form]
+            assert subprocess.run(words, capture_output=True).returncode == 0
+            (tmp_path / name).unlink()
     assert await received(private, 25) == 10
 
 
@@ -242,7 +245,8 @@ def test_nothing_of_a_signing_command_that_is_given_up_goes_on(private: Folder) 
 
 
 async def test_a_faulty_signing_command_is_named_and_nothing_is_paid(private: Folder) -> None:
-    pay = f"pay --from 22 --to 23 --amount 5 --public-key {private.test_key(22).public.hex()}"
+    key = f"--public-key {private.test_key(22).public.hex()}"
+    pay, freeze = f"pay --from 22 --to 23 --amount 5 {key}", f"freeze --account 22 {key}"
     for command, cause in [
         ("echo locked >&2; exit 3", 'exit status: 3, and said "locked"'),
         ("no-such-program", "not found"),
@@ -251,8 +255,9 @@ async def test_a_faulty_signing_command_is_named_and_nothing_is_paid(private: Fo
         (signing_command(private, 23), "not a plain Ed25519 one"),
         (signing_command(private, 22) + "; false", "exit status: 1"),
     ]:
-        assert cause in tollway(private, pay, command, code=1)["error"]
+        assert cause in tollway(private, freeze, command, code=1)["error"]
         order = f"{pay} --order a --placed-at {ago(0)}"
         assert cause in tollway(private, order, command, code=4)["error"]
-    assert "in time" in tollway(private, f"{pay} --timeout 1s", "exec sleep 600", code=1)["error"]
+    late = tollway(private, f"{freeze} --timeout 1s", "exec sleep 600", code=1)
+    assert "in time" in late["error"]
     assert await received(private, 23) == 0

@@ -41,7 +41,7 @@ export interface DeliverOptions extends CallOptions {
 }
 
 export interface PayEachOptions extends CallOptions {
-  /** Cancel what is declined: as its payer, or given the payee's key, at the payee's expense. */
+  /** Cancel what is declined: as its signer, or given the payee's key, at the payee's expense. */
   orCancel?: boolean | Key;
 }
 

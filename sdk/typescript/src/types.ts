@@ -81,7 +81,10 @@ export interface Payment {
   amount: bigint;
 }
 
-/** The payer, the id and the time say which order it is. */
+/**
+ * The signer `from`, the id and the time say which order it is. The payee signs a draw, a capture
+ * or a tap, so a payment and a draw are two orders, whatever their ids.
+ */
 export interface Order extends Payment {
   id: string;
   /** In milliseconds since 1970. Take it from the order's own record: another time is another order. */

@@ -19,10 +19,7 @@ use crate::{
     connection::{Connection, explain},
     exit::Exit,
     not_ready::{self, RETRY_PAUSE},
-    payments::{
-        pay::{self, Paid},
-        record::Record,
-    },
+    payments::{describe::Paid, record::Record, saved},
 };
 
 #[derive(Args)]
@@ -149,7 +146,7 @@ pub async fn find(
 pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Verified> {
     Record::read(&file, spec).context(Exit::Unproven)?.add_epochs_to(spec)?;
     let More { receipt } = read_json(&file).context(Exit::Unproven)?;
-    let (mut paid, mut fee) = (pay::verify(file, spec)?, None);
+    let (mut paid, mut fee) = (saved::verify(file, spec)?, None);
     if let Some(Hex(proof)) = receipt {
         let receipts = proof.verify(spec).context(Exit::Unproven)?;
         let receipt = receipts.into_iter().find(|receipt| receipt.position == paid.position);
@@ -163,10 +160,6 @@ pub fn verify(file: PathBuf, spec: &ChainSpec) -> Result<Verified> {
 impl fmt::Display for Verified {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.paid.fmt(formatter)?;
-        self.paid
-            .dated
-            .iter()
-            .try_for_each(|it| write!(formatter, "\n  time         {}", it.time))?;
         self.fee.iter().try_for_each(|fee| write!(formatter, "\n  fee          {fee}"))
     }
 }

@@ -15,7 +15,7 @@ use tollway_protocol::{AccountId, Certificate, Code, Order, Position, TransferId
 
 use super::{
     batch_file::{self, Declared, Names},
-    pay::because,
+    reasons::because,
 };
 use crate::{
     connection::Connection,

@@ -1,17 +1,22 @@
 //! `tollway cancel`: a final no, for a payment that is signed and in no block yet.
 
-use std::{fmt, path::PathBuf, time::Instant};
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use serde::Serialize;
 use tollway_client::Outcome;
-use tollway_protocol::{Certificate, Position, SignedTransfer, api::Hex};
+use tollway_protocol::{Certificate, ChainSpec, Position, SignedTransfer, api::Hex};
 
 use super::{
-    pay::{Paid, SAVED_PAYMENT_TIMEOUT, explaining_delay, why_unknown},
+    describe::Paid,
+    reasons::{explaining_delay, why_unknown},
     record::Record,
-    used_names,
+    saved::SAVED_PAYMENT_TIMEOUT,
 };
 use crate::{
     connection::Connection,
@@ -39,7 +44,7 @@ pub struct Options {
 #[derive(Serialize)]
 pub struct Unpaid {
     /// Null if the payment expired first.
-    cancel: Option<Paid>,
+    pub cancel: Option<Paid>,
 }
 
 /// Nothing is saved first, since every cancel of one payment takes the same id.
@@ -47,24 +52,9 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
     let client = connection.client()?;
     let (spec, timeout) = (client.spec(), *connection.timeout);
     let record = Record::read(&file, spec)?;
-    // Its run may have died before it marked the name.
-    _ = used_names::mark(&connection.trust, &file, &record);
     let payment = record.signed();
-    let conclude = |holder: SignedTransfer, position: Position, certificate: &Certificate| {
-        let mut record = Record::new(spec, holder, None);
-        record.certify(spec, certificate);
-        let Position { height, index } = position;
-        let file = file.with_file_name(format!("{}-{height}-{index}.json", holder.transfer.id));
-        let dated = record.dated();
-        let warn = |error| note(format_args!("warning: the certificate is not saved: {error:#}"));
-        let file = record.create_or_read(&file, spec).map(|_| file).map_err(warn).ok();
-        let paid =
-            Paid { dated, transfer: holder.into(), position, opened: None, file, resumed: false };
-        if !holder.transfer.is_cancel() {
-            return Err(anyhow!("it is too late. {paid}").context(Exit::Duplicate));
-        }
-        Ok(Unpaid { cancel: Some(paid) })
-    };
+    let conclude =
+        |holder, position, certificate: &_| conclude(spec, (holder, position, certificate), &file);
     let position = record.position_with(&client, timeout).await?;
     if let (Some(position), Some(Hex(certificate))) = (position, &record.certificate) {
         return conclude(payment, position, certificate);
@@ -102,6 +92,25 @@ pub async fn run(Options { file, as_payee, key, connection }: Options) -> Result
                 .context(Exit::Unknown))
         }
     }
+}
+
+/// `holder` has the payment's id in the ledger. Its certificate is saved in the folder of `beside`.
+pub fn conclude(
+    spec: &ChainSpec,
+    (holder, position, certificate): (SignedTransfer, Position, &Certificate),
+    beside: &Path,
+) -> Result<Unpaid> {
+    let mut record = Record::new(spec, holder, None);
+    record.certify(spec, certificate);
+    let Position { height, index } = position;
+    let file = beside.with_file_name(format!("{}-{height}-{index}.json", holder.transfer.id));
+    let warn = |error| note(format_args!("warning: the certificate is not saved: {error:#}"));
+    let file = record.clone().create_or_read(&file, spec).map(|_| file).map_err(warn).ok();
+    let paid = Paid::of(&record, position, file);
+    if !holder.transfer.is_cancel() {
+        return Err(anyhow!("it is too late. {paid}").context(Exit::Duplicate));
+    }
+    Ok(Unpaid { cancel: Some(paid) })
 }
 
 impl fmt::Display for Unpaid {

@@ -1,13 +1,57 @@
 //! What an ordered transfer did, in words.
 
-use std::fmt;
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
 
 use serde::Serialize;
 use tollway_protocol::{
-    AccountId, Action, HoldId, Mandate, Position, SignedTransfer, Terms, Transfer,
+    AccountId, Action, HoldId, Mandate, Position, SignedTransfer, Terms, Transfer, api,
 };
 
-use super::{mandates::in_words, pay::Paid};
+use super::{mandates::in_words, record::Record};
+use crate::dated::Dated;
+
+#[derive(Serialize)]
+pub struct Paid {
+    #[serde(flatten)]
+    pub transfer: api::Transfer,
+    pub position: Position,
+    #[serde(flatten)]
+    pub dated: Option<Dated>,
+    /// Known only with a network, since the certificate comes before execution.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub opened: Option<AccountId>,
+    /// Only an order can be paid with nothing saved.
+    pub file: Option<PathBuf>,
+}
+
+impl Paid {
+    pub fn of(record: &Record, position: Position, file: Option<PathBuf>) -> Self {
+        let (transfer, dated, opened) = (record.signed().into(), record.dated(), record.opened());
+        Self { transfer, position, dated, opened, file }
+    }
+}
+
+impl fmt::Display for Paid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (transfer, id) = (SignedTransfer::from(self.transfer).transfer, self.transfer.id);
+        writeln!(formatter, "{}", describe(&transfer, self.position, self.opened))?;
+        // Only this tells a payment that was just made from one that an earlier run made.
+        if let Some(dated) = &self.dated {
+            writeln!(formatter, "  time         {}", dated.time)?;
+        }
+        let Position { height, index } = self.position;
+        let file = self.file.as_deref().map_or("not saved".into(), Path::to_string_lossy);
+        write!(
+            formatter,
+            "  id           {id}\n\
+             \x20 position     block {height}, index {index}\n\
+             \x20 certificate  {file} (verified against genesis)"
+        )
+    }
+}
 
 /// A payment, and the name of any hold that it made.
 #[derive(Serialize)]

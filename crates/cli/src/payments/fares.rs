@@ -13,15 +13,15 @@ use tollway_protocol::{
 use super::{
     cancel,
     mandates::{self, Limit},
-    pay::{self, Options},
-    tap,
+    options::{HELP, Options},
+    pay, tap,
 };
 use crate::{exit::Exit, output::Output};
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Set money aside for a payee, who may capture any part of it in time, and show the hold's name.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = HELP)]
     Hold {
         /// The account whose money is held.
         #[arg(long, value_name = "ACCOUNT")]
@@ -39,7 +39,7 @@ pub enum Command {
         common: Common,
     },
     /// As a hold's payee, take part or all of it, and free the rest.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = HELP)]
     Capture {
         /// The name that `hold` showed.
         #[arg(long)]
@@ -74,12 +74,13 @@ pub enum Command {
         #[command(flatten)]
         control: Control,
     },
-    /// Make sure that a saved payment is never made. It exits with 6 if that is too late.
+    /// Make sure that a saved payment is never made. It exits with 6 if that is too late. For an order, add
+    /// --cancel to its own command.
     Cancel(cancel::Options),
     /// As a card, sign a tap with no network, for its payee to collect within 7 days.
     Tap(tap::Options),
     /// As a tap's payee, have it paid.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = HELP)]
     Collect {
         /// A file that `tap` saved.
         tap: PathBuf,
@@ -110,7 +111,7 @@ pub enum Command {
         common: Common,
     },
     /// As a mandate's payee, take money from its payer. The payee signs, and pays the fee.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = HELP)]
     Draw {
         /// The account that gave the mandate.
         #[arg(long, value_name = "ACCOUNT")]

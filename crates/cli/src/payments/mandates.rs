@@ -9,7 +9,7 @@ use tollway_client::{Client, Signer};
 use tollway_daemon::durations;
 use tollway_protocol::{AccountId, Amount, Code, Height, Mandate, Timestamp, Transfer, api};
 
-use super::{look, pay::Options};
+use super::{look, options::Options};
 use crate::{audit::period, connection::explain, dated};
 
 /// How long a refusal's message waits to learn what is left.

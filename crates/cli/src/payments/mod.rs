@@ -3,20 +3,20 @@
 mod batch;
 mod batch_file;
 mod cancel;
-mod control;
-mod declines;
-mod describe;
+pub mod describe;
 mod fares;
 mod look;
 mod mandates;
+mod options;
 mod order;
-pub mod pay;
+mod pay;
+mod reasons;
 pub mod record;
 mod resume;
-mod state_folders;
+pub mod saved;
+mod single;
 mod tap;
 mod unfinished;
-mod used_names;
 
 use std::{fmt, path::PathBuf};
 
@@ -31,7 +31,7 @@ use crate::{connection::Trust, output::Output, verify};
 #[derive(Subcommand)]
 pub enum Command {
     /// Pay an account, wait for the certificate, and save it.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = options::HELP)]
     Pay {
         /// The account that pays.
         #[arg(long, value_name = "ACCOUNT", required_unless_present = "batch")]
@@ -51,12 +51,12 @@ pub enum Command {
         /// Pay a CSV file of `order,placed_at,from,to,amount`. Each row pays at most once, so the command
         /// can be run again. A public key in `to` opens an account, whose controller a column `controller`
         /// may name.
-        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save", "resume", "deadline", "or_cancel"])]
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "legs", "reference", "order", "placed_at", "in_export", "save", "resume", "deadline", "or_cancel", "cancel", "as_payee"])]
         batch: Option<PathBuf>,
         #[command(flatten)]
         declared: batch_file::Declared,
         #[command(flatten)]
-        options: pay::Options,
+        options: options::Options,
     },
     /// Show an account's balance, proved against genesis.
     Balance(look::BalanceOptions),
@@ -70,7 +70,7 @@ pub enum Command {
         out: PathBuf,
     },
     /// Open an account for a public key, at a sponsor's expense, and show its number.
-    #[command(after_help = pay::HELP)]
+    #[command(after_help = options::HELP)]
     Open {
         /// The account that pays.
         #[arg(long, value_name = "ACCOUNT")]
@@ -89,14 +89,14 @@ pub enum Command {
         #[command(flatten)]
         mandate: mandates::AtOpening,
         #[command(flatten)]
-        options: pay::Options,
+        options: options::Options,
     },
     #[command(flatten)]
     Fares(fares::Command),
     /// Show how far a transfer has come, and its receipt.
     Transfer(look::TransferOptions),
     /// Find out for certain whether a saved payment happened, without sending it.
-    Resolve(pay::ResolveOptions),
+    Resolve(saved::ResolveOptions),
     /// Check a saved payment, exported accounts, or a proof of a validator's misbehaviour, against
     /// genesis, with no network.
     Verify {
@@ -127,7 +127,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             pay::pay(to, amount, options.signed_by(from), output).await
         }
         Command::Fares(command) => fares::run(command, output).await,
-        Command::Resolve(options) => pay::resolve(options, output).await,
+        Command::Resolve(options) => saved::resolve(options, output).await,
         Command::Verify { file, trust } => verify::run(file, &trust.spec()?, output),
         Command::Balance(options) if !options.more.is_empty() => {
             output.print(&look::balances(options).await?)

@@ -5,25 +5,27 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tollway_client::{Canceller, Client, OrderOutcome, Payment, Sought, Update};
 use tollway_datadir::read_json;
-use tollway_protocol::{ChainSpec, Order};
+use tollway_protocol::{Action, ChainSpec, Code, Order};
 
 use super::{
-    declines::telling_of_decline,
+    cancel::{self, Unpaid},
+    describe::Paid,
     mandates::{as_reader, what_is_left},
-    pay::{Options, Paid, because, explaining_delay, why_unknown},
+    options::Options,
+    reasons::{because, explaining_delay, telling_of_decline, why_unknown},
     record::Record,
 };
 use crate::{
     exit::Exit,
-    key_options::blame,
-    output::note,
+    key_options::{KeyOptions, blame},
+    output::{Output, note},
     state_proof::{Proof, absence},
 };
 
-pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
+pub async fn pay(order: &Order, options: &Options, output: Output) -> Result<Paid> {
     let client = options.connection.client()?;
     let (spec, id) = (client.spec(), order.transfer_id());
     if let Some(file) = &options.save
@@ -37,7 +39,7 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
     let timeout = *options.connection.timeout;
     let answer = match &options.in_export {
         Some(proof) => Update::Done(find_in_export(&client, order, proof, timeout).await?),
-        None => offer(&client, order, options).await?,
+        None => offer(&client, order, options, output).await?,
     };
     let left = async |refusal| {
         let attempt = order.attempts(spec).next().expect("an order has attempts");
@@ -47,7 +49,8 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
         Update::Done(outcome) => outcome,
         Update::Declined(code) => {
             let why = because(Some(code));
-            let advice = anyhow!("two nodes decline the order{why}. It can be paid until {expiry}");
+            let advice =
+                anyhow!("two nodes decline the order{why}. It may yet be paid, until {expiry}");
             return Err(advice.context(Exit::Declined));
         }
     };
@@ -60,7 +63,10 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
         }
         OrderOutcome::Conflict(payment) => {
             let paid = conclude(&client, payment, options).await?;
-            let conflict = anyhow!("conflict: the order was paid on other terms. {paid}");
+            let conflict = anyhow!(
+                "conflict: this order of account {} was paid on other terms. {paid}",
+                options.signer
+            );
             Err(conflict.context(Exit::Duplicate))
         }
         OrderOutcome::Refused(code) => Err(anyhow!(code).context(Exit::Refused)),
@@ -76,17 +82,70 @@ pub async fn pay(order: &Order, options: &Options) -> Result<Paid> {
                 _ => why_unknown(&client, last_refusal).await + &left(last_refusal).await,
             };
             let advice = anyhow!(
-                "no certificate came for transfer {id}{why}. Run the same command again. \
-                 The order can be paid until {expiry}"
+                "no certificate came for transfer {id}{why}. The order may yet be paid, until \
+                 {expiry}. Run the same command again, or add --cancel to end it"
             );
             Err(advice.context(Exit::Unknown))
         }
     }
 }
 
-async fn offer(client: &Client, order: &Order, options: &Options) -> Result<Update<OrderOutcome>> {
+pub async fn cancel(order: &Order, options: &Options) -> Result<Unpaid> {
+    let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
+    let (key, canceller) = (options.key(&client).await?, canceller(&client, order, options).await?);
+    let cancel = client.cancel(order, key.clone(), canceller, timeout);
+    match explaining_delay(cancel, "the cancel").await {
+        OrderOutcome::Paid(holder)
+        | OrderOutcome::Conflict(holder)
+        | OrderOutcome::Cancelled(holder) => {
+            let beside = options.save.clone().unwrap_or(options.default_file(order.transfer_id()));
+            let holder = (holder.signed, holder.position, &*holder.certificate);
+            cancel::conclude(client.spec(), holder, &beside)
+        }
+        OrderOutcome::Expired { .. } => Ok(Unpaid { cancel: None }),
+        // The order may have been paid on other terms, and exit code 3 would deny that.
+        OrderOutcome::Refused(code) => Err(code.into()),
+        OrderOutcome::Unknown { last_refusal } => {
+            let why = match blame(&key) {
+                why if why.is_empty() => why_unknown(&client, last_refusal).await,
+                why => why,
+            };
+            let advice = match (last_refusal, &options.as_payee) {
+                (Some(Code::InsufficientReserve), None) => {
+                    "A payee can pay its fee, with --as-payee"
+                }
+                _ => "Run the same command again",
+            };
+            let doubt = anyhow!(
+                "no certificate came for the cancel{why}, so the order may yet be paid. {advice}"
+            );
+            Err(doubt.context(Exit::Unknown))
+        }
+    }
+}
+
+async fn canceller(client: &Client, order: &Order, options: &Options) -> Result<Canceller> {
+    let Some(file) = &options.as_payee else { return Ok(Canceller::Payer) };
+    let (Action::Pay { to } | Action::Hold { to, .. }) =
+        order.attempt(client.spec(), 0).to.terms().action
+    else {
+        bail!("only its signer can cancel this kind of order, so leave out --as-payee");
+    };
+    let key = KeyOptions::in_file(file.clone()).of(to, client, &options.connection).await;
+    Ok(Canceller::Payee(key.context("--as-payee needs the payee's key file")?))
+}
+
+async fn offer(
+    client: &Client,
+    order: &Order,
+    options: &Options,
+    output: Output,
+) -> Result<Update<OrderOutcome>> {
     let (began_at, timeout) = (Instant::now(), *options.connection.timeout);
-    let or_cancel = options.or_cancel.then_some(Canceller::Payer);
+    let or_cancel = match options.or_cancel {
+        true => Some(canceller(client, order, options).await?),
+        false => None,
+    };
     if let Some(deadline) = options.deadline {
         ensure!(
             !order.attempt(client.spec(), 0).opens_account(),
@@ -100,7 +159,8 @@ async fn offer(client: &Client, order: &Order, options: &Options) -> Result<Upda
     }
     let key = options.key(client).await?;
     let left = timeout.saturating_sub(began_at.elapsed());
-    let pay = telling_of_decline(client.pay_each_with(vec![(*order, key)], or_cancel, left));
+    let pay =
+        telling_of_decline(client.pay_each_with(vec![(*order, key)], or_cancel, left), output);
     Ok(Update::Done(explaining_delay(pay, format!("transfer {}", order.transfer_id())).await))
 }
 
@@ -128,9 +188,8 @@ async fn conclude(client: &Client, payment: Payment, options: &Options) -> Resul
         let receipt = client.receipt(&signed, *options.connection.timeout).await;
         record.set_opened(receipt.context(advice).context(Exit::Unknown)?.opened);
     }
-    let (opened, dated) = (record.opened(), record.dated());
     let file = options.save.clone().unwrap_or_else(|| options.default_file(signed.transfer.id));
-    let file = match save(record, &file, client.spec()) {
+    let file = match save(&record, &file, client.spec()) {
         Ok(file) => Some(file),
         Err(error) if options.save.is_some() => return Err(error.context(Exit::Unknown)),
         Err(error) => {
@@ -138,10 +197,10 @@ async fn conclude(client: &Client, payment: Payment, options: &Options) -> Resul
             None
         }
     };
-    Ok(Paid { transfer: signed.into(), position, dated, opened, file, resumed: false })
+    Ok(Paid::of(&record, position, file))
 }
 
-fn save(record: Record, file: &Path, spec: &ChainSpec) -> Result<PathBuf> {
+fn save(record: &Record, file: &Path, spec: &ChainSpec) -> Result<PathBuf> {
     record.clone().create_or_read(file, spec)?;
     // Another run may have written the file first.
     record.update(file)

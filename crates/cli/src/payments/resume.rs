@@ -1,14 +1,14 @@
-//! What a run prints before it sends, so that its payment can be finished where none of its files are.
+//! The code that 0.4.0 printed before it sent, which finds that payment where none of its files are.
 
-use std::{fmt, str::FromStr};
+use std::str::FromStr;
 
 use anyhow::{Result, anyhow, ensure};
-use tollway_protocol::{Hash, Timestamp, Transfer, TransferId, decode, encode};
+use tollway_protocol::{Amount, Hash, Payee, SecretKey, Timestamp, Transfer, TransferId, decode};
 
-use super::record::Record;
+use super::{describe::Paid, options::Options, saved::finish, single};
 
 /// A transfer's id and expiry. The ledger takes at most one transfer that has both, whoever signs it again.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub struct ResumeCode {
     id: TransferId,
     expires_at: Timestamp,
@@ -17,34 +17,33 @@ pub struct ResumeCode {
     checksum: [u8; 4],
 }
 
-impl ResumeCode {
-    pub fn of(record: &Record) -> Self {
-        let Transfer { id, expires_at, .. } = record.signed().transfer;
-        Self::new(id, expires_at, record)
-    }
-
-    fn new(id: TransferId, expires_at: Timestamp, terms: &Record) -> Self {
-        let Hash([a, b, c, d, ..]) =
-            Hash::tagged("tollway/resume", &(id, expires_at, terms.seal()));
-        Self { id, expires_at, checksum: [a, b, c, d] }
-    }
-
-    /// The transfer that it names, given a new one from the same command.
-    pub fn transfer(self, new: &Record) -> Result<Transfer> {
-        let Self { id, expires_at, .. } = self;
-        ensure!(
-            self == Self::new(id, expires_at, new),
-            "this run sent nothing: that code is mistyped, or of a command with another network, key, \
-             payer, payee or amount"
-        );
-        Ok(Transfer { id, expires_at, ..new.signed().transfer })
-    }
-}
-
-impl fmt::Display for ResumeCode {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(encode(&(self.id, self.expires_at, self.checksum))))
-    }
+pub async fn look_up(
+    (to, amount): (Payee, Amount),
+    ResumeCode { id, expires_at, checksum }: ResumeCode,
+    options: &Options,
+) -> Result<Paid> {
+    // Every run that has the code signs the same expiry.
+    let client = options.connection.client()?.as_sole_signer();
+    let (spec, timeout) = (client.spec(), *options.connection.timeout);
+    let key = options.key(&client).await?;
+    let secret = key.secret().map_or(key.public().0, SecretKey::seed);
+    let terms = (secret, spec.id(), options.signer, to.with_key(None), amount);
+    let seal = Some(Hash::tagged("tollway/seal", &terms));
+    ensure!(
+        Hash::tagged("tollway/resume", &(id, expires_at, seal)).0.starts_with(&checksum),
+        "this run sent nothing: that code is mistyped, or of a command with another network, key, \
+         payer, payee or amount"
+    );
+    // A key is named only if the version allows that.
+    _ = client.learn_epochs(timeout / 10).await;
+    // Exit code 3 would call the earlier payment unpaid.
+    let new = single::draw_up(&client, (to, amount), options).await;
+    let transfer = Transfer { id, expires_at, ..new.map_err(|error| anyhow!("{error:#}"))? };
+    let file = options.default_file(id);
+    let record = single::sign(&client, transfer, options).await?.create_or_read(&file, spec)?;
+    let signed = [record.signed()];
+    let errand = async { client.resolve(&signed, timeout).await.remove(0) };
+    finish(&client, file, record, timeout, errand).await
 }
 
 impl FromStr for ResumeCode {

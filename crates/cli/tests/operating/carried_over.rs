@@ -12,7 +12,8 @@ use crate::{
     fares::{SHORT_LIVES, run},
     last_resort::found,
     program::{
-        BALANCE, REFUSED, eventually, exit_with, fail, running_network, shell, succeed, tollway,
+        BALANCE, DECLINED, by_order, eventually, exit_with, fail, running_network, shell, succeed,
+        tollway,
     },
 };
 
@@ -66,7 +67,7 @@ async fn controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genes
 
     // Its latest key is its first on the new network.
     profiles[1]["key_replaced"] = false.into();
-    run("pay --from 2 --to 1 --amount 1 --key 2.key");
+    run(&by_order("pay --from 2 --to 1 --amount 1 --key 2.key"));
     for (account, before) in (4..9).zip(&profiles) {
         let key = if account == 5 { "new".into() } else { account.to_string() };
         assert_eq!(&run(&format!("balance {account} --key {key}.key"))["profile"], before);
@@ -89,17 +90,22 @@ async fn controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genes
     }
     drop(nodes.remove(0));
 
-    run(&format!("capture --hold {hold} --amount 250 --key 3.key"));
-    run("draw --from 7 --to 3 --amount 300 --key 3.key");
+    run(&by_order(&format!("capture --hold {hold} --amount 250 --key 3.key")));
+    run(&by_order("draw --from 7 --to 3 --amount 300 --key 3.key"));
     assert_eq!(run("mandate --show --from 7 --to 3 --key 3.key")["left"], "0");
     run("unfreeze --account 5 --by 1 --key 1.key");
-    run("pay --from 5 --to 2 --amount 10 --key new.key");
+    run(&by_order("pay --from 5 --to 2 --amount 10 --key new.key"));
     let tap = "tap --from 8 --to 9 --amount 70 --counter 200 --key 8.key --out tap.json";
     succeed(root, &format!("{tap} --genesis new/genesis.json"));
-    run("collect tap.json --key 9.key");
+    run(&by_order("collect tap.json --key 9.key"));
     assert_eq!(run("balance 4 --key 4.key")["balance"], (BALANCE - 251).to_string());
-    exit_with(root, &on_new("draw --from 7 --to 3 --amount 1 --key 3.key"), REFUSED, "over_cap");
-    exit_with(root, &on_new("pay --from 6 --to 2 --amount 1 --key 6.key"), REFUSED, "frozen");
+    for (command, why) in [
+        ("draw --from 7 --to 3 --key 3.key", "over_cap"),
+        ("pay --from 6 --to 2 --key 6.key", "frozen"),
+    ] {
+        let command = by_order(&format!("{command} --amount 1 --deadline 1m"));
+        exit_with(root, &on_new(&command), DECLINED, why);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,8 +15,8 @@ use tollway_rig::{audit, local::TIMEOUT};
 
 use crate::{
     program::{
-        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, UNPROVEN, WRONG_COMMAND, eventually,
-        exit_with, running_network, succeed,
+        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, UNPROVEN, WRONG_COMMAND, by_order,
+        eventually, exit_with, running_network, succeed,
     },
     traffic,
 };
@@ -182,7 +182,7 @@ async fn a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next
     run(root, "freeze --account 7");
     run(root, "unfreeze --account 7 --by 0");
     run(root, "pay --from 7 --to 2 --amount 1");
-    run(root, "pay --from 5 --to 2 --amount 10 --key new.key");
+    run(root, &by_order("pay --from 5 --to 2 --amount 10 --key new.key"));
     let order = format!(
         "--order 1 --placed-at {}",
         tollway_protocol::Timestamp::from(std::time::SystemTime::now())

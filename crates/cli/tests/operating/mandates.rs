@@ -18,8 +18,8 @@ use tollway_rig::{audit, local::TIMEOUT};
 use crate::{
     fares::{SHORT_LIVES, are_refused, balance, run},
     program::{
-        ACCOUNTS, BALANCE, REFUSED, UNKNOWN, WRONG_COMMAND, eventually, exit_with, running_network,
-        succeed,
+        ACCOUNTS, BALANCE, REFUSED, UNKNOWN, WRONG_COMMAND, by_order, eventually, exit_with,
+        running_network, succeed,
     },
     traffic,
 };
@@ -230,5 +230,5 @@ async fn a_private_network_that_is_raised_from_version_4_shows_a_payee_its_manda
     let node = &network.folder().apis()[0];
     let with_key_alone = format!("--genesis network/genesis.json --node {node} --key 3.key");
     let draw = format!("draw --from 4 --to 3 --amount 551 {with_key_alone} --timeout 3s");
-    exit_with(root, &draw, UNKNOWN, "with 550 of 800 left");
+    exit_with(root, &by_order(&draw), UNKNOWN, "with 550 of 800 left");
 }

@@ -8,7 +8,6 @@ use tollway_protocol::{Code, api::Problem};
 use crate::{
     gateway,
     program::{running_network, succeed},
-    unfinished::leave_ordered,
 };
 
 /// A gateway that refuses the first request for each path that begins with `prefix`.
@@ -59,14 +58,4 @@ async fn a_payment_is_proved_with_its_receipt_though_the_node_that_has_it_is_not
         let report = succeed(root, &format!("transfer 1 {id} --dir network {nodes}"));
         assert_eq!(report["position"], paid["position"]);
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_unfinished_freeze_is_finished_though_the_node_is_not_ready_at_first() {
-    let root = tempfile::tempdir().unwrap();
-    let (root, network) = (root.path(), running_network(root.path(), "").await);
-    leave_ordered(root, "freeze --account 6");
-    let node = starting(network.folder().api(0), "/v1/accounts/6?min_height").await;
-    let finished = succeed(root, &format!("freeze --account 6 --dir network --node {node}"));
-    assert_eq!(finished["resumed"], true);
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     fs,
+    io::{BufRead, BufReader},
     path::Path,
     process::{Child, Stdio},
     sync::{Arc, Mutex},
@@ -20,10 +21,12 @@ use tollway_protocol::{
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
+    fares::run,
+    paying_twice::key_file,
     payments::balance,
     program::{
-        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, WRONG_COMMAND, eventually, exit_with, fail, preload,
-        running_network, succeed, tollway,
+        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, WRONG_COMMAND, by_order, eventually,
+        exit_with, fail, preload, running_network, succeed, tollway,
     },
 };
 
@@ -191,4 +194,71 @@ async fn an_order_is_its_payer_id_and_time_and_other_terms_are_a_conflict() {
     let opened = succeed(root, &open);
     assert_eq!(opened["opened"], ACCOUNTS);
     assert_eq!(succeed(root, &open), opened);
+}
+
+#[tokio::test]
+async fn an_empty_account_is_told_why_before_the_command_ends_and_its_order_may_yet_be_paid() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = key_file(root, &network.folder().seed().unwrap().account_key(AccountId(1)));
+    run(root, &format!("pay --from 1 --to 3 --amount {}", BALANCE - 1));
+    let pay = by_order(&format!("pay --dir network --from 1 --to 2 --amount 100 {key}"));
+    let mut waiting = tollway(root, &format!("{pay} --timeout 1h"));
+    let mut waiting = waiting.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(waiting.stderr.take().unwrap()).lines();
+    let told = said.next().unwrap().unwrap();
+    assert!(told.contains("insufficient_reserve") && told.contains("may yet be paid"), "{told}");
+    exit_with(root, &format!("{pay} --timeout 1s"), UNKNOWN, "may yet be paid");
+
+    run(root, "pay --from 3 --to 1 --amount 101");
+    assert!(waiting.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_order_is_cancelled_by_its_own_command_unless_it_is_paid() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "--private").await);
+    let seed = network.folder().seed().unwrap();
+    let [rider, till] = [1, 2].map(|account| key_file(root, &seed.account_key(AccountId(account))));
+    let nodes = network.folder().apis().join(",");
+    let order = |terms: &str, key: &str| {
+        by_order(&format!("{terms} --genesis network/genesis.json --node {nodes} {key}"))
+    };
+    let is_cancelled = |order: &str, how: &str, by: u32| {
+        let cancel = succeed(root, &format!("{order} --cancel {how}"));
+        assert_eq!(succeed(root, &format!("{order} --cancel {how}")), cancel);
+        run(root, &format!("verify {}", cancel["cancel"]["file"].as_str().unwrap()));
+        exit_with(root, order, REFUSED, &format!("account {by} cancelled the order"));
+    };
+    is_cancelled(&order("pay --from 1 --to 2 --amount 5", &rider), "", 1);
+    is_cancelled(&order("draw --from 1 --to 2 --amount 5", &till), "", 2);
+
+    let all = order(&format!("pay --from 1 --to 3 --amount {}", BALANCE - 2), &rider);
+    succeed(root, &all);
+    exit_with(root, &format!("{all} --cancel"), DUPLICATE, "too late");
+
+    // The account is empty now, and cannot pay for a cancel.
+    let as_payee = till.replace("--key", "--as-payee");
+    for terms in ["pay --from 1 --to 2 --amount 5", "hold --from 1 --to 2 --amount 5 --for 1h"] {
+        let fare = order(terms, &rider);
+        exit_with(root, &format!("{fare} --cancel --timeout 1s"), UNKNOWN, "may yet be paid");
+        is_cancelled(&fare, &as_payee, 2);
+    }
+    let fare = order("pay --from 1 --to 2 --amount 5", &rider);
+    exit_with(root, &format!("{fare} --or-cancel {as_payee}"), REFUSED, "account 2 cancelled");
+    exit_with(root, &format!("{fare} {as_payee}"), WRONG_COMMAND, "--cancel");
+}
+
+/// The ledger keeps ids apart by signer: `journal/bugs/bug-order-is-paid-and-drawn.md`.
+#[tokio::test]
+#[should_panic(expected = "it was charged twice")]
+async fn known_bug_an_order_that_is_paid_and_also_drawn_is_charged_once() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    run(root, "mandate --from 1 --to 2 --cap 800 --per 1d");
+    let terms = by_order("--dir network --from 1 --to 2 --amount 250");
+    succeed(root, &format!("pay {terms}"));
+    tollway(root, &format!("draw {terms}")).output().unwrap();
+    let marker = run(root, "pay --from 3 --to 4 --amount 1");
+    assert_eq!(balance(root, 1, &marker), BALANCE - 252, "it was charged twice");
 }

@@ -1,30 +1,52 @@
 //! Ways in which one payment could be made twice: two signers of one id, and a command typed again.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Stdio, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use axum::{http::StatusCode, response::IntoResponse};
 use serde_json::{Value, json};
 use tollway_client::{Client, Outcome};
-use tollway_datadir::{Folder, read_json};
+use tollway_datadir::{Folder, secret_file};
 use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Timestamp, Transfer, api};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
+    fares::run,
+    gateway,
     payments::balance,
     program::{
-        ACCOUNTS, BALANCE, DUPLICATE, REFUSED, UNKNOWN, eventually, exit_with, running_network,
-        shell, succeed, tollway,
+        BALANCE, DUPLICATE, REFUSED, UNKNOWN, WRONG_COMMAND, by_order, eventually, exit_with, fail,
+        running_network, shell, succeed, tollway,
     },
-    users::{as_service, give_to_service, is_root},
+    signing_command::serve_signatures,
 };
 
 const PAY: &str = "pay --dir network --from 1 --to 2 --amount 100";
 const UNSENT: &str = "--node http://127.0.0.1:1 --timeout 1ms";
 
-/// The ids of the payments that are saved in `folder`.
-fn saved_ids(folder: &Path) -> Vec<String> {
-    let entries = fs::read_dir(folder.join("payments")).into_iter().flatten();
-    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    names.filter_map(|name| Some(name.strip_suffix(".json")?.into())).collect()
+/// Saves a test account's key, and returns the option that gives it as a real one.
+pub fn key_file(root: &Path, key: &SecretKey) -> String {
+    let name = format!("{}.key", key.public());
+    secret_file::create(&root.join(&name), &key.seed()).unwrap();
+    format!("--key {name}")
+}
+
+/// The flags that the command asks for, as it refuses to run without them.
+#[track_caller]
+pub fn printed_flags(root: &Path, command: &str) -> String {
+    let output = tollway(root, command).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(WRONG_COMMAND), "{command}: {said}");
+    assert!(said.contains("Keep these flags for every try"), "{said}");
+    said.lines().map(str::trim).find(|line| line.starts_with("--order")).expect(&said).into()
 }
 
 #[tokio::test]
@@ -114,183 +136,135 @@ async fn a_signer_whose_id_is_taken_after_its_expiry_is_never_told_to_sign_again
     }
 }
 
-#[tokio::test]
-async fn a_command_that_is_typed_again_pays_anew_only_if_it_had_finished() {
+async fn money_moves_only_by_order_and_then_once(give: fn(&Path, &SecretKey) -> String) {
     let root = tempfile::tempdir().unwrap();
     let (root, network) = (root.path(), running_network(root.path(), "").await);
-    // With no quorum, nothing can be certified before the command is killed.
-    (0..2).for_each(|node| network.pause(node).unwrap());
-    let mut first = tollway(root, PAY).stderr(Stdio::null()).spawn().unwrap();
-    let id = eventually("it is saved", async || saved_ids(&root.join("network")).pop()).await;
-    exit_with(root, PAY, UNKNOWN, "this run sent nothing");
-    first.kill().unwrap();
-    first.wait().unwrap();
-    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, &id);
-    (0..2).for_each(|node| network.resume(node).unwrap());
-
-    let other = succeed(root, &PAY.replace("100", "7"));
-    assert_eq!(other["resumed"], Value::Null);
-    // The first may have expired meanwhile, and is then signed anew.
-    let finished = succeed(root, PAY);
-    assert_eq!(finished["resumed"] == true, finished["id"] == id);
-    let later = std::cmp::max_by_key(other, finished, |paid| paid["position"]["height"].as_u64());
-    assert_eq!(balance(root, 2, &later), BALANCE + 107);
-    let next = succeed(root, PAY);
-    assert_eq!((&next["resumed"], balance(root, 2, &next)), (&Value::Null, BALANCE + 207));
-
-    // Finishing a payment by its file counts too.
-    let before = saved_ids(&root.join("network"));
-    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, "resolve");
-    let id = saved_ids(&root.join("network")).into_iter().find(|id| !before.contains(id)).unwrap();
-    succeed(root, &format!("{PAY} --save network/payments/{id}.json"));
-    assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 407);
-}
-
-#[tokio::test]
-async fn an_unfinished_opening_is_noticed_from_another_folder() {
-    let root = tempfile::tempdir().unwrap();
-    let (root, network) = (root.path(), running_network(root.path(), "").await);
-    let key = Folder::new(root.join("network")).test_seed().unwrap().account_key(AccountId(1));
-    tollway_datadir::secret_file::create(&root.join("sponsor.key"), &key.seed()).unwrap();
-    let owner = SecretKey::generate().public();
-    let open = |folder: &str, options: &str| {
-        fs::create_dir(root.join(folder)).unwrap();
-        let trust = "--genesis ../network/genesis.json --key ../sponsor.key";
-        let mut open =
-            tollway(root, &format!("open --json {trust} --from 1 --owner {owner} {options}"));
-        open.current_dir(root.join(folder)).output().unwrap()
+    let seed = network.folder().seed().unwrap();
+    let [rider, till] = [1, 2].map(|account| give(root, &seed.account_key(AccountId(account))));
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counted = requests.clone();
+    let watched = gateway::serve(move |_| {
+        counted.fetch_add(1, Relaxed);
+        async { StatusCode::BAD_GATEWAY.into_response() }
+    })
+    .await;
+    let once = |command: &str, key: &str| {
+        let command = format!("{command} {key} --dir network");
+        printed_flags(root, &format!("{command} --node {watched} --save new.json"));
+        let flags = printed_flags(root, &format!("{command} --node {watched}"));
+        let paid = succeed(root, &format!("{command} {flags}"));
+        fs::remove_dir_all(root.join("network/payments")).unwrap();
+        assert_eq!(succeed(root, &format!("{command} {flags}")), paid, "{command}");
+        paid
     };
-    assert_eq!(open("here", UNSENT).status.code(), Some(UNKNOWN));
-    let opened = open("there", &format!("--node {}", network.folder().api(0)));
-    let opened: Value = serde_json::from_slice(&opened.stdout).unwrap();
-    assert_eq!(opened["id"], saved_ids(&root.join("here"))[0]);
-    assert_eq!((&opened["resumed"], &opened["opened"]), (&json!(true), &json!(ACCOUNTS)));
-}
 
-#[tokio::test]
-async fn an_unfinished_payment_that_has_expired_unpaid_is_signed_anew() {
-    let root = tempfile::tempdir().unwrap();
-    let (root, network) = (root.path(), running_network(root.path(), "--lifetime-ms 10000").await);
-    exit_with(root, &format!("{PAY} {UNSENT}"), UNKNOWN, "resolve");
-    let id = saved_ids(&root.join("network")).remove(0);
-    let saved: Value = read_json(&root.join(format!("network/payments/{id}.json"))).unwrap();
-    let expiry = saved["transfer"]["expires_at"].as_u64().unwrap();
-    let spec = Folder::new(root.join("network")).spec().unwrap();
-    let client = Client::new(spec.into(), [network.folder().api(0)]).unwrap();
-    let is_over = async || client.latest_block(TIMEOUT).await.ok().filter(|it| it.time.0 > expiry);
-    eventually("it has expired", is_over).await;
+    // What only controls an account needs no order.
+    run(root, &format!("mandate --from 1 --to 2 --cap 9000 --per 1d {rider}"));
+    once("pay --from 1 --to 2 --amount 1", &rider);
+    once("pay --from 1 --leg 2:2 --leg 3:4", &rider);
+    once(&format!("open --from 1 --owner {}", SecretKey::generate().public()), &rider);
+    once("draw --from 1 --to 2 --amount 8", &till);
+    for (hold, key) in [("hold", &rider), ("draw", &till)] {
+        let hold = once(&format!("{hold} --from 1 --to 2 --amount 900 --for 1h"), key);
+        once(&format!("capture --hold {} --amount 16", hold["hold"].as_str().unwrap()), &till);
+    }
+    run(root, "tap --from 1 --to 2 --amount 64 --counter 1 --out tap.json");
+    once("collect tap.json", &till);
+    let now = Timestamp::from(std::time::SystemTime::now());
+    let rows = format!("order,placed_at,from,to,amount\nfare-1,[{now}],1,2,128\n");
+    fs::write(root.join("orders.csv"), rows).unwrap();
+    let batch = format!("pay --batch orders.csv --total 128 {rider}");
+    assert_eq!(run(root, &batch)["orders"], run(root, &batch)["orders"]);
+    let last = run(root, &format!("freeze --account 1 {rider}"));
 
-    let paid = succeed(root, PAY);
-    assert_ne!(paid["id"], id);
-    assert_eq!(balance(root, 2, &paid), BALANCE + 100);
+    assert_eq!((requests.load(Relaxed), root.join("new.json").exists()), (0, false));
+    let (received, fees) = (1 + 2 + 8 + 2 * 16 + 64 + 128, 5);
+    assert_eq!(balance(root, 2, &last), BALANCE + received - fees);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment() {
+async fn a_key_file_moves_money_only_by_order_and_then_once() {
+    money_moves_only_by_order_and_then_once(key_file).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signing_command_moves_money_only_by_order_and_then_once() {
+    money_moves_only_by_order_and_then_once(serve_signatures).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_printed_flags_pay_once_though_runs_are_killed_or_stall_and_their_files_are_moved() {
     let root = tempfile::tempdir().unwrap();
     let (root, network) = (root.path(), running_network(root.path(), "").await);
-    for (save, codes) in [("", (0, UNKNOWN)), ("--save fare.json", (UNKNOWN, 0))] {
-        let (asked, is_asked) = tokio::sync::watch::channel(false);
-        let (open, is_open) = tokio::sync::watch::channel(false);
-        let node = network.folder().api(0).to_owned();
-        let paused = crate::gateway::serve(move |request| {
-            asked.send_replace(true);
-            let (node, mut is_open) = (node.clone(), is_open.clone());
-            async move {
-                is_open.wait_for(|&it| it).await.unwrap();
-                request.pass_to(&node).await
-            }
-        })
-        .await;
-        let waiting = format!("{PAY} {save} --node {paused} --timeout 1h");
-        let mut waiting = tollway(root, &waiting).stdout(Stdio::null()).spawn().unwrap();
-        is_asked.clone().wait_for(|&it| it).await.unwrap();
-        // A claim would now be on another transfer than the one that is sent, and both could be paid.
-        let claims = fs::read_dir(root.join("network/payments/unfinished"));
-        assert_eq!(claims.into_iter().flatten().count(), 0);
-        let second = tollway(root, &format!("{PAY} {save}")).output().unwrap().status;
-        _ = fs::rename(root.join("fare.json"), root.join("done.json"));
-        open.send_replace(true);
-        let first = waiting.wait().unwrap();
-        assert_eq!((first.code().unwrap(), second.code().unwrap()), codes, "{save}");
+    let key = key_file(root, &network.folder().seed().unwrap().account_key(AccountId(1)));
+    let pay = format!("{PAY} {key} --save day/fare.json");
+    let pay = format!("{pay} {}", printed_flags(root, &pay));
+    let (asked, mut is_asked) = tokio::sync::watch::channel(false);
+    let (open, is_open) = tokio::sync::watch::channel(false);
+    let node = network.folder().api(0).to_owned();
+    let paused = gateway::serve(move |request| {
+        asked.send_replace(true);
+        let (node, mut is_open) = (node.clone(), is_open.clone());
+        async move {
+            is_open.wait_for(|&it| it).await.unwrap();
+            request.pass_to(&node).await
+        }
+    })
+    .await;
+    let stalling = format!("{pay} --node {paused} --timeout 1h --json");
+    let [mut killed, stalled] =
+        [(); 2].map(|()| tollway(root, &stalling).stdout(Stdio::piped()).spawn().unwrap());
+    is_asked.wait_for(|&it| it).await.unwrap();
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    exit_with(root, &format!("{pay} {UNSENT}"), UNKNOWN, "may yet be paid");
+
+    let paid = succeed(root, &pay);
+    shell(root, "mv day done");
+    open.send_replace(true);
+    let late: Value = serde_json::from_slice(&stalled.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(late, paid);
+    shell(root, "mv day done-again");
+    let recalled = String::from_utf8(tollway(root, &pay).output().unwrap().stdout).unwrap();
+    assert!(recalled.contains(paid["time"].as_str().unwrap()), "{recalled}");
+    let marker = run(root, "pay --from 3 --to 4 --amount 1");
+    assert_eq!(balance(root, 2, &marker), BALANCE + 100);
+}
+
+#[tokio::test]
+async fn a_file_that_exists_is_never_paid_again_with_any_key_or_order() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = key_file(root, &network.folder().seed().unwrap().account_key(AccountId(1)));
+    for (file, first) in [("a.json", PAY.into()), ("b.json", by_order(&format!("{PAY} {key}")))] {
+        let paid = succeed(root, &format!("{first} --save {file}"));
+        for again in [format!("{PAY} --save {file}"), format!("{PAY} --save {file} {key}")] {
+            assert_eq!(succeed(root, &again), paid);
+            fail(root, &by_order(&again), "holds another payment");
+        }
     }
+    // With no file, each run with a test key is a payment.
     assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 300);
-}
-
-/// To the program, a run that stalled before its first instruction is one that starts later.
-#[tokio::test]
-async fn a_run_that_begins_after_its_payments_file_was_moved_sends_nothing() {
-    let root = tempfile::tempdir().unwrap();
-    let (root, _network) = (root.path(), running_network(root.path(), "").await);
-    let is_stopped = |name: &str| {
-        fs::rename(root.join(name), root.join(format!("done-{name}"))).unwrap();
-        exit_with(root, &format!("{PAY} --save {name}"), UNKNOWN, "this run sent nothing");
-        assert!(!root.join(name).exists());
-    };
-    succeed(root, &format!("{PAY} --save paid.json"));
-    is_stopped("paid.json");
-    let marks = root.join(format!(".tollway-used-{}", root.metadata().unwrap().uid()));
-    assert_eq!(marks.metadata().unwrap().mode() & 0o066, 0, "others could list or remove them");
-    // Whoever guesses the terms, and lacks the key, does not find the mark.
-    succeed(root, "new-key --out guess.key");
-    let guess = format!("{PAY} {UNSENT} --key guess.key --save paid.json");
-    exit_with(root, &guess, UNKNOWN, "resolve paid.json");
-
-    let die_once_saved = |name: &str| {
-        exit_with(root, &format!("{PAY} {UNSENT} --save {name}"), UNKNOWN, "resolve");
-        fs::remove_dir_all(&marks).unwrap();
-        fs::remove_dir_all(root.join("network/payments/used")).unwrap();
-    };
-    die_once_saved("cancelled.json");
-    succeed(root, "cancel --dir network cancelled.json");
-    is_stopped("cancelled.json");
-
-    die_once_saved("resolved.json");
-    fs::copy(root.join("resolved.json"), root.join("copy.json")).unwrap();
-    succeed(root, &format!("{PAY} --save copy.json"));
-    succeed(root, "resolve --dir network resolved.json");
-    is_stopped("resolved.json");
-
-    let next = succeed(root, &format!("{PAY} --save next.json"));
-    assert_eq!(balance(root, 2, &next), BALANCE + 300);
+    assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 400);
 }
 
 #[tokio::test]
-async fn a_run_that_begins_after_its_payments_whole_folder_was_moved_sends_nothing() {
+async fn a_hold_that_is_typed_again_with_a_test_key_holds_money() {
     let root = tempfile::tempdir().unwrap();
     let (root, _network) = (root.path(), running_network(root.path(), "").await);
-    let pay_and_move = |folder: &str| {
-        let pay = format!("{PAY} --save {folder}/fare.json");
-        let paid = succeed(root, &pay);
-        fs::rename(root.join(folder), root.join(format!("done-{folder}"))).unwrap();
-        exit_with(root, &pay, UNKNOWN, "this run sent nothing");
-        paid
-    };
-    pay_and_move("monday");
-    // Not even root can leave a mark in the network's folder now.
-    shell(root, "rm -r network/payments/used; touch network/payments/used");
-    assert_eq!(balance(root, 2, &pay_and_move("tuesday")), BALANCE + 200);
-}
-
-#[tokio::test]
-async fn a_run_that_begins_after_another_users_payment_was_moved_sends_nothing() {
-    if !is_root() {
-        return eprintln!("not tested, since it needs root");
-    }
-    let root = tempfile::tempdir().unwrap();
-    let (root, _network) = (root.path(), running_network(root.path(), "").await);
-    shell(root, "mkdir file folder");
-    give_to_service(root, "network file folder");
-    for (name, moving) in [
-        ("file/fare.json", "mv file/fare.json done.json; rm -rf network/payments"),
-        ("folder/fare.json", "mv folder done; mkdir -m 777 folder"),
-    ] {
-        let pay = format!("{PAY} --save {name}");
-        succeed(root, &pay);
-        shell(root, moving);
-        let stalled = as_service(root, &pay).output().unwrap();
-        let said = String::from_utf8_lossy(&stalled.stderr);
-        assert_eq!(stalled.status.code(), Some(UNKNOWN), "{name}: {said}");
-        assert!(said.contains("this run sent nothing"), "{name}: {said}");
+    run(root, "mandate --from 5 --to 2 --cap 9000 --per 1d");
+    for kind in ["hold", "draw"] {
+        let hold = format!("{kind} --from 5 --to 2 --amount 900 --for 1h");
+        fs::remove_dir_all(root.join("network/payments")).unwrap();
+        exit_with(root, &format!("{hold} --dir network {UNSENT}"), UNKNOWN, "resolve");
+        // Another machine has the interrupted run's transfer ordered.
+        shell(root, "cp network/payments/*.json copy.json; mv network/payments aside");
+        let first = run(root, &format!("{hold} --save copy.json"));
+        shell(root, "rm -rf network/payments; mv aside network/payments");
+        let capture = |held: &Value| {
+            run(root, &format!("capture --hold {} --amount 250", held["hold"].as_str().unwrap()))
+        };
+        capture(&first);
+        capture(&run(root, &hold));
     }
 }

@@ -6,16 +6,16 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::Path,
     process::{Command, Stdio},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use tollway_client::Client;
 use tollway_datadir::{Folder, read_json};
-use tollway_host::durable::{NewFile, Readers};
-use tollway_protocol::{AccountId, SecretKey, Timestamp};
+use tollway_protocol::{AccountId, Amount, Payee, SecretKey, Timestamp, Transfer, api};
 
 use crate::program::{
-    ACCOUNTS, BALANCE, REFUSED, UNKNOWN, UNPROVEN, eventually, exit_with, fail, network,
+    ACCOUNTS, BALANCE, REFUSED, UNKNOWN, UNPROVEN, by_order, eventually, exit_with, fail, network,
     running_network, succeed, tollway,
 };
 
@@ -23,6 +23,19 @@ pub fn balance(root: &Path, account: u32, after: &Value) -> u64 {
     let height = &after["position"]["height"];
     let account = succeed(root, &format!("balance --dir network {account} --min-height {height}"));
     account["balance"].as_str().unwrap().parse().unwrap()
+}
+
+/// Writes what 0.4.0 saved before it sent a payment to account 2, with a key of the user's and no order.
+pub fn save_as_before(root: &Path, file: &str, (from, key): (u32, &SecretKey), amount: u64) {
+    let spec = Folder::new(root.join("network")).spec().unwrap();
+    let client = Client::new(spec.into(), ["http://127.0.0.1:1"]).unwrap();
+    let (spec, to) = (client.spec(), Payee::Account(AccountId(2)));
+    let new = client.new_transfer(AccountId(from), to, Amount(amount));
+    let soon = Timestamp::from(SystemTime::now()).plus(Duration::from_secs(15));
+    let signed = Transfer { expires_at: new.expires_at.min(soon), ..new }.sign(spec, key);
+    let transfer = api::Transfer::from(signed);
+    let record = json!({"network": spec.id(), "transfer": transfer, "signer": key.public()});
+    fs::write(root.join(file), format!("{record:#}")).unwrap();
 }
 
 #[tokio::test]
@@ -91,11 +104,12 @@ async fn a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has() {
 
     let pay = format!("pay --dir network --from {ACCOUNTS} --to 2");
     fail(root, &format!("{pay} --amount 10"), "give --key");
-    let paid = succeed(root, &format!("{pay} --amount 10 --key rider.key"));
+    let paid = succeed(root, &by_order(&format!("{pay} --amount 10 --key rider.key")));
     assert_eq!(balance(root, ACCOUNTS, &paid), 39);
-    exit_with(root, &format!("{pay} --amount 39 --key rider.key"), REFUSED, "insufficient_reserve");
+    let too_much = by_order(&format!("{pay} --amount 39 --key rider.key --or-cancel"));
+    exit_with(root, &too_much, REFUSED, "cancelled the order");
     let theft = "pay --dir network --from 1 --to 2 --amount 1 --key rider.key";
-    exit_with(root, theft, UNKNOWN, "signature");
+    exit_with(root, &by_order(theft), UNKNOWN, "signature");
     exit_with(root, "balance --dir network 999", REFUSED, "no such account");
     network.ensure_alive().unwrap();
 }
@@ -104,10 +118,9 @@ async fn a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has() {
 async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
     let root = tempfile::tempdir().unwrap();
     let (root, network) = (root.path(), running_network(root.path(), "").await);
-    succeed(root, "new-key --out other.key");
     let pay = "pay --dir network --from 1 --to 2 --amount 1";
     succeed(root, pay);
-    exit_with(root, &format!("{pay} --key other.key --save fare.json"), UNKNOWN, "signature");
+    save_as_before(root, "fare.json", (1, &SecretKey::generate()), 1);
     let resolve = "resolve --dir network fare.json";
     let is_refused =
         async || tollway(root, resolve).output().unwrap().status.code() == Some(REFUSED);
@@ -129,8 +142,9 @@ async fn a_payment_from_an_account_that_does_not_exist_is_proved_unpaid() {
     let root = tempfile::tempdir().unwrap();
     let (root, _network) = (root.path(), running_network(root.path(), "").await);
     succeed(root, "new-key --out rider.key");
+    save_as_before(root, "fare.json", (999, &SecretKey::generate()), 1);
     let pay = "pay --dir network --from 999 --to 2 --amount 1 --key rider.key --save fare.json";
-    exit_with(root, pay, REFUSED, "expired unpaid (unknown_account");
+    exit_with(root, &format!("{pay} --timeout 2m"), REFUSED, "expired unpaid (unknown_account");
     exit_with(root, "resolve --dir network fare.json", REFUSED, "expired unpaid (unknown_account");
 
     // With a damaged sender it may be a payment that was made.
@@ -182,6 +196,7 @@ async fn a_payment_that_is_made_never_ends_as_failed() {
     // Both runs find no file and then wait for the key, so they race to make the file.
     let seed = Folder::new(root.join("network")).test_seed().unwrap().account_key(AccountId(1));
     let key: String = seed.seed().iter().map(|byte| format!("{byte:02x}")).collect();
+    let pay = by_order(pay);
     let racers = ["first", "second"].map(|pipe| {
         assert!(Command::new("mkfifo").arg(root.join(pipe)).status().unwrap().success());
         let racer = tollway(root, &format!("{pay} --save fare.json --key {pipe}")).spawn().unwrap();
@@ -256,19 +271,6 @@ fn a_saved_payment_that_cannot_be_finished_is_in_doubt_and_not_failed() {
     }
     fs::write(root.join("fare.json"), record.replace("\"100\"", "\"900\"")).unwrap();
     exit_with(root, pay, UNKNOWN, "may be damaged");
-}
-
-#[tokio::test]
-async fn a_run_that_is_still_saving_sends_nothing_once_another_has_called_the_payment_unpaid() {
-    let root = tempfile::tempdir().unwrap();
-    let (root, _network) = (root.path(), running_network(root.path(), "").await);
-    let file = root.join("fare.json");
-    let stalled = NewFile::begin(&file, Readers::Owner).unwrap();
-    let pay =
-        format!("pay --dir network --from 1 --to 2 --amount {} --save fare.json", BALANCE + 1);
-    exit_with(root, &pay, REFUSED, "expired unpaid");
-    fs::remove_file(file).unwrap();
-    assert!(stalled.finish().is_err(), "it would be sent, though the fare may be signed anew");
 }
 
 #[test]

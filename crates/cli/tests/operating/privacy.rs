@@ -14,7 +14,7 @@ use tollway_rig::{
 };
 
 use crate::program::{
-    BALANCE, eventually, fail, network, preload, running_network, succeed, tollway,
+    BALANCE, by_order, eventually, fail, network, preload, running_network, succeed, tollway,
 };
 
 /// The options of someone who has genesis and the nodes' addresses, and not the network's folder.
@@ -36,10 +36,11 @@ async fn a_rider_pays_and_reads_its_own_account_with_only_its_key() {
     let key = network.folder().seed().unwrap().account_key(AccountId(1));
     secret_file::create(&root.join("1.key"), &key.seed()).unwrap();
 
-    let paid = succeed(root, &format!("pay {outside} --key 1.key --from 1 --to 2 --amount 99"));
+    let paid =
+        succeed(root, &by_order(&format!("pay {outside} --key 1.key --from 1 --to 2 --amount 99")));
     let owner = succeed(root, "new-key --out rider.key")["public_key"].take();
     let open = format!("open {outside} --key 1.key --from 1 --amount 7 --owner {owner}");
-    let rider = succeed(root, &open.replace('"', ""))["opened"].take();
+    let rider = succeed(root, &by_order(&open.replace('"', "")))["opened"].take();
     network.kill(3);
     assert_eq!(
         succeed(root, &format!("balance {outside} {rider} --key rider.key"))["balance"],
@@ -63,9 +64,7 @@ async fn a_payment_that_was_in_flight_at_a_change_of_key_is_resolved_by_the_pres
     let root = root.path();
     let network = running_network(root, "--private --lifetime-ms 8000").await;
     let outside = from_outside(&network);
-    let key = network.folder().seed().unwrap().account_key(AccountId(1));
-    secret_file::create(&root.join("old.key"), &key.seed()).unwrap();
-    let unfunded = format!("pay {outside} --key old.key --from 1 --to 2 --amount {BALANCE}");
+    let unfunded = format!("pay --dir network --from 1 --to 2 --amount {BALANCE}");
     until_exit(root, &format!("{unfunded} --save fare.json --timeout 1s"), 4).await;
     let owner = succeed(root, "new-key --out new.key")["public_key"].take();
     let owner = owner.as_str().unwrap();

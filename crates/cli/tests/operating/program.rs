@@ -4,10 +4,11 @@ use std::{
     ffi::OsStr,
     path::{Path, PathBuf},
     process::{Command, ExitStatus},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use serde_json::Value;
+use tollway_protocol::{Timestamp, TransferId};
 use tollway_rig::{
     funding::Funding,
     local::{self, LocalNetwork, Process, Setup, TIMEOUT},
@@ -21,6 +22,7 @@ pub const REFUSED: i32 = 3;
 pub const UNKNOWN: i32 = 4;
 pub const UNPROVEN: i32 = 5;
 pub const DUPLICATE: i32 = 6;
+pub const DECLINED: i32 = 8;
 
 /// `arguments` are split at spaces, and relative paths in them start at `folder`.
 pub fn tollway(folder: &Path, arguments: &str) -> Command {
@@ -28,6 +30,12 @@ pub fn tollway(folder: &Path, arguments: &str) -> Command {
     command.current_dir(folder).args(arguments.split_whitespace().map(OsStr::new));
     command.env("XDG_STATE_HOME", folder.join("state"));
     command
+}
+
+/// The command with a new order, which it needs to move money with a given key.
+pub fn by_order(command: &str) -> String {
+    let now = Timestamp::from(SystemTime::now());
+    format!("{command} --order {} --placed-at {now}", TransferId::random())
 }
 
 /// What the command prints with `--json`.

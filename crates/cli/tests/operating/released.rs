@@ -11,7 +11,7 @@ use tollway_datadir::{Cluster, migrate::format_of, read_json};
 use tollway_protocol::Height;
 use tollway_rig::local::LocalNetwork;
 
-use crate::program::{eventually, fail, network, succeed};
+use crate::program::{by_order, eventually, fail, network, succeed};
 
 const VALIDATORS: usize = 4;
 const FOLLOWER: usize = 4;
@@ -83,7 +83,7 @@ async fn a_network_of_format_1_keeps_its_accounts_its_rules_and_its_history() {
     network.wait_until_committing().await.unwrap();
     succeed(root, &format!("export --node {} --out now", network.probe(0).api()));
     assert_eq!(read("now/balances.csv"), read("export/balances.csv"));
-    succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
+    succeed(root, &by_order("pay --dir network --from 50 --key rider.key --to 2 --amount 1"));
 }
 
 #[test]
@@ -209,7 +209,7 @@ async fn opens_whole_and_goes_on(root: &Path, mut network: LocalNetwork) {
 
     succeed(root, "verify --genesis network/genesis.json payment.json");
     succeed(root, "resolve --dir network payment.json");
-    succeed(root, "pay --dir network --from 50 --key rider.key --to 2 --amount 1");
+    succeed(root, &by_order("pay --dir network --from 50 --key rider.key --to 2 --amount 1"));
 }
 
 /// No peer runs, so none can make up for what the node fails to read.

@@ -8,7 +8,7 @@ use tollway_protocol::{Height, PublicKey};
 use tollway_rig::local::TIMEOUT;
 
 use crate::{
-    program::{eventually, running_network, succeed},
+    program::{by_order, eventually, running_network, succeed},
     traffic,
 };
 
@@ -59,7 +59,7 @@ async fn hides_keys_and_frees_a_card(earlier: Option<&str>) {
     let state = eventually("the opening is settled", is_settled).await.carried;
     assert_ne!(state.keys_root, State::keys_root(&key.0));
 
-    run("hold --from 5 --to 2 --amount 900 --for 2h --key new.key");
+    run(&by_order("hold --from 5 --to 2 --amount 900 --for 2h --key new.key"));
     run(&format!("capture --hold 5-6-{}-{} --amount 1", first["height"], first["index"]));
     network.terminate(0).await.unwrap();
     succeed(root, "export-state --dir network/node-0 --out last");

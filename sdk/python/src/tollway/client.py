@@ -99,7 +99,7 @@ class Client:
         `Expired` says that the order is not paid and never will be. `Refused` is only about these
         terms. After `Unknown`, call again with the same order, and place no other in its stead.
         `on_decline` is called as soon as a node turns it away. With `or_cancel` it is then
-        cancelled: by its payer, or given the payee's key, at the payee's expense.
+        cancelled: by its signer, or given the payee's key, at the payee's expense.
         """
         order = Order(order_id, placed_at, sender, payee, amount)
         request = {
@@ -130,7 +130,7 @@ class Client:
         timeout: float = 60,
         or_cancel: bool | Key = False,
     ) -> AsyncGenerator[tuple[int, Declined | OrderOutcome], None]:
-        """As `pay`, for any number of orders, each with its payer's key.
+        """As `pay`, for any number of orders, each with its signer's key.
 
         Yields each decline and outcome as it happens, with its order's index. It takes `orders`
         only as fast as they are paid, so a generator of any length needs little memory.
@@ -147,7 +147,7 @@ class Client:
     ) -> OrderOutcome:
         """Ends the order, unless it is paid or has expired already.
 
-        Its payer pays the fee, or with `payee_key` its payee does.
+        Its signer pays the fee, or with `payee_key` its payee does.
         """
         by = _canceller(payee_key or True)
         updates = await self._ask("cancel", timeout, order=order.to_json(), key=key._field, by=by)

@@ -12,7 +12,11 @@ _TIMES_MS = range(10**12, 10**13)
 
 @dataclass(frozen=True, slots=True)
 class Order:
-    """The id, the time and the sender say which order it is. The payee and amount are its terms."""
+    """The id, the time and the sender say which order it is. The payee and amount are its terms.
+
+    The sender is the signer, which for a draw, a capture or a tap is the account that is paid. So a
+    payment and a draw are two orders, whatever their ids.
+    """
 
     order_id: str
     #: In milliseconds since 1970.

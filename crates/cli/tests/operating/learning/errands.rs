@@ -7,44 +7,38 @@ use tollway_protocol::{Amount, Order, Payee, SecretKey, Timestamp};
 use tollway_rig::local::TIMEOUT;
 
 use super::{RIDER, TILL, Till};
-use crate::program::{BALANCE, UNKNOWN, exit_with, succeed};
+use crate::program::{BALANCE, UNKNOWN, by_order, exit_with, succeed};
 
 pub fn run_commands(till: &Till) {
     let (root, now) = (till.root(), Timestamp::from(SystemTime::now()));
     let pay = "pay --from 1 --to 2 --amount 5 --key 1.key";
-    till.run(pay);
-    till.run(&format!("{pay} --save saved.json"));
     till.run(&format!("{pay} --order fare --placed-at {now} --save order.json"));
-    till.run("pay --from 1 --leg 2:5 --leg 3:6 --key 1.key");
+    till.pay("pay --from 1 --leg 2:5 --leg 3:6 --key 1.key");
     let rows = format!("order,placed_at,from,to,amount\nfare-1,{now},1,2,5\nfare-2,{now},1,3,5\n");
     std::fs::write(root.join("orders.csv"), rows).unwrap();
     till.run("pay --batch orders.csv --total 10 --key 1.key");
 
-    let hold = till.run("hold --from 1 --to 2 --amount 50 --for 1h --key 1.key")["hold"].take();
-    till.run(&format!("capture --hold {} --amount 20 --key 2.key", hold.as_str().unwrap()));
+    let hold = till.pay("hold --from 1 --to 2 --amount 50 --for 1h --key 1.key")["hold"].take();
+    till.pay(&format!("capture --hold {} --amount 20 --key 2.key", hold.as_str().unwrap()));
     let tap = "tap --from 1 --to 2 --amount 5 --counter 1 --key 1.key --out tap.json";
     succeed(root, &till.offline(tap));
-    till.run("collect tap.json --key 2.key");
+    till.pay("collect tap.json --key 2.key");
 
     let [owner, heir] = [(); 2].map(|()| SecretKey::generate().public());
     let open = format!("open --from 2 --owner {owner} --controller 2 --key 2.key");
-    let card = till.run(&open)["opened"].take();
+    let card = till.pay(&open)["opened"].take();
     let replace = format!("replace-key --owner {heir}");
-    for control in ["freeze", &replace, "unfreeze", "set-controller --controller 3"] {
+    for control in
+        ["freeze --save saved.json", &replace, "unfreeze", "set-controller --controller 3"]
+    {
         till.run(&format!("{control} --account {card} --by 2 --key 2.key"));
     }
 
     let mut files = vec!["saved.json".to_owned(), "order.json".to_owned()];
-    for (file, signer) in [("a.json", "--key 1.key"), ("b.json", "--as-payee --key 2.key")] {
-        let unfunded = format!("pay --from 1 --to 2 --amount {BALANCE} --key 1.key --save {file}");
-        // A file that is still provisional may not name its key, and a payee could not quote it.
-        while std::fs::read_to_string(root.join(file))
-            .ok()
-            .is_none_or(|it| it.contains("provisional"))
-        {
-            exit_with(root, &till.online(&format!("{unfunded} --timeout 2s")), UNKNOWN, "");
-        }
-        let cancel = till.run(&format!("cancel {file} {signer}"))["cancel"].take();
+    for signer in ["", "--as-payee 2.key"] {
+        let unfunded = by_order(&format!("pay --from 1 --to 2 --amount {BALANCE} --key 1.key"));
+        exit_with(root, &till.online(&format!("{unfunded} --timeout 2s")), UNKNOWN, "");
+        let cancel = till.run(&format!("{unfunded} --cancel {signer}"))["cancel"].take();
         files.push(cancel["file"].as_str().expect("it expired, and was not cancelled").into());
     }
     for file in files {

@@ -5,9 +5,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tollway_client::{Client, OrderOutcome, Update};
-use tollway_protocol::{Amount, Code, Order, Payee, SecretKey};
+use tollway_protocol::{Action, Amount, Code, Order, Payee, SecretKey};
 use tollway_rig::{audit, local::TIMEOUT};
 
 use super::{Condition::*, RIDER, TILL, Till};
@@ -78,9 +78,14 @@ async fn a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key() {
     for condition in [PausedNode, ReplacedKeys] {
         let till = Till::new(&[condition]).await;
         let owner = SecretKey::generate().public();
-        let plain = ["pay --to 2 --amount 77".into(), format!("open --owner {owner} --amount 88")];
-        let paid = plain.map(|command| till.run(&format!("{command} --from 1 --key 1.key")));
-        let noted = till.run("pay --to 2 --amount 99 --reference trip --from 1 --key 1.key");
+        let (client, key, mut paid) = (till.new_client(), till.key(RIDER), Vec::new());
+        let named = client.key_to_name(RIDER, &key, TIMEOUT).await.unwrap();
+        for to in [Payee::Account(TILL), Action::open(owner, None, None).into()] {
+            let plain = client.new_transfer(RIDER, to.with_key(named), Amount(77));
+            let outcomes = client.deliver(&[plain.sign(client.spec(), &key)], TIMEOUT).await;
+            paid.push(json!({ "position": outcomes[0].position().unwrap() }));
+        }
+        let noted = till.pay("pay --to 2 --amount 99 --reference trip --from 1 --key 1.key");
         let height = noted["position"]["height"].as_u64().unwrap();
         till.network.wait_for(0, |status| status.executed_height.0 >= height).await.unwrap();
         let out = till.root().join("export");
@@ -97,7 +102,7 @@ async fn a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key() {
             assert_eq!(files.map(|file| rows_of(file, paid)), [1, 1, 0, 0], "{paid}");
         }
         assert_eq!(files.map(|file| rows_of(file, &noted)), [0, 0, 1, 1]);
-        let (ledger, client) = (audit::Ledger::read_export(&out).unwrap(), till.new_client());
+        let ledger = audit::Ledger::read_export(&out).unwrap();
         let replayed = audit::replay(&ledger, client.spec(), &[BALANCE; ACCOUNTS as usize]);
         assert_eq!(replayed.kinds(), []);
     }

@@ -21,7 +21,7 @@ use tollway_rig::local::LocalNetwork;
 use self::Condition::*;
 use crate::{
     gateway,
-    program::{running_network, succeed},
+    program::{by_order, running_network, succeed},
 };
 
 const RIDER: AccountId = AccountId(1);
@@ -138,6 +138,11 @@ impl Till {
     #[track_caller]
     fn run(&self, command: &str) -> Value {
         succeed(self.root(), &self.online(command))
+    }
+
+    #[track_caller]
+    fn pay(&self, command: &str) -> Value {
+        self.run(&by_order(command))
     }
 
     fn new_client(&self) -> Client {

@@ -10,36 +10,32 @@ use std::{
 };
 
 use axum::{http::StatusCode, response::IntoResponse};
-use tollway_protocol::{SecretKey, Timestamp};
+use serde_json::{Value, json};
+use tollway_datadir::read_json;
+use tollway_protocol::{Amount, Payee, SecretKey, SignedTransfer, Timestamp, Transfer, api};
 use tollway_rig::local::TIMEOUT;
 
 use super::{Condition::*, RIDER, TILL, Till};
 use crate::{
     gateway,
-    program::{REFUSED, UNKNOWN, exit_with, succeed},
+    program::{REFUSED, UNKNOWN, by_order, exit_with, succeed},
 };
 
 const PAY: &str = "pay --from 1 --to 2 --amount 5 --key 1.key";
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_that_was_saved_during_an_outage_is_paid_once_with_the_right_fee_and_key() {
+async fn a_payment_that_was_begun_during_an_outage_is_paid_once_with_the_right_fee_and_key() {
     let till = Till::new(&[ReplacedKeys, RisenFees]).await;
     let down = gateway::serve(async |_| StatusCode::BAD_GATEWAY.into_response()).await;
     let interrupt = |pay: &str| {
         let pay = format!("{} --node {down} --timeout 200ms", till.offline(pay));
         exit_with(till.root(), &pay, UNKNOWN, "no certificate came");
     };
-    let named = format!("{PAY} --save fare.json");
-    interrupt(&named);
-    let first_version = fs::read(till.root().join("fare.json")).unwrap();
-    let paid = till.run(&named);
-    fs::write(till.root().join("fare.json"), first_version).unwrap();
-    assert_eq!(till.run(&named)["position"], paid["position"]);
-
-    interrupt(PAY);
-    let (finished, next) = (till.run(PAY), till.run(PAY));
-    assert_eq!(finished["resumed"], true);
-    assert_ne!(finished["id"], next["id"]);
+    let pay = by_order(&format!("{PAY} --save fare.json"));
+    interrupt(&pay);
+    let paid = till.run(&pay);
+    fs::remove_file(till.root().join("fare.json")).unwrap();
+    assert_eq!(till.run(&pay)["position"], paid["position"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -91,15 +87,19 @@ async fn a_batch_does_not_ask_about_each_of_many_payers() {
     assert!(reads.load(Relaxed) < PAYERS, "{reads:?}");
 }
 
-const UNSENT: &str = "--node http://127.0.0.1:1 --timeout 1ms";
-
 #[tokio::test(flavor = "multi_thread")]
 async fn another_version_of_a_saved_payment_is_that_payment() {
     let till = Till::new(&[RisenFees]).await;
-    let pay = format!("{PAY} --save fare.json");
-    exit_with(till.root(), &format!("{} {UNSENT}", till.offline(&pay)), UNKNOWN, "resolve");
-    fs::copy(till.root().join("fare.json"), till.root().join("copy.json")).unwrap();
-    let paid = till.run(&pay);
+    let paid = till.pay(&format!("{PAY} --save fare.json"));
+    // As 0.4.0 saved it during an outage, with the fee of genesis.
+    let mut copy: Value = read_json(&till.root().join("fare.json")).unwrap();
+    let paid_version: api::Transfer = serde_json::from_value(copy["transfer"].take()).unwrap();
+    let (key, client) = (till.key(RIDER), till.new_client());
+    let first = SignedTransfer::from(paid_version).transfer;
+    let first = Transfer { to: first.to.with_key(key.public()), fee_limit: Amount(1), ..first };
+    let transfer = api::Transfer::from(first.sign(client.spec(), &key));
+    let copy = json!({"network": copy["network"], "transfer": transfer, "signer": key.public(), "provisional": true});
+    fs::write(till.root().join("copy.json"), copy.to_string()).unwrap();
     let resolved = till.run("resolve copy.json");
     assert_eq!(
         (&resolved["position"], &resolved["file"]),
@@ -114,8 +114,12 @@ async fn another_version_of_a_saved_payment_is_that_payment() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_that_was_saved_during_an_outage_can_be_cancelled_by_its_payee_and_resolved() {
     let till = Till::new(&[ReplacedKeys, Private]).await;
-    let pay = till.offline(&format!("{PAY} --save fare.json"));
-    exit_with(till.root(), &format!("{pay} {UNSENT}"), UNKNOWN, "resolve");
+    // As 0.4.0 saved it.
+    let (key, client) = (till.key(RIDER), till.new_client());
+    let fare = client.new_transfer(RIDER, Payee::Account(TILL).with_key(key.public()), Amount(5));
+    let transfer = api::Transfer::from(fare.sign(client.spec(), &key));
+    let saved = json!({"network": client.spec().id(), "transfer": transfer, "signer": key.public(), "provisional": true});
+    fs::write(till.root().join("fare.json"), saved.to_string()).unwrap();
     till.run("cancel fare.json --as-payee --key 2.key");
     exit_with(till.root(), &till.online("resolve fare.json"), REFUSED, "");
 }
@@ -124,14 +128,8 @@ async fn a_payment_that_was_saved_during_an_outage_can_be_cancelled_by_its_payee
 async fn a_payment_that_was_signed_before_its_key_was_put_in_does_not_bar_the_command() {
     let till = Till::new(&[Private]).await;
     let owner = succeed(till.root(), "new-key --out next.key")["public_key"].take();
-    let pay = PAY.replace("1.key", "next.key");
-    let is_confirmed = |entry: fs::DirEntry| {
-        fs::read_to_string(entry.path()).is_ok_and(|saved| !saved.contains("provisional"))
-    };
-    let saved = || fs::read_dir(till.root().join("payments")).into_iter().flatten().flatten();
-    while !saved().any(is_confirmed) {
-        exit_with(till.root(), &till.online(&format!("{pay} --timeout 3s")), UNKNOWN, "");
-    }
+    let pay = by_order(&PAY.replace("1.key", "next.key"));
+    exit_with(till.root(), &till.online(&format!("{pay} --timeout 3s")), UNKNOWN, "");
     let owner = owner.as_str().unwrap();
     let replaced = till.run(&format!("replace-key --account 1 --owner {owner} --key 1.key"));
     let height = replaced["position"]["height"].as_u64().unwrap();

@@ -7,7 +7,7 @@ use super::{
     page::{Page, Shell, word_after},
     real_network::{FOLLOWER, RealNetwork, as_operator},
 };
-use crate::program::eventually;
+use crate::program::{by_order, eventually};
 
 /// The cards of a quorum of operators, as the manual names them.
 const CARDS: [&str; 3] = ["a.json", "b.json", "c.json"];
@@ -56,7 +56,8 @@ async fn the_pages_on_monitoring_backup_and_disasters_work_on_a_real_network() {
     network.shell.fill_in("/mnt/backups/node", "backup");
     let shell = network.shell.clone();
     shell.run(&command_of("docs/use/access.md", "tollway credential issue"));
-    let paid = shell.run("tollway pay --from 1 --to 2 --amount 7 --key 1.key --save fare.json");
+    let paid =
+        shell.run(&by_order("tollway pay --from 1 --to 2 --amount 7 --key 1.key --save fare.json"));
     let height: u64 = word_after(&paid, "block").parse().unwrap();
     let probe = Probe::new(&network.api(0));
     let is_settled = async || {

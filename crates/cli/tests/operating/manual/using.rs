@@ -10,7 +10,7 @@ use super::{
     page::{Page, Shell, new_key, word_after},
     real_network::RealNetwork,
 };
-use crate::program::{BALANCE, UNKNOWN, eventually};
+use crate::program::{by_order, eventually};
 
 #[derive(Clone, Copy)]
 enum Network {
@@ -66,12 +66,13 @@ fn follow_fares(shell: &mut Shell, network: Network) {
     let printed = page.run(shell, "tollway open");
     shell.fill_in("NUMBER", word_after(&printed, "new account"));
 
-    for signer in [1, 2] {
-        let (cancel, file) = (page.take(shell, "tollway cancel"), format!("unpaid-{signer}.json"));
-        let unaffordable = format!("tollway pay --from 1 --to 2 --amount {}", 2 * BALANCE);
-        shell.exit_with(&format!("{unaffordable} --save {file} --timeout 100ms"), UNKNOWN);
-        shell.run(&network.with_key(signer, cancel.replace("fare.json", &file)));
-    }
+    shell.fill_in(
+        "till.key",
+        match network {
+            Network::Test => "",
+            Network::Real => "2.key",
+        },
+    );
     shell.run(&network.with_key(3, page.take(shell, "tollway collect")));
     page.finish(shell);
 }
@@ -115,7 +116,7 @@ async fn the_pages_on_access_and_auditing_work_on_a_real_network() {
     let shell = &mut network.shell;
     fs::copy(shell.path("1.key"), shell.path("rider.key")).unwrap();
     fs::copy(shell.path("2.key"), shell.path("shop.key")).unwrap();
-    let paid = shell.run("tollway pay --from 1 --to 2 --amount 7 --key rider.key");
+    let paid = shell.run(&by_order("tollway pay --from 1 --to 2 --amount 7 --key rider.key"));
 
     let mut page = Page::open("docs/use/access.md");
     let printed = page.run(shell, "tollway new-key --out tills.key");

@@ -13,7 +13,12 @@ use tempfile::{TempDir, tempdir};
 use tollway_rig::local::LocalNetwork;
 
 use super::{exports_as_it_did, has_the_statement_that_it_had, reads_every_block_alone, unpack_of};
-use crate::program::{BALANCE, REFUSED, eventually, exit_with, succeed};
+use crate::{
+    paying_twice::printed_flags,
+    program::{
+        BALANCE, DECLINED, REFUSED, UNKNOWN, by_order, eventually, exit_with, succeed, tollway,
+    },
+};
 
 /// They have pruned their logs. Node 1 was the fourth, and is switched off.
 const FOUNDERS: [usize; 3] = [0, 2, 3];
@@ -117,24 +122,62 @@ async fn each_unfinished_payment_is_paid_once(release: Release) {
     let (root, api) = (archive.root(), archive.network.probe(0).api());
     let till = format!("--genesis till/genesis.json --key till/till.key --node {api}");
 
+    let resolution = |command: &str, place: &str| {
+        let output = tollway(root, &format!("{command} {place}")).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(UNKNOWN) && !said.contains("--order"), "{said}");
+        format!("{} {place}", said.split('`').nth(1).expect(&said))
+    };
+
     // These two runs were killed before they heard that they had paid.
     let transfers = fs::read_to_string(root.join("export/transfers.csv")).unwrap();
     let killed = [(3, BALANCE, 300, "--dir network"), (51, 1000, 400, &till)];
     for (payer, had, amount, place) in killed {
-        let command = format!("pay --from {payer} --to 2 --amount {amount} {place}");
-        let paid = succeed(root, &command);
-        assert_eq!(paid["resumed"], true, "{paid}");
+        let pay = format!("pay --from {payer} --to 2 --amount {amount}");
+        let resolve = resolution(&pay, place);
+        let (paid, mut command) = (succeed(root, &resolve), format!("{pay} {place}"));
         assert!(transfers.contains(&format!("{},{payer},2,", paid["id"].as_str().unwrap())));
+        let file = resolve.split(' ').nth(1).unwrap();
+        assert_eq!(succeed(root, &format!("{command} --save {file}")), paid);
         archive.has_balance(payer, had - amount - FEE);
 
-        // Once it is finished, the same command is a new payment.
+        // Once it is settled, the same command is a new payment.
+        if place == till {
+            command = format!("{command} {}", printed_flags(root, &command));
+        }
         assert_ne!(succeed(root, &command)["id"], paid["id"]);
         archive.has_balance(payer, had - 2 * (amount + FEE));
     }
 
     // This one reached no node, and has long expired.
-    succeed(root, "pay --dir network --from 5 --to 2 --amount 500");
+    let pay = "pay --from 5 --to 2 --amount 500";
+    exit_with(root, &resolution(pay, "--dir network"), REFUSED, "expired unpaid");
+    succeed(root, &format!("{pay} --dir network"));
     archive.has_balance(5, BALANCE - 500 - FEE);
+}
+
+#[tokio::test]
+async fn a_code_that_0_4_0_printed_finds_its_payments_fate_where_none_of_its_files_are() {
+    const PAID: &str = "7a87139e3e8695d820e79ec5435ee29d4979a2ffa2010000e85ae46d";
+    const UNPAID: &str = "c2969c16794f3e8e39780ad690b4110103fba2ffa20100005173d7e2";
+    let mut archive = Archive::unpack(V0_4_0);
+    archive.start(&NODES).await;
+    let root = archive.root();
+    for folder in ["payments", "state", "network/payments"] {
+        fs::remove_dir_all(root.join(folder)).unwrap();
+    }
+    let pay = format!(
+        "pay --dir network --from 51 --to 2 --amount 400 --key till/till.key --resume {PAID}"
+    );
+    for (right, wrong) in [("400", "401"), ("till/till.key", "rider.key"), ("e85ae46d", "00000000")]
+    {
+        exit_with(root, &pay.replacen(right, wrong, 1), UNKNOWN, "this run sent nothing");
+    }
+    assert_eq!(succeed(root, &pay)["id"], PAID[..32]);
+    let unpaid = format!("pay --dir network --from 5 --to 2 --amount 500 --resume {UNPAID}");
+    exit_with(root, &unpaid, REFUSED, "expired unpaid");
+    archive.has_balance(51, 1000 - 400 - FEE);
+    archive.has_balance(5, BALANCE);
 }
 
 struct Archive {
@@ -215,8 +258,8 @@ impl Archive {
         succeed(root, "pay --dir network --batch orders.csv");
         self.has_balance(6, BALANCE - 60 - 1);
         let fare = "pay --dir network --from 50 --to 2 --amount 1 --key";
-        exit_with(root, &format!("{fare} lost.key"), REFUSED, "key");
-        succeed(root, &format!("{fare} rider.key"));
+        exit_with(root, &by_order(&format!("{fare} lost.key --deadline 1m")), DECLINED, "key");
+        succeed(root, &by_order(&format!("{fare} rider.key")));
         self.has_balance(50, 490 - 1 - FEE);
 
         for (node, before) in NODES.into_iter().zip(shares) {
