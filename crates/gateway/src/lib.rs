@@ -214,8 +214,8 @@ impl Gateway {
         for _ in 0..2 {
             let (mut answer, tip) =
                 self.hinted(accounts::read(&self.node, account, query).await)?;
-            if let Some(pending) = self.mempool.debits(account, tip.whole.height).await {
-                answer.spendable = answer.spendable.checked_sub(pending).unwrap_or_default();
+            if let Some(spendable) = self.mempool.spendable(account, tip.whole.height).await {
+                answer.spendable = answer.spendable.min(spendable);
                 return Ok((answer, tip));
             }
         }
@@ -232,10 +232,10 @@ impl Gateway {
             let (mut activity, tip) =
                 self.hinted(activity::read(&self.node, &self.limiter).await)?;
             for sender in &mut activity.senders {
-                let pending = self.mempool.debits(sender.account, tip.whole.height).await;
-                let Some(pending) = pending else { continue 'read };
-                sender.pending = pending.min(sender.spendable);
-                sender.spendable = sender.spendable.checked_sub(sender.pending).unwrap_or_default();
+                let spendable = self.mempool.spendable(sender.account, tip.whole.height).await;
+                let Some(spendable) = spendable else { continue 'read };
+                sender.pending = sender.spendable.checked_sub(spendable).unwrap_or_default();
+                sender.spendable = sender.spendable.min(spendable);
             }
             return Ok(activity);
         }

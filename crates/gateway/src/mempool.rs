@@ -51,7 +51,7 @@ type Machine = Mempool<Arc<Submitter>>;
 enum Request {
     Submit { submission: Submission<Arc<Submitter>>, _place: Permit },
     Get(AccountId, TransferId, oneshot::Sender<Option<SignedTransfer>>),
-    Debits(AccountId, Height, oneshot::Sender<Option<Amount>>),
+    Spendable(AccountId, Height, oneshot::Sender<Option<Amount>>),
     LeftToDraw(Vec<[AccountId; 2]>, oneshot::Sender<Option<Vec<Amount>>>),
 }
 
@@ -119,10 +119,10 @@ impl MempoolHandle {
         self.ask(|answer| Request::Get(from, id, answer)).await
     }
 
-    /// The account's debits that are under way after block `ordered`. `None` if the mempool is at
-    /// another block, since a debit would then count twice or not at all.
-    pub async fn debits(&self, account: AccountId, ordered: Height) -> Option<Amount> {
-        self.ask(|answer| Request::Debits(account, ordered, answer)).await
+    /// What the account can spend beside its debits that are under way. `None` if the mempool's last whole block
+    /// is not at `whole`.
+    pub async fn spendable(&self, account: AccountId, whole: Height) -> Option<Amount> {
+        self.ask(|answer| Request::Spendable(account, whole, answer)).await
     }
 
     /// What each payer's mandate has left for the payee beside it.
@@ -166,8 +166,6 @@ fn answer(Submission { submitter, verdict, .. }: Submission<Arc<Submitter>>) {
 
 struct Task {
     node: Arc<Node>,
-    /// Stands for a request that has had its certificate from a slice.
-    nobody: Arc<Submitter>,
     accepted: Counter,
     ordered: Counter,
     resubmitted: Counter,
@@ -184,9 +182,7 @@ impl Task {
     fn new(node: Arc<Node>) -> Self {
         let counter = |name, help| node.host.metric(name, help, Counter::default());
         let gauge = |name, help| node.host.metric(name, help, Gauge::default());
-        let (arrived_at, verdicts, notices) = (node.host.clock(), unbounded().0, unbounded().0);
         Self {
-            nobody: Arc::new(Submitter { arrived_at, verdicts, notices }),
             accepted: counter("gateway_accepted", "Transfers accepted"),
             ordered: counter("gateway_ordered", "Accepted transfers seen in a committed block"),
             resubmitted: counter("gateway_resubmitted", "Refused or lost transfers queued again"),
@@ -253,8 +249,8 @@ impl Task {
                     decided.extend(mempool.submit(submission, &load(&seat), host.now()));
                 }
                 Input::Request(Request::Get(from, id, to)) => _ = to.send(mempool.get(from, id)),
-                Input::Request(Request::Debits(account, ordered, to)) => {
-                    _ = to.send(mempool.debits(account, ordered))
+                Input::Request(Request::Spendable(account, whole, to)) => {
+                    _ = to.send(mempool.spendable(account, whole))
                 }
                 Input::Request(Request::LeftToDraw(pairs, to)) => {
                     let left = |[payer, payee]: [AccountId; 2]| mempool.left_to_draw(payer, payee);
@@ -321,24 +317,18 @@ impl Task {
         let (task, host) = (self.clone(), &self.node.host);
         let (now, committed_at) = (host.now(), host.clock());
         let work = move || {
-            let Update { commit, slice, tip, .. } = update;
-            if let Some(last @ FinalSlice { slice, finality, .. }) = &slice {
-                mempool.follow_slice(last, &task.nobody, |notice| match notice {
-                    mempool::Notice::Ordered { entry, transfers } => {
-                        task.send_certificates((slice, finality), entry, transfers, committed_at);
-                    }
-                    mempool::Notice::Released { submitter, row, signed } => {
-                        let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
-                    }
-                });
-            }
+            let Update { commit, tip, .. } = update;
             let block = commit.as_ref().map(|commit| &*commit.block);
-            mempool.update(block, tip, now, |notice| match notice {
+            let open = tip.as_ref().and_then(|tip| tip.open.as_ref());
+            let certified = match &commit {
+                Some(Commit { block, finality }) => Some((&***block, finality)),
+                None => open.map(|FinalSlice { slice, finality, .. }| (&***slice, finality)),
+            };
+            mempool.update(block, tip.clone(), now, |notice| match notice {
                 mempool::Notice::Ordered { entry, transfers } => {
-                    let Commit { block, finality } =
-                        commit.as_ref().expect("only a block orders transfers");
+                    let certified = certified.expect("only a block or a slice orders transfers");
                     task.ordered.inc_by(transfers.len() as u64);
-                    task.send_certificates((block, finality), entry, transfers, committed_at);
+                    task.send_certificates(certified, entry, transfers, committed_at);
                 }
                 mempool::Notice::Released { submitter, row, signed } => {
                     let _ = submitter.notices.unbounded_send(Notice::Over(row, signed));
@@ -362,9 +352,6 @@ impl Task {
     ) {
         for run in transfers.chunk_by(|left, right| Arc::ptr_eq(&left.submitter, &right.submitter))
         {
-            if Arc::ptr_eq(&run[0].submitter, &self.nobody) {
-                continue;
-            }
             let Submitter { arrived_at, notices, .. } = &*run[0].submitter;
             let waited = committed_at.duration_since(*arrived_at).unwrap_or_default();
             self.node.stages.observe("accepted_to_committed", waited);

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use commonware_macros::select;
-use tollway_host::watch::or_never;
 use tollway_ledger::State;
-use tollway_node::{Node, Tip, sync::ProvedSlice};
-use tollway_protocol::{Code, Finality, FreshnessProof, Header, Height, api::FreshnessQuery};
+use tollway_node::{Node, Tip};
+use tollway_protocol::{Code, Finality, FreshnessProof, Height, api::FreshnessQuery};
 
 use super::Rejection;
 use crate::limits::READ_WAIT_MAX;
@@ -38,31 +36,20 @@ pub async fn carried(node: &Node, min_height: Height) -> Result<(Arc<Tip>, State
     current(node)?;
     let carried = async {
         let floor = node.fresh_height().await?.max(min_height);
-        let by_block = |tip: &Option<Arc<Tip>>| {
-            let (state, finality) = tip.as_ref()?.settled.clone()?;
-            let tip = tip.clone().filter(|_| state.height() >= floor)?;
-            Some((tip, state, finality))
+        let by_block = |tip: &Tip| tip.settled.clone().filter(|(state, _)| state.height() >= floor);
+        let by_slice = |tip: &Tip| {
+            let finality = &tip.open.as_ref()?.finality;
+            let state = tip.recent.iter().find(|it| *it.summary() == finality.header.carried)?;
+            (state.height() >= floor).then(|| (state.clone(), finality.clone()))
         };
-        let by_slice = async {
-            let finality = until_slice(node, |header| header.carried.height >= floor).await;
-            let executed = |tip: &Option<Arc<Tip>>| {
-                let mut recent = tip.as_ref()?.recent.iter();
-                let state = recent.find(|state| *state.summary() == finality.header.carried)?;
-                Some((tip.clone()?, state.clone(), finality.clone()))
-            };
-            node.tip.find(executed).await
+        let with_proof = |tip: &Option<Arc<Tip>>| {
+            let tip = tip.as_ref()?;
+            let (state, finality) = by_block(tip).or_else(|| by_slice(tip))?;
+            Some((tip.clone(), state, finality))
         };
-        Some(select! { whole = node.tip.find(by_block) => whole, sliced = by_slice => sliced })
+        Some(node.tip.find(with_proof).await)
     };
     node.host.timeout(READ_WAIT_MAX, carried).await.flatten().ok_or(Code::NotReady)
-}
-
-/// Waits for a final slice of which `holds` is true.
-async fn until_slice(node: &Node, holds: impl Fn(&Header) -> bool) -> Finality {
-    let wanted = |newest: &Option<ProvedSlice>| {
-        newest.as_ref().map(|it| it.finality.clone()).filter(|it| holds(&it.header))
-    };
-    node.open_slice().newest.find(wanted).await
 }
 
 /// A tip whose executed state is fresh.
@@ -70,10 +57,13 @@ pub async fn executed(node: &Node) -> Result<Arc<Tip>, Code> {
     fresh(node, Height::GENESIS, |tip| Some(tip.executed.height())).await
 }
 
-/// A tip that has executed all but the last k of the blocks that this node holds. It needs no quorum.
+/// A tip that has executed all but the last k of the blocks that this node holds, an open one included.
+/// It needs no quorum.
 pub async fn caught_up_with_itself(node: &Node) -> Result<Arc<Tip>, Code> {
     let stored = node.store.history().map_or(Height::GENESIS, |kept| *kept.end());
-    let floor = current(node)?.certified().height.max(stored).minus(node.spec.k());
+    // The disk has a block or a slice a moment before the tip does, and look-ups may find it there.
+    let open = node.open_slice().get().map_or(Height::GENESIS, |it| it.finality.header.height);
+    let floor = current(node)?.certified().height.max(stored).max(open).minus(node.spec.k());
     wait_for(node, |tip| tip.executed.height() >= floor).await
 }
 
@@ -86,14 +76,12 @@ pub async fn prove_fresh(node: &Node, query: FreshnessQuery) -> Result<Freshness
         let survey = node.survey(query.nonce).await?;
         let bound = survey.bound();
         let high_finality = |tip: &Option<Arc<Tip>>| {
-            let (_, finality) = tip.as_ref()?.settled.as_ref()?;
-            (finality.header.height >= bound).then(|| finality.clone())
+            let Tip { settled, open, .. } = tip.as_deref()?;
+            let whole = settled.iter().map(|(_, finality)| finality);
+            let sliced = open.iter().filter(|_| query.slices).map(|open| &open.finality);
+            whole.chain(sliced).find(|finality| finality.header.height >= bound).cloned()
         };
-        let high_slice = until_slice(node, |header| header.height >= bound);
-        let finality = select! {
-            whole = node.tip.find(high_finality) => whole,
-            slice = or_never(query.slices.then_some(high_slice)) => slice,
-        };
+        let finality = node.tip.find(high_finality).await;
         Some(FreshnessProof { finality, survey })
     };
     node.host.timeout(READ_WAIT_MAX, prove).await.flatten().ok_or(Code::NotReady)

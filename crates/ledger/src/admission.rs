@@ -9,6 +9,21 @@ use tollway_protocol::{
 
 use crate::{Profile, summary::MandateNote};
 
+/// When the block that holds a transfer is dated. A gateway knows only a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockTime {
+    /// A deadline has passed only if it is before this, so no clock may move it.
+    pub earliest: Timestamp,
+    /// A deadline is too far off only if it is so from this.
+    pub latest: Timestamp,
+}
+
+impl From<Timestamp> for BlockTime {
+    fn from(time: Timestamp) -> Self {
+        Self { earliest: time, latest: time }
+    }
+}
+
 /// What the chain before a transfer in block n says about it. "Before" takes in the block's own
 /// ancestors, committed or not, and the transfers admitted earlier in the block.
 #[derive(Clone, Debug)]
@@ -53,7 +68,8 @@ pub(crate) struct Subject {
     pub party: Party,
     /// After block n - k.
     pub profile: Profile,
-    /// Whether a transfer since then has made the same [`Claim`](tollway_protocol::Claim).
+    /// Whether a transfer since then has made the same [`Claim`](tollway_protocol::Claim). From version 7, also
+    /// whether the transfer [is overruled](crate::Reserve::is_overruled).
     pub is_claimed: bool,
     /// Whether its key or its controller has been replaced since then, and how many mandates it has given.
     pub is_key_replaced: bool,
@@ -68,15 +84,15 @@ pub(crate) struct Subject {
 #[inline]
 pub(crate) fn decide(
     rules: &Rules,
-    time: Timestamp,
+    time: BlockTime,
     transfer: &Transfer,
     facts: &Facts,
 ) -> Result<Amount, Code> {
     let debit = facts.debit?;
-    if transfer.expires_at < time {
+    if transfer.expires_at < time.earliest {
         return Err(Code::Expired);
     }
-    if transfer.expires_at.0 - time.0 > rules.lifetime_max_ms {
+    if transfer.expires_at.0.saturating_sub(time.latest.0) > rules.lifetime_max_ms {
         return Err(Code::ExpiryTooFar);
     }
     if transfer.action().is_some_and(|action| rules.version < action.version()) {
@@ -111,7 +127,7 @@ pub(crate) fn decide(
 
 /// What each kind needs besides.
 fn decide_action(
-    time: Timestamp,
+    time: BlockTime,
     transfer: &Transfer,
     action: &Action,
     facts: &Facts,
@@ -130,13 +146,13 @@ fn decide_action(
     match *action {
         Action::Capture { hold, .. } => {
             let hold = profile.place_of_hold(hold, signer).map(|at| &profile.holds[at]);
-            let hold = hold.filter(|hold| hold.until >= time && !is_claimed);
+            let hold = hold.filter(|hold| hold.until >= time.earliest && !is_claimed);
             require(transfer.amount <= hold.ok_or(Code::UnknownHold)?.amount, Code::OverHold)
         }
         Action::Tap { counter, valid_until, .. } => {
             require(!is_claimed && !profile.taps.is_used(counter), Code::TapUsed)?;
-            require(valid_until >= time, Code::TapExpired)?;
-            require(valid_until.since(time) <= TAP_LIFETIME_MAX, Code::TapTooEarly)?;
+            require(valid_until >= time.earliest, Code::TapExpired)?;
+            require(valid_until.since(time.latest) <= TAP_LIFETIME_MAX, Code::TapTooEarly)?;
             require(profile.taps.is_within_reach(counter), Code::TapTooEarly)?;
             party.may_sign()?;
             party.can_pay(transfer.amount)

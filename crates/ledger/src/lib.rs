@@ -21,6 +21,7 @@ pub mod throttle;
 mod tree;
 mod verified;
 
+pub use admission::BlockTime;
 pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
 pub use mandate::GivenMandate;

@@ -7,13 +7,13 @@ use std::{cmp::Reverse, fmt, sync::Arc};
 use rayon::prelude::*;
 use tollway_protocol::{
     AccountId, Amount, Claim, Code, Height, PublicKey, Rules, Signatory, SignedTransfer, Timestamp,
-    Transfer,
+    Transfer, Version,
 };
 
 use self::draws::Draws;
 use crate::{
     LiveIds, Ordered, Profile, State, Summary,
-    admission::{Facts, KeyStatus, Party, Subject, decide},
+    admission::{BlockTime, Facts, KeyStatus, Party, Subject, decide},
     limits::TASK_ITEMS_MIN,
     summary::{MandateNote, Note, Shard, add_spanning, by_home, second_account, shard_in},
 };
@@ -152,7 +152,7 @@ impl Reserve {
     pub fn preview(
         &self,
         transfer: &Transfer,
-        time: Timestamp,
+        time: impl Into<BlockTime>,
         spent_earlier: Amount,
     ) -> Result<Amount, Code> {
         let mut facts = self.facts(transfer);
@@ -161,10 +161,10 @@ impl Reserve {
     }
 
     /// [`Self::preview`] and [`Self::available`] for each transfer alone, at its own `time`, but sooner.
-    pub fn preview_each(
+    pub fn preview_each<T: Into<BlockTime>>(
         &self,
         transfers: &[&Transfer],
-        time: impl Fn(&Transfer) -> Timestamp,
+        time: impl Fn(&Transfer) -> T,
     ) -> Vec<Result<Funds, Code>> {
         let preview = |(facts, transfer): (Facts, &&Transfer)| {
             let debit = self.decide(time(transfer), transfer, &facts)?;
@@ -312,7 +312,10 @@ impl Reserve {
     ) -> Facts {
         let subject = transfer.subject().zip(subject).map(|(account, in_base)| {
             let signatory = transfer.cosignatory().unwrap_or(Signatory { account, key: None });
-            Box::new(self.subject(signatory, in_base))
+            let mut subject = self.subject(signatory, in_base);
+            subject.is_claimed =
+                self.rules.version >= Version::IN_ORDER && self.is_overruled(transfer);
+            Box::new(subject)
         });
         Facts {
             debit: transfer.debit_if_key_is_sound(&self.rules),
@@ -351,9 +354,15 @@ impl Reserve {
         }
     }
 
-    fn decide(&self, time: Timestamp, transfer: &Transfer, facts: &Facts) -> Result<Amount, Code> {
+    fn decide(
+        &self,
+        time: impl Into<BlockTime>,
+        transfer: &Transfer,
+        facts: &Facts,
+    ) -> Result<Amount, Code> {
+        let time = time.into();
         // Asked after the lookup, so that a commit in between cannot hide an id unnoticed.
-        if !self.live.remembers(time.minus(self.rules.lifetime_max())) {
+        if !self.live.remembers(time.latest.minus(self.rules.lifetime_max())) {
             return Err(Code::NotReady);
         }
         let debit = decide(&self.rules, time, transfer, facts)?;
@@ -364,8 +373,40 @@ impl Reserve {
         Ok(debit)
     }
 
+    /// Whether a slice of this block has a controller's change that execution would put after `transfer`, and so
+    /// undo it, though `transfer` is certified later. It has to wait for the next block. Below version 7 the rule
+    /// admits it, so gateways and leaders ask this themselves.
+    #[inline]
+    pub fn is_overruled(&self, transfer: &Transfer) -> bool {
+        if !transfer.yields_to_controller() {
+            return false;
+        }
+        let account = transfer.from;
+        let Some(signer) = self.base.unconfirmed_profile(account).and_then(|it| it.controller)
+        else {
+            return false;
+        };
+        let claim = match Claim::of(transfer) {
+            Some(Claim::Mandate { payee, .. }) => Claim::Mandate { account, signer, payee },
+            _ => Claim::Control { account, signer },
+        };
+        self.slices().any(|slice| slice.shard(account).has(claim))
+    }
+
+    /// Whether a leader has to leave these transfers for a later block.
+    pub fn holds_back(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
+        let admits_overruled =
+            self.rules.version < Version::IN_ORDER && self.slices().any(Summary::has_claims);
+        (admits_overruled && transfers.iter().any(|signed| self.is_overruled(&signed.transfer)))
+            || self.may_withhold_verdict(time, transfers)
+    }
+
+    fn slices(&self) -> impl Iterator<Item = &Summary> {
+        self.ancestors.iter().map(|it| &**it).take_while(|it| it.height() == self.height)
+    }
+
     /// Whether a block that was given up could keep a verdict on one of `transfers` from being reached.
-    pub fn may_withhold_verdict(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
+    fn may_withhold_verdict(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
         let mut expiries = transfers.iter().map(|signed| signed.transfer.expires_at);
         self.may_have_lost_id(time) && expiries.any(|at| at >= time && self.may_have_lost_id(at))
     }

@@ -60,7 +60,7 @@ codes! {
     UnknownHold "unknown_hold" "no such hold is open for this payee: it is too new, captured or over"
     OverHold "over_hold" "the amount is more than is held"
     NotController "not_controller" "only the account's controller may do this"
-    ControlPending "control_pending" "the signer's last change to this account has yet to settle"
+    ControlPending "control_pending" "an earlier change to this account has yet to settle"
     TapUsed "tap_used" "the card's counter is used, or has been left too far behind"
     TapTooEarly "tap_too_early" "the tap's counter or validity is too far ahead"
     TapExpired "tap_expired" "the tap is no longer valid"

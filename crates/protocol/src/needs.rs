@@ -39,6 +39,16 @@ impl Transfer {
         };
         Needs { signer: Debit { account: self.signer(), amount }, card, claim: Claim::of(self) }
     }
+
+    /// Whether it is an account's own mandate, revocation or freeze. In one block the controller's change of the same
+    /// thing is executed after it, whatever their positions. All else that the two can do there commutes.
+    #[inline]
+    pub fn yields_to_controller(&self) -> bool {
+        matches!(
+            self.action(),
+            Some(&(Action::Mandate { account, .. } | Action::Freeze { account })) if account == self.from
+        )
+    }
 }
 
 impl Needs {

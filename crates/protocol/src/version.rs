@@ -48,8 +48,11 @@ impl Version {
     /// A block may be committed in [slices](crate::Slice).
     pub const SLICES: Self = Self(6);
 
+    /// No slice holds a change that its block would execute before one of an earlier slice.
+    pub const IN_ORDER: Self = Self(7);
+
     /// The last that this program has. New networks begin with it.
-    pub const NEWEST: Self = Self::SLICES;
+    pub const NEWEST: Self = Self::IN_ORDER;
 
     /// Whether this program can admit and execute blocks of this version.
     pub fn is_supported(self) -> bool {

@@ -49,7 +49,7 @@ pub struct RuleOptions {
     /// [default: 480000]
     #[arg(long)]
     pub lanes_transfers_max: Option<u32>,
-    /// The protocol version to begin with [default: 6]
+    /// The protocol version to begin with [default: 7]
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Version::NEWEST.0)))]
     pub protocol_version: Option<u16>,
 }

@@ -546,5 +546,5 @@ fn a_founder_joins_no_genesis_with_a_harmful_rule_that_it_has_not_given() {
 
     assemble("--k 2");
     fail(root, &join("1", "--k 3"), "give --k 2");
-    assert_eq!(succeed(root, &join("1", ""))["protocol_version"], 6);
+    assert_eq!(succeed(root, &join("1", ""))["protocol_version"], 7);
 }

@@ -491,11 +491,13 @@ impl Chain {
             ))
         };
         let carrier = self.committed.get(self.spec.k() as usize).and_then(|it| it.finality.clone());
+        let open = self.final_slice().cloned();
+        let sliced = open.as_ref().map_or(&[][..], |open| &open.summaries);
         Some(Tip {
             whole: last.header().clone(),
-            open: self.final_slice().cloned(),
             block: last.clone(),
-            reserve: self.reserve(last.hash()).or_else(cautious)?,
+            reserve: self.reserve(last.hash()).or_else(cautious)?.after(sliced),
+            open,
             settled: carrier.map(|carrier| (recent[0].clone(), Finality::clone(&carrier))),
             executed,
             recent,

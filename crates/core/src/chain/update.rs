@@ -45,7 +45,7 @@ pub struct Tip {
     pub whole: Header,
     /// The newest final slice of the next block.
     pub open: Option<FinalSlice>,
-    /// For the block after it. While execution lags it is [`Reserve::cautious`].
+    /// For the rest of that block, so it counts all that is certified. While execution lags it is [`Reserve::cautious`].
     pub reserve: Reserve,
     /// After the highest committed block that is executed.
     pub executed: State,

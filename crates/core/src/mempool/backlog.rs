@@ -315,7 +315,7 @@ impl<R> Backlog<R> {
 
     /// Of the transfers that `block` ordered, so many were pending `here`.
     pub fn note_ordered(&mut self, block: &Header, here: u64) {
-        self.ordered_elsewhere = u64::from(block.transfers) - here;
+        self.ordered_elsewhere = u64::from(block.transfers).saturating_sub(here);
         self.ordered_here.push_front((block.time, here));
         self.ordered_here.truncate(CARRIED_BLOCKS as usize);
     }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use tollway_ledger::BlockTime;
 use tollway_protocol::{Code, Rules, Timestamp};
 
 use super::limits::{EXPIRY_MARGIN_DIVISOR_MIN, QUEUE_BLOCKS};
@@ -21,7 +22,7 @@ pub struct BlockTimes {
     /// The next block's, by this node's clock, which may be wrong.
     next: Timestamp,
     /// The earliest that the next block's can be, whatever any clock says.
-    pub next_min: Timestamp,
+    next_min: Timestamp,
     /// The earliest expiry that is accepted.
     expiry_min: Timestamp,
     /// The earliest expiry that is still sent from the queue, with time to miss one block.
@@ -41,10 +42,11 @@ impl BlockTimes {
         Self { now, committed, next, next_min, expiry_min, spreading_min }
     }
 
-    /// The block time at which to apply the admission rule. At that time the rule says `Expired`
-    /// only if the committed block is later than the expiry.
-    pub fn judging_time(&self, expires_at: Timestamp) -> Timestamp {
-        expires_at.clamp(self.committed, self.next)
+    /// The block time at which to apply the admission rule. The rule then says `Expired` only if the committed
+    /// block is later than the expiry, and that a tap or a hold is over only if no later block could take it.
+    pub fn judging_time(&self, expires_at: Timestamp) -> BlockTime {
+        let latest = expires_at.clamp(self.committed, self.next);
+        BlockTime { earliest: latest.min(self.next_min), latest }
     }
 
     /// Whether the clock is so far past the committed block that an ordinary transfer is refused: one
@@ -79,7 +81,7 @@ mod tests {
         for now in [0, 10_000, 10_600, 15_000, 1_000_000] {
             let times = BlockTimes::new(&Rules::default(), COMMITTED, Timestamp(now));
             for expires_at in [0, 9999, 10_000, 10_499, 14_000, 70_000].map(Timestamp) {
-                let is_expired = expires_at < times.judging_time(expires_at);
+                let is_expired = expires_at < times.judging_time(expires_at).earliest;
                 assert_eq!(is_expired, expires_at < COMMITTED, "{expires_at} at {now}");
             }
         }

@@ -11,7 +11,7 @@
 //! sends it on.
 //!
 //! The machine judges only by the last tip that [`Mempool::update`] gave it, which comes together
-//! with the block that led to it. So a debit counts exactly once: here, or in the tip's reserve.
+//! with the block or slice that led to it. So a debit counts exactly once: here, or in the tip's reserve.
 //! `R` is the caller's handle on a request. Every transfer of a client ends with one [`Notice`] to it.
 //!
 //! One task calls the machine for every client, so the machine does no cryptography. Signatures and
@@ -31,7 +31,6 @@ mod outlet;
 mod overtaken;
 mod pending;
 mod review;
-mod slices;
 mod table;
 mod takings;
 mod waste;
@@ -39,9 +38,9 @@ mod waste;
 use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use tollway_ledger::Funds;
+use tollway_ledger::{BlockTime, Funds};
 use tollway_protocol::{
-    AccountId, Amount, Batch, Block, Claim, Code, Epoch, Height, SignedTransfer, Timestamp,
+    AccountId, Amount, Batch, Block, Claim, Code, Epoch, Height, Prefix, SignedTransfer, Timestamp,
     Transfer, TransferId, ValidatorIndex, stream::Row,
 };
 
@@ -64,12 +63,12 @@ pub use self::{
 use crate::{
     Caller, Roster, Source,
     access::Privacy,
-    chain::{FinalSlice, Tip},
+    chain::Tip,
     lanes::{Checkers, LaneLimits, Load, Offer, Queued, Writer},
 };
 
 pub enum Notice<R> {
-    /// Entry number `entry` of the block orders these transfers.
+    /// Entry number `entry` of the block, or else of the tip's open slice, orders these transfers.
     Ordered { entry: usize, transfers: Vec<Ordered<R>> },
     /// The gateway carries it no further. It has expired, its id is in the ledger, or there is no
     /// room for it to wait for its sender to be paid. History says what becomes of it.
@@ -91,8 +90,8 @@ pub struct Mempool<R> {
     roster: Roster,
     /// The last committed block that was followed.
     height: Option<Height>,
-    /// The last slice that was followed, until its block is.
-    open: Option<FinalSlice>,
+    /// How many of the pending transfers the slices since then have ordered.
+    ordered_here: u64,
 }
 
 impl<R: Clone> Mempool<R> {
@@ -105,7 +104,7 @@ impl<R: Clone> Mempool<R> {
             outlet: Outlet::new(seed),
             roster,
             height: None,
-            open: None,
+            ordered_here: 0,
         }
     }
 
@@ -209,8 +208,8 @@ impl<R: Clone> Mempool<R> {
     ) -> Vec<Submission<R>> {
         let (mut submissions, checked_by) = self.checks.finish(checked);
         let tip = self.tip.clone();
-        let heights = |tip: &Tip| (tip.reserve.height(), tip.reserve.base().height());
-        let is_same_tip = tip.as_deref().map(heights) == checked_by.as_deref().map(heights);
+        let progress = |tip: &Tip| (tip.certified().view, tip.reserve.base().height());
+        let is_same_tip = tip.as_deref().map(progress) == checked_by.as_deref().map(progress);
         for submission in &mut submissions {
             if let Some(tip) = tip.as_ref().filter(|_| !is_same_tip) {
                 submission.look_up_funds(tip, now);
@@ -235,11 +234,6 @@ impl<R: Clone> Mempool<R> {
             for &Candidate { row, ref signed, debit, funds, .. } in &std::mem::take(undecided) {
                 if let Some(outcome) = self.backlog.repeat(*caller, *handed_at, signed) {
                     verdict.repeat(row, *signed, outcome);
-                    continue;
-                }
-                // Without the rule's own verdict, any key could learn whether a guessed id was paid.
-                if funds.is_ok() && self.is_in_slice(&signed.transfer) {
-                    verdict.repeat(row, *signed, Ok(()));
                     continue;
                 }
                 let expires_at = signed.transfer.expires_at;
@@ -333,9 +327,13 @@ impl<R: Clone> Mempool<R> {
         now: Timestamp,
         mut notify: impl FnMut(Notice<R>),
     ) {
-        self.tip = tip.clone();
+        let earlier = std::mem::replace(&mut self.tip, tip.clone());
+        let followed = earlier.as_ref().and_then(|tip| tip.open.as_ref()).map(|open| &**open.slice);
         if let Some(block) = block {
-            self.end_ordered(block, &mut notify);
+            self.end_ordered(block, followed, &mut notify);
+            self.backlog.note_ordered(block.header(), std::mem::take(&mut self.ordered_here));
+        } else if let Some(open) = tip.as_ref().and_then(|tip| tip.open.as_ref()) {
+            self.end_ordered(&open.slice, followed, &mut notify);
         }
         let last = block.or(tip.as_ref().map(|tip| &*tip.block));
         let next = self.height.map(Height::next).filter(|_| block.is_some());
@@ -344,7 +342,6 @@ impl<R: Clone> Mempool<R> {
                 self.backlog.pending.doubt_all();
             }
             self.height = Some(block.height());
-            self.open.take_if(|open| open.slice.height() <= block.height());
             self.outlet.follow(&mut self.backlog, block);
             self.end_expired(block.header().time, &mut notify);
             self.backlog.pass_block();
@@ -364,19 +361,22 @@ impl<R: Clone> Mempool<R> {
         self.backlog.pending.get((from, id)).map(|entry| entry.signed)
     }
 
-    /// The account's worst-case debits that are under way, if the last tip is of block `ordered`.
-    pub fn debits(&self, account: AccountId, ordered: Height) -> Option<Amount> {
-        let is_level = self.tip.as_ref()?.whole.height == ordered;
-        is_level.then(|| self.backlog.pending.under_way(account).debits)
+    /// What the account can spend beside its debits that are under way, if the last whole block is at `whole`.
+    pub fn spendable(&self, account: AccountId, whole: Height) -> Option<Amount> {
+        let tip = self.tip.as_ref().filter(|tip| tip.whole.height == whole)?;
+        let available = tip.reserve.available(account).unwrap_or_default();
+        Some(
+            available
+                .checked_sub(self.backlog.pending.under_way(account).debits)
+                .unwrap_or_default(),
+        )
     }
 
     /// What the payer's mandate has left for the payee, beside the draws that are under way.
     pub fn left_to_draw(&self, payer: AccountId, payee: AccountId) -> Option<Amount> {
         let left = self.tip.as_ref()?.reserve.left_to_draw(payer, payee).unwrap_or_default();
         let drawn = self.backlog.pending.takings().drawn(payer, payee);
-        let left = left.checked_sub(drawn).unwrap_or_default();
-        let after_slice = self.reserve_after_slice().map(|it| it.left_to_draw(payer, payee));
-        Some(after_slice.map_or(left, |most| left.min(most.unwrap_or_default())))
+        Some(left.checked_sub(drawn).unwrap_or_default())
     }
 
     /// How long the caller's transfers are expected to wait in the queue.
@@ -424,7 +424,7 @@ impl<R: Clone> Mempool<R> {
             && available.checked_sub(under_way.debits) >= Some(debit)
             && waste.allows(Signers::alone(from), under_way.transfers)
             && !is_id_pending
-            && self.judge_terms(tip, &signed.transfer, times.judging_time(expires_at)).is_ok()
+            && self.judge_terms(tip, &signed.transfer).is_ok()
         {
             return Ok(available);
         }
@@ -434,10 +434,10 @@ impl<R: Clone> Mempool<R> {
     }
 
     /// What the sender can spend, if it can add `transfer` to those that it has under way.
-    fn judge(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<Amount, Code> {
+    fn judge(&self, tip: &Tip, transfer: &Transfer, time: BlockTime) -> Result<Amount, Code> {
         let under_way = self.backlog.pending.under_way(transfer.signer());
         tip.reserve.preview(transfer, time, under_way.debits)?;
-        self.judge_terms(tip, transfer, time)?;
+        self.judge_terms(tip, transfer)?;
         if !self.backlog.waste.allows(Signers::alone(transfer.signer()), under_way.transfers) {
             return Err(Code::SenderThrottled);
         }
@@ -445,11 +445,13 @@ impl<R: Clone> Mempool<R> {
     }
 
     /// Whether those under way leave it the counter, hold or cap, and the card's money, that it needs.
-    fn judge_terms(&self, tip: &Tip, transfer: &Transfer, time: Timestamp) -> Result<(), Code> {
+    fn judge_terms(&self, tip: &Tip, transfer: &Transfer) -> Result<(), Code> {
         if transfer.action().is_none() {
             return Ok(());
         }
-        self.judge_after_slice(transfer, time)?;
+        if tip.reserve.is_overruled(transfer) {
+            return Err(Code::ControlPending);
+        }
         let Backlog { pending, waste, .. } = &self.backlog;
         let (needs, signers, takings) =
             (transfer.needs(), Signers::of(transfer), pending.takings());
@@ -479,12 +481,20 @@ impl<R: Clone> Mempool<R> {
         Ok(())
     }
 
+    /// Ends what a block or slice adds to the slice that was `followed` last.
+    ///
     /// Any lane may have carried a transfer. This one's batches come first, since they hold the most.
-    fn end_ordered(&mut self, block: &Block, notify: &mut impl FnMut(Notice<R>)) {
-        let mut parts: Vec<_> = block.parts().enumerate().collect();
+    fn end_ordered(
+        &mut self,
+        certified: &Prefix,
+        followed: Option<&Prefix>,
+        notify: &mut impl FnMut(Notice<R>),
+    ) {
+        let followed = followed.filter(|slice| slice.height() == certified.height());
+        let known = followed.map_or(0, |slice| slice.batches().len());
+        let mut parts: Vec<_> = certified.parts().enumerate().skip(known).collect();
         let own = self.outlet.lane.as_ref().map(Lane::number);
         parts.sort_by_key(|(_, (entry, _))| Some(entry.lane) != own);
-        let mut here = 0;
         for (number, (_, batch)) in parts {
             self.backlog.pending.warm(batch.transfers().iter());
             let mut transfers = Vec::new();
@@ -499,11 +509,10 @@ impl<R: Clone> Mempool<R> {
                 }
             }
             if !transfers.is_empty() {
-                here += transfers.len() as u64;
+                self.ordered_here += transfers.len() as u64;
                 notify(Notice::Ordered { entry: number, transfers });
             }
         }
-        self.backlog.note_ordered(block.header(), here);
     }
 
     fn end_expired(&mut self, time: Timestamp, notify: &mut impl FnMut(Notice<R>)) {
@@ -546,8 +555,8 @@ impl<R: Clone> Mempool<R> {
             };
             let signed = entry.signed;
             let expires_at = signed.transfer.expires_at;
-            // By a fast clock a live transfer would be left to expire.
-            let time = times.judging_time(expires_at).min(times.next_min);
+            // What only a fast clock finds near enough, a block would refuse again.
+            let time = times.judging_time(expires_at).earliest.into();
             match self.judge(tip, &signed.transfer, time) {
                 Ok(available) if expires_at >= times.spreading_min => {
                     self.backlog.requeue(key, Stage::Parked);

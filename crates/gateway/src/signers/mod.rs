@@ -227,11 +227,15 @@ impl Signers {
         transfers: &[SignedTransfer],
         hint_ms: u32,
     ) {
-        let withheld = refusals.iter_mut().filter(|it| Privacy::Private.withholds(it.code));
+        let is_withheld = |refusal: &Refusal| Privacy::Private.withholds(refusal.code);
+        if !refusals.iter().any(is_withheld) {
+            return;
+        }
+        let withheld = refusals.iter_mut().filter(|it| is_withheld(it));
         let replace = |refusal: &mut Refusal, code| {
             (refusal.code, refusal.retry_after_ms) = (code, hint_ms);
         };
-        let Some(tip) = self.node.tip.get() else {
+        let Ok(tip) = tips::caught_up_with_itself(&self.node).await else {
             return withheld.for_each(|refusal| replace(refusal, Code::NotReady));
         };
         let state = tip.executed.clone();

@@ -54,7 +54,7 @@ enum Turn {
     /// A new key ends these too.
     OwnMandate,
     Own,
-    /// So the controller's changes prevail.
+    /// So the controller's changes prevail over those of the same slice. See [`crate::Reserve::is_overruled`].
     Others,
 }
 

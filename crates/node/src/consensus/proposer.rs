@@ -168,7 +168,8 @@ impl Proposer {
     }
 
     /// A gateway that has given up fewer blocks, or a liar, may spread a transfer on which this node has no
-    /// verdict. No block could be derived from a cut that named it.
+    /// verdict. No block could be derived from a cut that named it. Below version 7, one that has yet to see the
+    /// last slice may spread a change which that slice would undo.
     fn choose(
         &self,
         reserve: &Reserve,
@@ -177,7 +178,7 @@ impl Proposer {
         budget: Budget,
         salt: Salt,
     ) -> Vec<Reach> {
-        let is_held_back = |batch: &Batch| reserve.may_withhold_verdict(time, batch.transfers());
+        let is_held_back = |batch: &Batch| reserve.holds_back(time, batch.transfers());
         let lanes = &self.voter.lanes;
         lanes.update(|lanes, now| {
             let reaches = lanes.choose_before(is_held_back, stem, slice, budget, salt, now);

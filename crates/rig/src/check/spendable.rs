@@ -22,9 +22,23 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
                 return 0..=0;
             }
             let reserve = model.available(account, model.base(last.next()), last);
+            // Slices of the next block may have frozen it, or have drawn from it.
+            let open = model.block(last.next()).filter(|_| model.rules.slices() > 1);
+            if open.is_some()
+                && model.deeds.is_frozen(account, model.base(last.next()), last.next())
+            {
+                return 0..=reserve;
+            }
+            let readings =
+                open.iter().flat_map(|it| &it.transfers).map(|it| Reading::of(&it.transfer));
+            let by_others = readings.filter(|reading| reading.signer != account);
+            let taken = by_others.map(|reading| reading.reserved_of(account) as i128);
             let pending = debits.iter().map(|debit| debit.held(model, last, exchange.ended));
-            let least =
-                if strangers.contains(&account) { 0 } else { reserve - pending.sum::<i128>() };
+            let least = if strangers.contains(&account) {
+                0
+            } else {
+                reserve - pending.chain(taken).sum::<i128>()
+            };
             least..=reserve
         };
         // The answer does not say which block the node had last ordered.

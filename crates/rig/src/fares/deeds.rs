@@ -120,10 +120,27 @@ impl Deeds {
             let new = recent().filter(|deed| deed.hold().is_some());
             self.counted_holds(subject, base, version).count() + new.count() >= HOLDS_MAX
         };
+        let is_overruled = |deed: &Deed| {
+            let is_same_matter = match (&reading.action, &deed.action) {
+                (Action::Mandate { mandate: ours, .. }, Action::Mandate { mandate, .. }) => {
+                    ours.to == mandate.to
+                }
+                (Action::Freeze { .. }, theirs) => controlled(theirs).is_some(),
+                _ => false,
+            };
+            is_same_matter
+                && deed.signer != subject
+                && deed.time == time
+                && deed.is_in_earlier_slice
+        };
         let of_signer = first([
             (is_of_version_5 && version.0 < 5, "is of a kind that its version lacks"),
             (lacks_key(signer, reading.key), "is signed by a key that its account does not have"),
             (is_frozen(signer), "is signed by a frozen account"),
+            (
+                version.0 >= 7 && signer == subject && recent().any(is_overruled),
+                "would be undone by an earlier slice",
+            ),
         ]);
         of_signer.or_else(|| match reading.action {
             Action::Hold { .. } => first([(has_all_holds(), "is one hold too many")]),

@@ -61,8 +61,8 @@ fn a_debit_counts_against_its_sender_exactly_once_wherever_it_is() {
     assert_eq!(network.pay(2, 41), Some(Code::InsufficientReserve));
     network.run();
     assert_eq!(network.ordered, [0]);
-    let debits = |height| network.gateways[0].debits(AccountId(PAYER), START.plus(height));
-    assert_eq!([debits(0), debits(1)], [None, Some(Amount::ZERO)]);
+    let spendable = |height| network.gateways[0].spendable(AccountId(PAYER), START.plus(height));
+    assert_eq!([spendable(0), spendable(1)], [None, Some(Amount(40))]);
     assert_eq!([network.pay(2, 41), network.pay(3, 40)], [Some(Code::InsufficientReserve), None]);
 }
 
@@ -174,7 +174,7 @@ fn a_sender_that_cannot_pay_all_that_was_accepted_pays_its_oldest() {
 fn a_transfer_that_a_block_refuses_is_parked_and_held_against_its_sender() {
     let (mut network, _) = Network::with_payment(80, 100);
     network.name_all(&[network.payment(PAYER, 2, 80)]);
-    assert_eq!(network.gateways[0].debits(AccountId(PAYER), START.next()), Some(Amount::ZERO));
+    assert_eq!(network.gateways[0].spendable(AccountId(PAYER), START.next()), Some(Amount(20)));
     assert_eq!((network.gateways[0].counts().pending, network.blame()), (1, (true, true)));
     assert_eq!([network.pay(3, 2), network.pay(4, 2)], [None, Some(Code::SenderThrottled)]);
     (0..limits::THROTTLE_BLOCKS).for_each(|_| _ = network.run());
