@@ -113,17 +113,24 @@ pub struct Connection {
     /// How long to keep trying.
     #[arg(long, default_value = "1m")]
     pub timeout: humantime::Duration,
-    /// What its last client knows, and the committee that had begun by the saved epochs.
+    /// What its last client knows, and how far the saved epochs reached.
     #[arg(skip)]
-    known: Mutex<Option<(Arc<ChainSpec>, u64)>>,
+    known: Mutex<Option<(Arc<ChainSpec>, Reach)>>,
+}
+
+/// The committee that has begun, and the newest epoch.
+type Reach = (u64, u32);
+
+fn reach(spec: &ChainSpec) -> Reach {
+    (spec.begun_epoch().committee(), spec.newest_epoch().number())
 }
 
 impl Drop for Connection {
-    /// Saves any handover that the command heard of. Its certificates then verify offline, and no later command
-    /// takes the word of the retired validators.
+    /// Saves any change that the command heard of. Its certificates then verify offline, and later commands sign
+    /// for the fee in force, and do not take the word of retired validators.
     fn drop(&mut self) {
         if let Ok(Some((spec, saved))) = self.known.get_mut().map(Option::take)
-            && spec.begun_epoch().committee() > saved
+            && reach(&spec) > saved
         {
             save_epochs(&spec, self);
         }
@@ -140,7 +147,7 @@ impl Connection {
         let signer =
             self.credential.signer_with(key, self.trust.folder().as_ref(), *self.timeout)?;
         let spec = Arc::new(self.trust.spec()?);
-        let known = (spec.clone(), spec.begun_epoch().committee());
+        let known = (spec.clone(), reach(&spec));
         *self.known.lock().expect("nothing panics under it") = Some(known);
         let nodes = match (self.nodes.is_empty(), self.trust.folder()) {
             (false, _) => self.nodes.clone(),

@@ -9,9 +9,9 @@ use bytes::BytesMut;
 use reqwest::Response;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tollway_protocol::{
-    Absence, Certificate, ChainSpec, Finality, Malformed, PerProcess, Position, ProofError,
-    Question, SignedTransfer, Transfer,
-    stream::{Event, QUEUE_HEADER, Refusal, Row},
+    Absence, Certificate, ChainSpec, Declines, Finality, Malformed, Nonce, PerProcess, Position,
+    ProofError, Question, RefusedBy, SignedTransfer, Transfer,
+    stream::{Event, QUEUE_HEADER, REFUSED_BY_HEADER, Refusal, Row},
 };
 
 use crate::{Error, Holder, Node, off_thread};
@@ -35,6 +35,9 @@ pub struct Attempt {
     node: Node,
     began_at: Instant,
     checker: AnswerChecker,
+    /// Until the first answer, if the node was asked to sign its refusals.
+    nonce: Option<Nonce>,
+    refused_by: Option<u16>,
     response: Response,
     received: BytesMut,
     has_ended: bool,
@@ -45,6 +48,7 @@ impl Attempt {
         verifier: Arc<Verifier>,
         node: Node,
         checker: AnswerChecker,
+        nonce: Option<Nonce>,
         response: Response,
     ) -> Self {
         Self {
@@ -52,6 +56,8 @@ impl Attempt {
             node,
             began_at: Instant::now(),
             checker,
+            nonce,
+            refused_by: None,
             response,
             received: BytesMut::new(),
             has_ended: false,
@@ -65,6 +71,20 @@ impl Attempt {
         Duration::from_millis(milliseconds.unwrap_or(0))
     }
 
+    /// The validator that has signed the refusals of the last answer.
+    pub(crate) fn refused_by(&self) -> Option<u16> {
+        self.refused_by
+    }
+
+    /// A false signature counts as none, since a liar could as well leave it out.
+    fn signer_of(&self, nonce: Nonce, event: &Event) -> Option<u16> {
+        let Event::Refused(refusals) = event else { return None };
+        let by =
+            RefusedBy::from_header(self.response.headers().get(REFUSED_BY_HEADER)?.as_bytes())?;
+        let declines = Declines::of(nonce, &self.checker.transfers, refusals)?;
+        declines.verify(&self.verifier.spec, &by).ok().map(|()| by.validator)
+    }
+
     /// The next answer, or `None` once the node has no more to say. After an error, drop it.
     ///
     /// Of a row that got no answer, nothing is known. Cancelling this call may lose an answer.
@@ -76,6 +96,7 @@ impl Attempt {
                 {
                     self.verifier.prepare(&mut inclusion.finality).await?;
                 }
+                self.refused_by = self.nonce.take().and_then(|nonce| self.signer_of(nonce, &event));
                 let answer = self.checker.check(event)?;
                 if let Answer::Expired { rows, absence: Some(absence) } = answer {
                     self.node.confirm_committee(self.began_at).await?;

@@ -1,6 +1,7 @@
 //! The client: a network's genesis, and some nodes to reach it through.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -14,7 +15,7 @@ use tollway_protocol::{
 
 use crate::{
     Error, Intake, Node, Outcome, Outcomes, Policy, Signer, Tag, Update, Updates, attested,
-    declines::{Belief, SignedBy},
+    declines::{Stakes, Verdict},
     feed::PageSize,
     learning::NamedKeys,
     order::Absences,
@@ -115,7 +116,7 @@ impl Client {
     /// It asks no node, so call [`Self::learn_epochs`] first. A transfer that has missed a rise is declined as
     /// [`Code::FeeRaised`]. Sign its id and expiry again with the new [`ChainSpec::fee_limit`]: only one is paid.
     pub fn new_transfer(&self, from: AccountId, to: Payee, amount: Amount) -> Transfer {
-        let rules = self.spec.newest_epoch().rules();
+        let (rules, to) = (self.spec.newest_epoch().rules(), Payee::from(to.terms()));
         let expires_at = Timestamp::from(SystemTime::now()).plus(rules.lifetime_max() / 2);
         let (id, fee_limit) = (TransferId::random(), self.spec.fee_limit(&to, amount));
         Transfer { from, to, amount, fee_limit, id, expires_at }
@@ -335,15 +336,21 @@ impl Client {
         timeout: Duration,
     ) -> Updates<Outcome> {
         let (intake, mut outcomes) = self.open(kind, timeout);
-        let intake = intake.with_declines(self, SignedBy::Caller, Belief::OneNode);
+        let intake = intake.with_declines(self, Stakes::Signed);
         let (sender, updates) = Updates::channel(transfers.len());
         tokio::spawn(async move {
             let send = async move { intake.send((0..).zip(transfers)).await };
             let receive = async {
+                let mut declined = HashSet::new();
                 while let Some(report) = outcomes.next_report().await {
                     let tell = |tag: Tag, update| _ = sender.send((tag as usize, update));
                     match report {
-                        Report::Declined(tag, code) => tell(tag, Update::Declined(code)),
+                        Report::Judged(tag, Verdict::Declined(code, _)) => {
+                            if declined.insert(tag) {
+                                tell(tag, Update::Declined(code));
+                            }
+                        }
+                        Report::Judged(_, Verdict::FeeRaised) => {}
                         Report::Delivered(all, _capacity) => {
                             all.into_iter().for_each(|it| tell(it.tag, Update::Done(it.outcome)));
                         }

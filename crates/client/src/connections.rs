@@ -7,7 +7,7 @@ use std::{
     error::Error as _,
     sync::{
         Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -15,7 +15,10 @@ use std::{
 use hyper_util::client::legacy::connect::HttpInfo;
 use reqwest::{Client, Method, RequestBuilder, Response, Url, Version};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tollway_protocol::{PerProcess, stream::CLIENT_PORT_HEADER};
+use tollway_protocol::{
+    PerProcess,
+    stream::{CLIENT_PORT_HEADER, NODE_HEADER},
+};
 
 use crate::{Error, limits, per_runtime::PerRuntime, resolver::Resolver};
 
@@ -54,6 +57,8 @@ pub(crate) struct Route {
     negotiates: AtomicBool,
     has_spoken_http2: AtomicBool,
     is_proxied: AtomicBool,
+    /// A bit for each node that has answered a read. Those of a large network share bits.
+    names: AtomicU64,
     /// Whether the last request got any answer, or why not.
     last_contact: PerProcess<Mutex<Option<Result<(), String>>>>,
     /// For each pool, the places that a proxy is sure to have on its connection.
@@ -96,6 +101,7 @@ impl Route {
             negotiates: has_tls.into(),
             has_spoken_http2: false.into(),
             is_proxied: false.into(),
+            names: 0.into(),
             last_contact: PerProcess::default(),
             places: PerProcess::new(places),
         })
@@ -118,6 +124,11 @@ impl Route {
 
     pub fn is_proxied(&self) -> bool {
         self.is_proxied.load(Relaxed)
+    }
+
+    /// About how many nodes have answered reads here. Those of 0.4.0 are not counted.
+    pub fn nodes_heard(&self) -> usize {
+        self.names.load(Relaxed).count_ones() as usize
     }
 
     /// Later requests go over new connections. Those under way end on the old ones.
@@ -169,6 +180,9 @@ impl Route {
         if is_proxied || (self.has_tls && !is_http2) {
             self.is_proxied.store(true, Relaxed);
         }
+        if let Some(name) = number_in(&response, NODE_HEADER) {
+            self.names.fetch_or(1 << (u32::from(name) % u64::BITS), Relaxed);
+        }
         // It is free again once the answer has been read or dropped.
         response.extensions_mut().insert(Arc::new(place));
         Ok(response)
@@ -207,10 +221,13 @@ fn was_never_read(error: &reqwest::Error) -> bool {
 
 /// Whether the node saw the request come from another port than it left by.
 fn has_changed_port(response: &Response) -> bool {
-    let seen = response.headers().get(CLIENT_PORT_HEADER);
-    let seen = seen.and_then(|port| port.to_str().ok()?.parse::<u16>().ok());
+    let seen = number_in(response, CLIENT_PORT_HEADER);
     let own = response.extensions().get::<HttpInfo>().map(|info| info.local_addr().port());
     seen.is_some() && seen != own
+}
+
+fn number_in(response: &Response, header: &str) -> Option<u16> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok()
 }
 
 fn http_client(needs_tls: bool, protocol: Protocol) -> reqwest::ClientBuilder {

@@ -1,123 +1,170 @@
-//! Which refusals a caller hears of as declines: those that are about the payment, and not about the node or
-//! the moment.
+//! The one place that judges the refusals of a caller's transfer: whether they decline it, and on whose word.
+//!
+//! [`Code::ground`] says what each is about, and a [`Tally`] counts the nodes that give it.
 
-use std::{
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Instant,
-};
+mod age;
+mod tally;
 
-use tollway_protocol::{Claim, Code, Height, Transfer};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::{Client, limits::READ_TIMEOUT};
+use tollway_protocol::{Claim, Code, Ground, Transfer};
 
-/// Who signs a transfer anew when the fees have risen.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum SignedBy {
-    /// So `fee_raised` passes by itself.
-    Client,
-    Caller,
+pub(crate) use self::tally::DECLINING_NODES;
+pub use self::tally::Word;
+use self::{age::AwaitedGrant, tally::Tally};
+use crate::Client;
+
+/// What a caller does with a decline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stakes {
+    /// It has signed the transfer itself, so a rise in the fee declines it too.
+    Signed,
+    /// It is told of an order's decline, and the retries go on.
+    Order,
+    /// A rider is turned away, or let through if the answer is late.
+    Gate,
+    /// The order is cancelled for good.
+    Cancel,
 }
 
-/// Whose refusal is taken for a decline.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Belief {
-    OneNode,
-    /// One liar is then not enough, and another node's certificate exposes it.
-    TwoNodes,
+/// How many nodes give a decline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Backing {
+    /// Too few to act on. At a gate this is the first refusal. Elsewhere it comes from two nodes, or from the
+    /// only one that answers however often the client asks.
+    Short,
+    /// Two nodes, or for a cancel f + 1, which include an honest one.
+    Enough,
 }
 
-/// Waits for one transfer's first decline.
+/// What the caller hears before the outcome. Each backing comes at most once, and never after a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Declined(Code, Backing),
+    /// A node says that the order needs a higher fee limit.
+    FeeRaised,
+}
+
+/// Judges one transfer's refusals.
 pub(crate) struct DeclineWatch {
-    signed_by: SignedBy,
-    pub belief: Belief,
-    is_declined: bool,
-    grant: Option<Arc<AwaitedGrant>>,
+    client: Arc<Client>,
+    stakes: Stakes,
+    /// Most transfers are never refused.
+    case: Option<Box<Case>>,
 }
 
-/// What a capture or a tap needs, and sound ones routinely lack for k blocks: its hold, or its card's earlier
-/// taps. Nodes give the same refusal if the hold has ended, or those taps never come.
-struct AwaitedGrant {
-    client: Client,
-    refusal: Code,
-    /// The block of the hold. For a tap, the latest block at its first refusal.
-    made_by: OnceLock<Height>,
-    is_declined: AtomicBool,
+struct Case {
+    /// Shared with the tests of age that are under way.
+    tally: Arc<Mutex<Tally>>,
+    grant: Option<Arc<AwaitedGrant>>,
+    /// The newest epoch when a rise was last passed on.
+    rise_told_in: Option<u32>,
+    /// The opinions that were asked for after a refusal which does not count, and have not come.
+    stray_opinions: usize,
+    has_gone_round: bool,
 }
 
 impl DeclineWatch {
-    pub fn new(client: &Client, transfer: &Transfer, signed_by: SignedBy, belief: Belief) -> Self {
-        let awaited = |refusal, made_by| {
-            let (client, is_declined) = (client.clone(), false.into());
-            Some(Arc::new(AwaitedGrant { client, refusal, made_by, is_declined }))
-        };
-        let grant = match Claim::of(transfer) {
-            Some(Claim::Capture { hold, .. }) => awaited(Code::UnknownHold, hold.height.into()),
-            Some(Claim::Tap { .. }) => awaited(Code::TapTooEarly, OnceLock::new()),
-            _ => None,
-        };
-        Self { signed_by, belief, is_declined: false, grant }
+    pub fn new(client: Arc<Client>, stakes: Stakes) -> Self {
+        Self { client, stakes, case: None }
     }
 
+    /// Whether the caller has yet to hear of a decline, and may still.
     pub fn is_waiting(&self) -> bool {
-        !self.is_declined && !self.grant.as_ref().is_some_and(|it| it.is_declined.load(Relaxed))
+        self.case.as_ref().is_none_or(|case| lock(&case.tally).is_waiting())
     }
 
-    /// Calls `decline` if this refusal is one. For a capture or a tap that may be a moment later, even after
-    /// its outcome.
-    pub fn on_refusal(&mut self, code: Code, decline: impl FnOnce() + Send + 'static) {
-        if !self.is_waiting() {
-            return;
+    /// Whether another node's word can change what the caller has heard.
+    pub fn is_counting(&self) -> bool {
+        self.case.as_ref().is_none_or(|case| !lock(&case.tally).is_decided())
+    }
+
+    pub fn on_acceptance(&self) {
+        self.case.iter().for_each(|case| lock(&case.tally).dispute());
+    }
+
+    /// Returns how many more nodes to ask at once. For a capture or a tap, `tell` may be called a moment later,
+    /// even after its outcome.
+    pub fn on_refusal(
+        &mut self,
+        transfer: &Transfer,
+        word: Word,
+        tell: impl FnOnce(Verdict) + Send + 'static,
+    ) -> usize {
+        let (ground, stakes, spec) = (word.code.ground(), self.stakes, self.client.spec());
+        let is_in_passing = matches!(ground, Ground::Node | Ground::Moment);
+        if !self.is_counting() || (is_in_passing && stakes != Stakes::Gate) {
+            return 0;
         }
-        if let Some(grant) = self.grant.clone().filter(|grant| grant.refusal == code) {
-            tokio::spawn(async move {
-                if grant.would_have_counted().await && !grant.is_declined.swap(true, Relaxed) {
-                    decline();
+        let case = self.case.get_or_insert_with(|| {
+            Box::new(Case {
+                tally: Arc::new(Mutex::new(Tally::new(spec, stakes))),
+                grant: Claim::of(transfer).and_then(AwaitedGrant::of).map(Arc::new),
+                rise_told_in: None,
+                stray_opinions: 0,
+                has_gone_round: false,
+            })
+        });
+        match ground {
+            Ground::Node | Ground::Moment => case.go_round(stakes),
+            Ground::Fee if stakes != Stakes::Signed => {
+                let newest = Some(spec.newest_epoch().number());
+                if std::mem::replace(&mut case.rise_told_in, newest) != newest {
+                    tell(Verdict::FeeRaised);
                 }
-            });
-        } else if is_decline(code) || (code, self.signed_by) == (Code::FeeRaised, SignedBy::Caller)
-        {
-            self.is_declined = true;
-            decline();
+                case.go_round(stakes)
+            }
+            Ground::Age => match case.grant.clone().filter(|grant| grant.refusal == word.code) {
+                None => case.go_round(stakes),
+                Some(grant) if grant.is_overdue() => case.count(word, tell),
+                Some(grant) => {
+                    let (client, tally) = (self.client.clone(), case.tally.clone());
+                    tokio::spawn(async move {
+                        if grant.would_have_counted(&client).await
+                            && let Some(backing) = lock(&tally).add(word)
+                        {
+                            tell(Verdict::Declined(word.code, backing));
+                        }
+                    });
+                    case.pair_up()
+                }
+            },
+            Ground::Fee | Ground::Signature | Ground::Key | Ground::Account | Ground::Payment => {
+                case.count(word, tell)
+            }
         }
     }
 }
 
-impl AwaitedGrant {
-    /// At any honest node, at the time of the refusal that has just come.
-    async fn would_have_counted(&self) -> bool {
-        let (spec, refused_at) = (self.client.spec(), Instant::now());
-        let Ok(latest) = self.client.latest_block(READ_TIMEOUT).await else { return false };
-        let interval = spec.newest_epoch().rules().block_interval();
-        let blocks_since = refused_at.elapsed().div_duration_f64(interval) as u64;
-        // An honest node may be k blocks behind.
-        let age_min = 2 * spec.k() + blocks_since;
-        let made_by = self.made_by.get_or_init(|| latest.height);
-        // A hold's name comes from its certificate, so one from a later block names no hold.
-        let is_unmade = self.refusal == Code::UnknownHold && *made_by > latest.height;
-        is_unmade || latest.height.0 >= made_by.0.saturating_add(age_min)
+impl Case {
+    fn count(&self, word: Word, tell: impl FnOnce(Verdict)) -> usize {
+        let mut tally = lock(&self.tally);
+        if let Some(backing) = tally.add(word) {
+            tell(Verdict::Declined(word.code, backing));
+        }
+        tally.opinions_to_ask()
+    }
+
+    /// A gate cannot wait out the pause that a liar asks for, so it tries one other node at once.
+    fn go_round(&mut self, stakes: Stakes) -> usize {
+        if stakes == Stakes::Gate && !std::mem::replace(&mut self.has_gone_round, true) {
+            1
+        } else {
+            0
+        }
+    }
+
+    /// Asks for a second opinion while the first is tested for its age, unless this is one.
+    fn pair_up(&mut self) -> usize {
+        if self.stray_opinions > 0 {
+            self.stray_opinions -= 1;
+            return 0;
+        }
+        self.stray_opinions = lock(&self.tally).second_opinions();
+        self.stray_opinions
     }
 }
 
-pub(crate) fn is_decline(code: Code) -> bool {
-    matches!(
-        code,
-        Code::InsufficientReserve
-            | Code::UnknownAccount
-            | Code::BadSignature
-            | Code::AccountsFull
-            | Code::NotEnabled
-            | Code::WrongKey
-            | Code::Frozen
-            | Code::TooManyHolds
-            | Code::OverHold
-            | Code::NotController
-            | Code::TapUsed
-            | Code::TapExpired
-            | Code::NoMandate
-            | Code::OverCap
-            | Code::TooManyMandates
-    )
+fn lock(tally: &Mutex<Tally>) -> MutexGuard<'_, Tally> {
+    tally.lock().expect("nothing panics under it")
 }

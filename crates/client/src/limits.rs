@@ -41,9 +41,9 @@ pub const DOUBTFUL_ONE_IN: usize = 8;
 /// How many of a sender's oldest transfers are considered for a newer one's turn.
 pub const OLDER_TRANSFERS_SEARCHED: usize = 32;
 
-/// How often a tap is declined before its card's later taps stop waiting for it. Retries go round the
-/// nodes, so one liar is not enough.
-pub const TAP_DECLINES_MAX: u8 = 2;
+/// An address may be a balancer. It is asked again so many times before it is taken for the one node that
+/// has answered each time.
+pub const SAME_ANSWERS_MAX: usize = 8;
 
 /// Submissions, and answers, that wait for the submitter's task.
 pub const CHANNEL_MESSAGES_MAX: usize = 4096;

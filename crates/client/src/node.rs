@@ -1,5 +1,6 @@
 //! One node's HTTP API. What comes with a proof is checked, and the rest is the node's word.
 
+mod balancers;
 mod bulk;
 mod epochs;
 mod http;
@@ -20,7 +21,8 @@ use tollway_protocol::{
     limits::TRANSFER_BYTES_MAX,
 };
 
-use self::http::{NO_QUERY, Read, SUBMISSIONS, accepted, parse};
+pub(crate) use self::http::Errand;
+use self::http::{NO_QUERY, Read, accepted, parse};
 use crate::{
     Attempt, Error, Key, Signer, SigningError,
     attempt::Verifier,
@@ -35,8 +37,8 @@ pub struct Node {
     url: Arc<str>,
     origin: Arc<str>,
     has_password: bool,
-    /// The client lists no other address.
-    is_alone: bool,
+    /// How many addresses the client lists, this one included. `None` for an operator's own node.
+    listed: Option<usize>,
     route: Arc<Route>,
     tokens: Option<Arc<Tokens>>,
     verifier: Arc<Verifier>,
@@ -72,7 +74,7 @@ impl Node {
             url: base(url).into(),
             origin: url.origin().ascii_serialization().into(),
             has_password: url.authority().contains('@'),
-            is_alone: false,
+            listed: None,
             route,
             tokens: None,
             verifier,
@@ -101,7 +103,7 @@ impl Node {
         let pools = Pools::new(urls.iter().any(|url| url.scheme() == "https"))?;
         let verifier = Verifier::new(spec);
         let node = |url| Self {
-            is_alone: urls.len() == 1,
+            listed: Some(urls.len()),
             ..Self::new(url, Route::new(pools.clone(), url), verifier.clone())
         };
         Ok(urls.iter().map(node).collect())
@@ -162,16 +164,6 @@ impl Node {
         Self { single_use: permit.ok().map(Arc::new), ..self.clone() }
     }
 
-    /// A balancer of connections keeps a client at a node that has lost touch with the chain, until it connects anew.
-    /// One that keeps the client's port cannot be seen, so a lone address is taken for one too.
-    pub(crate) fn note_refusal(&self, code: Code) {
-        if matches!(code, Code::NotReady | Code::Unconfirmed)
-            && (self.is_alone || self.route.is_proxied())
-        {
-            self.route.reconnect();
-        }
-    }
-
     pub fn spec(&self) -> &ChainSpec {
         &self.verifier.spec
     }
@@ -197,7 +189,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        self.post(SUBMISSIONS, Question::Absence, transfers, wait).await
+        self.post(Errand::Submit, transfers, wait).await
     }
 
     /// Asks what became of `transfers`, without submitting them.
@@ -217,7 +209,7 @@ impl Node {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
-        self.post("certificates", question, transfers, wait).await
+        self.post(Errand::LookUp(question), transfers, wait).await
     }
 
     /// The node's view of itself, which may be stale.

@@ -6,7 +6,10 @@ mod key_forms;
 mod payer;
 mod signing;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use quick_cache::sync::Cache;
 use tollway_protocol::{
@@ -14,7 +17,7 @@ use tollway_protocol::{
     SignedTransfer, Timestamp, TransferId, limits::ORDERS_REMEMBERED,
 };
 
-use self::payer::Goal;
+use self::payer::{Gate, Goal};
 use crate::{Client, Key, Update, Updates, timing::Timing};
 
 /// What became of an order, claiming no more than is known.
@@ -91,7 +94,8 @@ impl Client {
     /// As [`Self::pay`], for a gate: it returns within `deadline`, whatever the nodes and the signer do.
     ///
     /// It returns [`Update::Declined`] as soon as two nodes have turned the order away. With `or_cancel` it first
-    /// tries for the rest of the time to make that final, and waits for no top-up that does not count yet.
+    /// tries for the rest of the time to make that final, and waits for no top-up that does not count yet. If only
+    /// one node refuses, it returns [`OrderOutcome::Unknown`] with that refusal.
     ///
     /// After a decline or [`OrderOutcome::Unknown`] the order may yet be paid. Finish it later, with [`Self::pay`]
     /// if the rider was let through and with [`Self::cancel`] if not.
@@ -105,15 +109,18 @@ impl Client {
         let (is_cancelling, orders) = (or_cancel.is_some(), vec![(*order, key.into())]);
         // Only a certificate from another gateway shows which one was slow, so the retries outlast the call.
         let afterwards = Timing::new(self.spec().newest_epoch().rules()).hedge_delay;
-        let mut updates = self.start(
-            orders,
-            Goal::PayAtGate(or_cancel, deadline),
-            deadline.saturating_add(afterwards),
-        );
-        let mut answer = Update::Done(OrderOutcome::Unknown { last_refusal: None });
+        let first_refusal = Arc::new(OnceLock::new());
+        let gate = Gate { or_cancel, deadline, first_refusal: first_refusal.clone() };
+        let mut updates =
+            self.start(orders, Goal::PayAtGate(gate), deadline.saturating_add(afterwards));
+        let mut answer = None;
         let listen = async {
-            while let Some((_, update)) = updates.next().await.and_then(|mut all| all.pop()) {
-                answer = update;
+            while let Some(all) = updates.next().await {
+                answer = answer
+                    .take()
+                    .into_iter()
+                    .chain(all.into_iter().map(|(_, it)| it))
+                    .max_by_key(certainty);
                 if !is_cancelling {
                     break;
                 }
@@ -122,7 +129,8 @@ impl Client {
         if tokio::time::timeout(deadline, listen).await.is_err() {
             tokio::spawn(updates.outcomes());
         }
-        answer
+        let last_refusal = first_refusal.get().copied();
+        answer.unwrap_or(Update::Done(OrderOutcome::Unknown { last_refusal }))
     }
 
     /// As [`Self::pay`], for any number of orders, each with its signer's key. It signs on all cores, and
@@ -140,8 +148,8 @@ impl Client {
 
     /// As [`Self::pay_each`], but it cancels each order that is declined, for a final no within two blocks.
     ///
-    /// It first waits for any certified top-up, or other grant, that does not count yet. One node's word is
-    /// then enough to have a funded order cancelled. The payment may still come first.
+    /// That takes the word of f + 1 validators, or else a proved balance that is too low. It first waits for any
+    /// certified top-up, or other grant, that does not count yet. The payment may still come first.
     pub fn pay_each_or_cancel(
         &self,
         orders: Vec<(Order, Arc<SecretKey>)>,
@@ -185,6 +193,15 @@ impl Client {
         let (sender, updates) = Updates::channel(orders.len());
         tokio::spawn(payer::run(self.clone(), orders, goal, timeout, sender));
         updates
+    }
+}
+
+/// A gate's answer only ever rises.
+fn certainty(update: &Update<OrderOutcome>) -> u8 {
+    match update {
+        Update::Done(OrderOutcome::Unknown { .. }) => 0,
+        Update::Declined(_) => 1,
+        Update::Done(_) => 2,
     }
 }
 

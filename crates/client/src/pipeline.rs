@@ -14,14 +14,15 @@ use tokio::{
     task::AbortHandle,
     time::sleep_until,
 };
-use tollway_protocol::{Code, Question, SignedTransfer, Transfer};
+use tollway_protocol::{Question, SignedTransfer, Transfer};
 
 use crate::{
     Answer, Client, Error, Node, Outcome,
-    declines::{Belief, DeclineWatch, SignedBy},
+    declines::{DeclineWatch, Stakes, Verdict},
     limits::{CHANNEL_MESSAGES_MAX, REQUEST_ROWS_MAX},
+    node::Errand,
     submitter::{
-        Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket,
+        Action, Connection, End, Kind, Now, Order, Progress, RequestId, Submitter, Ticket, Word,
     },
 };
 
@@ -74,7 +75,7 @@ pub struct Intake {
     reports: Reports,
     timeout: Timeout,
     /// Only if declines are to be reported.
-    declines: Option<(Client, SignedBy, Belief)>,
+    declines: Option<(Arc<Client>, Stakes)>,
 }
 
 /// What a timeout is counted from.
@@ -103,8 +104,7 @@ impl Intake {
     ) {
         let mut transfers = transfers.into_iter().fuse();
         loop {
-            let with_caller =
-                |(tag, signed): (Tag, SignedTransfer)| (self.caller(tag, &signed.transfer), signed);
+            let with_caller = |(tag, signed): (Tag, SignedTransfer)| (self.caller(tag), signed);
             let rows = Vec::from_iter(transfers.by_ref().take(REQUEST_ROWS_MAX).map(with_caller));
             if rows.is_empty() {
                 return;
@@ -123,11 +123,9 @@ impl Intake {
         }
     }
 
-    fn caller(&self, tag: Tag, transfer: &Transfer) -> Caller {
-        let watch = |&(ref client, signed_by, belief)| {
-            DeclineWatch::new(client, transfer, signed_by, belief)
-        };
-        Caller { tag, reports: self.reports.clone(), declines: self.declines.as_ref().map(watch) }
+    fn caller(&self, tag: Tag) -> Caller {
+        let watch = |(client, stakes)| DeclineWatch::new(client, stakes);
+        Caller { tag, reports: self.reports.clone(), declines: self.declines.clone().map(watch) }
     }
 
     /// Gives up on every transfer handed over so far that has no outcome yet.
@@ -137,13 +135,8 @@ impl Intake {
         _ = self.driver.commands.send(Command::Abandon).await;
     }
 
-    pub(crate) fn with_declines(
-        self,
-        client: &Client,
-        signed_by: SignedBy,
-        belief: Belief,
-    ) -> Self {
-        Self { declines: Some((client.clone(), signed_by, belief)), ..self }
+    pub(crate) fn with_declines(self, client: &Client, stakes: Stakes) -> Self {
+        Self { declines: Some((Arc::new(client.clone()), stakes)), ..self }
     }
 
     pub(crate) fn with_timeout(&self, timeout: Timeout) -> Self {
@@ -169,7 +162,7 @@ impl Outcomes {
 }
 
 pub(crate) enum Report {
-    Declined(Tag, Code),
+    Judged(Tag, Verdict),
     /// Outcomes hold their share of the capacity until they are read. That bounds their channel.
     Delivered(Vec<Delivered>, Option<OwnedSemaphorePermit>),
 }
@@ -192,19 +185,23 @@ impl Ticket for Caller {
         self.declines.as_ref().is_some_and(DeclineWatch::is_waiting)
     }
 
-    fn wants_second_opinion(&self) -> bool {
-        self.declines.as_ref().is_some_and(|it| it.belief == Belief::TwoNodes && it.is_waiting())
+    fn counts_refusals(&self) -> bool {
+        self.declines.as_ref().is_some_and(DeclineWatch::is_counting)
     }
 
-    fn on_refusal(&mut self, code: Code) {
-        let Some(declines) = &mut self.declines else { return };
+    fn on_second_acceptance(&mut self) {
+        self.declines.iter().for_each(DeclineWatch::on_acceptance);
+    }
+
+    fn on_refusal(&mut self, transfer: &Transfer, word: Word) -> usize {
+        let Some(declines) = &mut self.declines else { return 0 };
         // The channel must close with the last outcome.
         let (tag, reports) = (self.tag, Arc::downgrade(&self.reports));
-        declines.on_refusal(code, move || {
+        declines.on_refusal(transfer, word, move |verdict| {
             if let Some(reports) = reports.upgrade() {
-                _ = reports.send(Report::Declined(tag, code));
+                _ = reports.send(Report::Judged(tag, verdict));
             }
-        });
+        })
     }
 }
 
@@ -305,14 +302,27 @@ impl Driver {
         let mut actions = self.submitter.actions();
         while let Some(action) = actions.next() {
             match action {
-                Action::Send { id, node, kind, question, transfers, wait, connection } => {
+                Action::Send {
+                    id,
+                    node,
+                    kind,
+                    question,
+                    transfers,
+                    wait,
+                    connection,
+                    counts_refusals,
+                } => {
                     let node = match connection {
                         Connection::Shared => self.nodes[node].clone(),
                         Connection::New => self.nodes[node].over_new_connection(),
                     };
+                    let errand = match kind {
+                        Kind::Submit if counts_refusals => Errand::SubmitAndAskWho,
+                        Kind::Submit => Errand::Submit,
+                        Kind::LookUp => Errand::LookUp(question),
+                    };
                     let responses = self.responses.clone();
-                    let task =
-                        tokio::spawn(request(id, node, kind, question, transfers, wait, responses));
+                    let task = tokio::spawn(request(id, node, errand, transfers, wait, responses));
                     self.tasks.insert(id, task.abort_handle());
                 }
                 Action::Cancel(id) => self.tasks.remove(&id).iter().for_each(AbortHandle::abort),
@@ -342,24 +352,23 @@ impl Driver {
 async fn request(
     id: RequestId,
     node: Node,
-    kind: Kind,
-    question: Question,
+    errand: Errand,
     transfers: Vec<SignedTransfer>,
     wait: Duration,
     responses: mpsc::Sender<Response>,
 ) {
     let report = async |response| _ = responses.send((id, response, Instant::now())).await;
     let listen = async {
-        let mut attempt = match kind {
-            Kind::Submit => node.submit(transfers, wait).await?,
-            Kind::LookUp => node.ask(question, transfers, wait).await?,
-        };
+        let mut attempt = node.post(errand, transfers, wait).await?;
         report(Progress::QueueWait(attempt.queue_wait())).await;
         while let Some(answer) = attempt.next().await? {
             if let Answer::Refused(refusals) = &answer
                 && let Some(refusal) = refusals.first()
             {
                 node.note_refusal(refusal.code);
+                if let Some(validator) = attempt.refused_by() {
+                    report(Progress::RefusedBy(validator)).await;
+                }
             }
             report(Progress::Answer(answer)).await;
         }

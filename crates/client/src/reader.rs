@@ -44,7 +44,7 @@ impl Reader {
 
     /// Asks one node, then the next whenever one fails or is slow, in rounds until time runs out.
     ///
-    /// `denial` ends the read early once every node gives it. Any may be the only one to keep a block.
+    /// `denial` ends the read early once every node gives it, those behind a balancer too. Any may be the only one to keep a block.
     /// So does a denial of access, since each node chooses whom to trust.
     pub async fn any<T, Reading>(
         &self,
@@ -72,7 +72,9 @@ impl Reader {
         Reading: Future<Output = Result<T, Error>> + Send + 'static,
     {
         let count = self.nodes.len();
-        let mut deniers = vec![false; count];
+        // By address: how many times in a row it has denied.
+        let mut denials = vec![0; count];
+        let has_denied = |number: usize, times| self.nodes[number].after_denials(times).is_none();
         let mut failure = Error::TimedOut;
         let search = async {
             let mut race = Race::new(count, self.first.load(Relaxed), self.faults, patience);
@@ -80,7 +82,9 @@ impl Reader {
             for turn in 1.. {
                 if let Some(number) = race.ask() {
                     let received = Arc::new(AtomicUsize::new(0));
-                    let reading = read(self.nodes[number].watched(received.clone()));
+                    let node = &self.nodes[number];
+                    let again = node.after_denials(denials[number]);
+                    let reading = read(again.as_ref().unwrap_or(node).watched(received.clone()));
                     let sent_at = Instant::now();
                     let task =
                         readings.spawn(async move { (number, reading.await, sent_at.elapsed()) });
@@ -101,17 +105,24 @@ impl Reader {
                     Err(error) => error,
                 };
                 let is_barred = |error: &Error| error.code().is_some_and(Code::denies_access);
-                deniers[number] = is_barred(&error) || (denial.is_some() && error.code() == denial);
-                if deniers.iter().all(|&denies| denies) {
+                let denies = is_barred(&error) || (denial.is_some() && error.code() == denial);
+                denials[number] = if denies { denials[number] + 1 } else { 0 };
+                // One node's denial must not pass for the answer. A lack of access says most.
+                let do_all_deny = denials.iter().all(|&times| times > 0);
+                if do_all_deny || is_barred(&error) || !(denies || is_barred(&failure)) {
                     failure = error;
+                }
+                let hides_others =
+                    |number: usize| denials[number] > 0 && !has_denied(number, denials[number]);
+                let is_going_round = (0..count).any(hides_others);
+                if do_all_deny && !is_going_round {
                     break;
                 }
-                // One node's denial must not pass for the answer. A lack of access says most.
-                if is_barred(&error) || !(deniers[number] || is_barred(&failure)) {
-                    failure = error;
+                if denies && (hides_others(number) || (is_going_round && readings.is_empty())) {
+                    continue;
                 }
                 // Once there have been more failures than liars, it is likely just too early.
-                if turn >= if deniers[number] { count } else { self.enough() } {
+                if turn >= if denies { count } else { self.enough() } {
                     let pause = self.timing.backoff(0, &mut rand::rng());
                     sleep(pause.saturating_sub(asked_at.elapsed())).await;
                 }

@@ -8,9 +8,10 @@ use crate::{OrderOutcome, Outcome, limits::CHANNEL_MESSAGES_MAX};
 /// News of one payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update<T> {
-    /// A node has turned it away for a reason of its own, such as a lack of funds.
+    /// Two nodes have turned it away for the same reason of its own, such as a lack of funds. Away from a gate,
+    /// one is enough if no other can be found.
     ///
-    /// **This is provisional.** The node may lie, or money may arrive, and the client goes on trying.
+    /// **This is provisional.** They may lie, or money may arrive, and the client goes on trying.
     Declined(Code),
     /// Its outcome. Each payment has exactly one, and no news after it.
     Done(T),

@@ -12,7 +12,7 @@ use tollway_core::{access::Privacy, sync::Confirmation};
 use tollway_host::watch::or_never;
 use tollway_node::{Node, Tip, sync::ProvedSlice};
 use tollway_protocol::{
-    Code, Height, Question, SignedTransfer,
+    Code, Declines, Height, Nonce, Question, RefusedBy, SignedTransfer,
     stream::{Event, Refusal, Row},
 };
 
@@ -39,6 +39,8 @@ pub struct Events {
     pub queue_wait: Option<Duration>,
     /// In a submission: how many rows were accepted that were not pending already.
     pub new_transfers: usize,
+    /// In a submission with a nonce: this validator's signature on the first event.
+    pub(super) refused_by: Option<RefusedBy>,
     pub(super) asker: Asker,
     question: Question,
     lookup: Arc<Lookup>,
@@ -78,6 +80,7 @@ impl Events {
             was_validator: lookup.node.validator().is_some(),
             queue_wait: None,
             new_transfers: 0,
+            refused_by: None,
             asker: Privacy::Public.into(),
             question: Question::Absence,
             lookup,
@@ -143,6 +146,17 @@ impl Events {
             if privacy == Privacy::Private {
                 signers.withhold(refusals, transfers, rejections.hint_ms()).await;
             }
+        }
+    }
+
+    /// For a submission of these transfers, once its refusals are reviewed.
+    pub(super) fn sign_refusals(&mut self, nonce: Nonce, transfers: &[SignedTransfer]) {
+        let node = &self.lookup.node;
+        if let Some(Event::Refused(refusals)) = self.ready.front()
+            && let Some(declines) = Declines::of(nonce, transfers, refusals)
+            && let Some(validator) = node.validator()
+        {
+            self.refused_by = Some(declines.sign(&node.spec, validator, &node.identity));
         }
     }
 

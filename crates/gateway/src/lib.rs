@@ -34,7 +34,7 @@ pub use tollway_core::{
 use tollway_ledger::State;
 use tollway_node::{Node, Tip};
 use tollway_protocol::{
-    AccountId, Block, Code, Height, Position, Question, SignedTransfer, Timestamp, Transfer,
+    AccountId, Block, Code, Height, Nonce, Position, Question, SignedTransfer, Timestamp, Transfer,
     TransferId, api,
 };
 
@@ -97,9 +97,23 @@ impl Gateway {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Events, Rejection> {
+        self.submit_with(None, holder, transfers, wait).await
+    }
+
+    /// Given a client's nonce, a validator also signs what it declines.
+    async fn submit_with(
+        &self,
+        nonce: Option<Nonce>,
+        holder: impl Into<Holder>,
+        transfers: Vec<SignedTransfer>,
+        wait: Duration,
+    ) -> Result<Events, Rejection> {
         rejection::check_length(&transfers)?;
         let mut events = self.intake.submit(&holder.into(), self.privacy, &transfers, wait).await?;
         events.review_refusals(self.privacy, &transfers).await;
+        if let Some(nonce) = nonce {
+            events.sign_refusals(nonce, &transfers);
+        }
         Ok(events)
     }
 

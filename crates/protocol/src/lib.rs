@@ -26,6 +26,7 @@ pub mod merkle;
 mod needs;
 mod order;
 mod per_process;
+mod refusal;
 mod rules;
 mod signable;
 mod slice;
@@ -61,6 +62,7 @@ pub use needs::{Claim, Debit, Needs};
 pub use order::{Order, OrderError};
 #[doc(hidden)]
 pub use per_process::PerProcess;
+pub use refusal::{Declines, Ground, RefusedBy};
 pub use rules::{Fees, Rules};
 pub use signable::Signable;
 pub use slice::{Proposed, Slice};

@@ -67,7 +67,8 @@ impl Order {
         }
         let hash = Hash::tagged("tollway/order", &(from, placed_at, order_id));
         let transfer_id = TransferId(*hash.0.first_chunk().expect("a hash is longer than an id"));
-        Ok(Self { transfer_id, placed_at, from, to, amount })
+        // Only the shortest form is valid, and naming a key would make a longer one valid too.
+        Ok(Self { transfer_id, placed_at, from, to: to.terms().into(), amount })
     }
 
     /// The same order, for a signer that has to [name its key](Payee::with_key).

@@ -20,6 +20,17 @@ pub const QUEUE_HEADER: &str = "tollway-queue-ms";
 /// client's own, a proxy is between them, and may take few requests on a connection.
 pub const CLIENT_PORT_HEADER: &str = "tollway-client-port";
 
+/// A header of the answer to a read: a number that differs between nodes. It shows a client about how many stand
+/// behind one address, and proves nothing.
+pub const NODE_HEADER: &str = "tollway-node";
+
+/// A header of a submission, with a [`Nonce`](crate::Nonce) in hexadecimal. It asks for [`REFUSED_BY_HEADER`].
+pub const NONCE_HEADER: &str = "tollway-nonce";
+
+/// A header of the answer to such a submission, from a validator that declines a row: a
+/// [`RefusedBy`](crate::RefusedBy) in hexadecimal.
+pub const REFUSED_BY_HEADER: &str = "tollway-refused-by";
+
 /// The longest frame that a client must accept.
 pub const FRAME_BYTES_MAX: usize = 1 << 20;
 

@@ -46,7 +46,7 @@ export interface PayEachOptions extends CallOptions {
 }
 
 export interface PayOptions extends PayEachOptions {
-  /** Called as soon as a node turns the payment away. That is provisional. */
+  /** Called once two nodes turn the payment away. That is provisional. */
   onDecline?: (decline: Declined) => void;
 }
 

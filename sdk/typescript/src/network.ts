@@ -47,6 +47,10 @@ export class Network {
 
   /** With a random id and the least fee limit. Half the longest lifetime is left for clocks to differ by. */
   newTransfer({ from, to, amount }: Payment, lifetimeMs = this.rules.lifetimeMaxMs / 2): Transfer {
+    if (typeof to === "object" && "kind" in to && (to.kind === "pay" || to.kind === "open")) {
+      // Only the shortest form is valid.
+      to = call(native, { annotate: { to } });
+    }
     const feeLimit = BigInt(call<string>(this.native, { feeLimit: { to, amount } }));
     const expiresAt = Math.floor(Date.now() + lifetimeMs);
     return { from, to, amount, feeLimit, id: randomHex(16), expiresAt };

@@ -109,7 +109,7 @@ interface Proved {
   certificate: Hex;
 }
 
-/** Provisional, and no outcome: the node may lie, or money may arrive. */
+/** Provisional, and no outcome: nodes may lie, or money may arrive. */
 export type Declined = { status: "declined"; code: Code };
 
 export type Certified = { status: "certified" } & Proved;

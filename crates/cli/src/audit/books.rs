@@ -128,8 +128,8 @@ impl Book<'_> {
         let (mut balance, mut height) = (i128::from(balance.0), *self.period.start());
         while height <= until_height {
             let query = SumQuery { height, until_height };
-            let read = async || self.follower.statement_sum(account, query).await;
-            match until(Instant::now() + self.timeout, read).await {
+            let read = async |node: &Node| node.statement_sum(account, query).await;
+            match until(Instant::now() + self.timeout, self.follower, &read).await {
                 Ok(sum) => (balance, height) = (balance - sum.change(), sum.last_height.next()),
                 // A follower of 0.3.0 gives no sums.
                 Err(error) if error.code() == Some(Code::NotFound) => break,
@@ -176,8 +176,10 @@ impl Book<'_> {
                 reference,
                 ..StatementQuery::default()
             };
-            let read = async || self.follower.statement(self.proved.account, query).await;
-            let page = until(Instant::now() + self.timeout, read).await.map_err(explain)?;
+            let read = async |node: &Node| node.statement(self.proved.account, query).await;
+            let page = until(Instant::now() + self.timeout, self.follower, &read)
+                .await
+                .map_err(explain)?;
             // With no `next`, the page ends where the follower's statements do for now.
             let end = page.next.unwrap_or(Position { height: page.last_height.next(), index: 0 });
             let is_inside = |line: &StatementLine| {

@@ -68,10 +68,10 @@ async fn from_follower<T>(
     read: impl AsyncFn(&Node) -> Result<T, Error>,
 ) -> Result<(T, &Node)> {
     let (deadline, read) = (Instant::now() + timeout, &read);
-    let ask = async |node| match until(deadline, async || read(node).await).await {
+    let ask = async |node| match until(deadline, node, read).await {
         Ok(answer) => Ok((answer, node)),
         Err(error) => {
-            let status = until(deadline, async || Node::status(node).await).await;
+            let status = until(deadline, node, &Node::status).await;
             Err((status.is_ok_and(|status| status.validator.is_none()), error))
         }
     };
@@ -89,13 +89,31 @@ async fn from_follower<T>(
     Err(explain(failures.pop().map_or(Error::NoNodes, |(_, error)| error)))
 }
 
-async fn until<T>(deadline: Instant, read: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+/// Asks one address until it answers, or every node behind it has denied.
+async fn until<T>(
+    deadline: Instant,
+    address: &Node,
+    read: &impl AsyncFn(&Node) -> Result<T, Error>,
+) -> Result<T, Error> {
     let is_final = |code: Code| {
         code.denies_access() || [Code::NotFound, Code::Pruned, Code::UnknownAccount].contains(&code)
     };
+    let go_round = async || {
+        let mut answer = read(address).await;
+        for denials in 1.. {
+            let denial = answer.as_ref().err().and_then(Error::code).filter(|&code| is_final(code));
+            let Some(node) = denial.and_then(|_| address.after_denials(denials)) else { break };
+            match read(&node).await {
+                // A validator's `not_found` says less than a follower's reason.
+                Err(error) if error.code() == Some(Code::NotFound) => {}
+                other => answer = other,
+            }
+        }
+        answer
+    };
     let may_pass = |error: &Error| !error.is_lie() && !error.code().is_some_and(is_final);
     let read_in_time = || async {
-        tokio::time::timeout_at(deadline.into(), read()).await.unwrap_or(Err(Error::TimedOut))
+        tokio::time::timeout_at(deadline.into(), go_round()).await.unwrap_or(Err(Error::TimedOut))
     };
     let has_time = || Instant::now() + 2 * RETRY_PAUSE < deadline;
     read_in_time.retry(STEADILY).when(|error| may_pass(error) && has_time()).await

@@ -101,7 +101,8 @@ pub async fn last_before(
     let (mut low, mut high, mut is_low_dated) = (Height::GENESIS, top.next(), true);
     while high.above(low) > 1 {
         let (middle, deadline) = (Height(low.0.midpoint(high.0)), Instant::now() + timeout);
-        let ask = async |node: &Node| until(deadline, async || node.block(middle).await).await;
+        let read = async |node: &Node| node.block(middle).await;
+        let ask = async |node: &Node| until(deadline, node, &read).await;
         match select_ok(client.nodes().iter().map(|node| Box::pin(ask(node)))).await {
             Ok((block, _)) if block.time_ms >= time => high = middle,
             Ok(_) => (low, is_low_dated) = (middle, true),

@@ -116,8 +116,10 @@ pub async fn find(
     let is_awaited = |error: &Error| {
         unreachable == Unreachable::IsAwaited && error.code().is_none() && !error.is_lie()
     };
-    let ask = async |node: &Node| {
+    let ask = async |address: &Node| {
+        let mut denials = 0;
         loop {
+            let Some(node) = address.after_denials(denials) else { return Err(()) };
             match not_ready::wait_out(async || node.transfer(from, id, None).await).await {
                 Ok(report) => match report.status {
                     Stage::Settled => return Ok(report),
@@ -127,10 +129,16 @@ pub async fn find(
                         unsettled.set(Some(proved));
                     }
                     Stage::Pending => {}
-                    Stage::Unknown => return Err(()),
+                    Stage::Unknown => {
+                        denials += 1;
+                        continue;
+                    }
                 },
                 Err(error) if is_awaited(&error) => {}
-                Err(_) => return Err(()),
+                Err(_) => {
+                    denials += 1;
+                    continue;
+                }
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tollway_client::Node;
 use tollway_protocol::{
     AccountId, Amount, Height, Position,
     api::{FeedEntry, Movement, Posting, PostingKind, StatementLine},
@@ -165,8 +166,9 @@ async fn rows(books: &Books<'_>, account: AccountId) -> Result<impl IntoIterator
 }
 
 async fn entry_at(book: &Book<'_>, account: AccountId, position: Position) -> Result<FeedEntry> {
-    let read = async || book.follower.statement_line(account, position).await;
-    let report = until(Instant::now() + book.timeout, read).await.map_err(explain)?;
+    let read = async |node: &Node| node.statement_line(account, position).await;
+    let report =
+        until(Instant::now() + book.timeout, book.follower, &read).await.map_err(explain)?;
     let found = report.transfer.zip(report.receipt);
     let (transfer, receipt) = found.context("the follower has no transfer for one of its lines")?;
     ensure!(receipt.position == position, "the follower gave the receipt of another transfer");

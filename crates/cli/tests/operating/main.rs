@@ -24,6 +24,7 @@ mod fares;
 mod foreign_folders;
 mod former_validators;
 mod gaps;
+mod gates;
 mod gateway;
 mod genesis_alone;
 mod history;

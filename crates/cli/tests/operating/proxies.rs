@@ -1,17 +1,23 @@
 //! The Rust client and the commands behind Debian's nginx and HAProxy, with their defaults.
 
-use std::{fs, net::TcpStream, path::Path, process::Command, time::Duration};
-
-use tempfile::tempdir;
-use tollway_client::{Answer, Attempt, Client};
-use tollway_daemon::Config;
-use tollway_protocol::{AccountId, Amount, Payee, SignedTransfer, stream::Row};
-use tollway_rig::{
-    folder::Folder,
-    local::{Ports, Process, TIMEOUT},
+use std::{
+    fs,
+    net::TcpStream,
+    path::Path,
+    process::Command,
+    time::{Duration, SystemTime},
 };
 
-use crate::program::{BALANCE, eventually, fail, running_network, succeed, tollway};
+use tempfile::tempdir;
+use tollway_client::{Answer, Attempt, Canceller, Client, OrderOutcome, Update};
+use tollway_daemon::Config;
+use tollway_protocol::{AccountId, Amount, Code, Order, Payee, SignedTransfer, stream::Row};
+use tollway_rig::{
+    folder::Folder,
+    local::{self, Ports, Process, TIMEOUT},
+};
+
+use crate::program::{BALANCE, eventually, fail, network, running_network, succeed, tollway};
 
 /// As long as a node will keep a request open.
 const LONG_WAIT: Duration = Duration::from_secs(120);
@@ -72,6 +78,22 @@ impl Proxy {
         haproxy.args(["-db", "-f"]).arg(file);
         Self::start(root, haproxy, ports, if config.contains("ssl") { "https" } else { "http" })
             .await
+    }
+
+    /// As `deploy/` has it, with no TLS and a `server` line for each node.
+    async fn deployed_balancer(root: &Path, nodes: &[String]) -> Self {
+        let ports = Ports::claim(1).unwrap();
+        let server = |(number, node): (usize, &String)| {
+            format!("server n{number} {} check\n", node.trim_start_matches("http://"))
+        };
+        let adapt = |line: &str| match line.split_whitespace().next() {
+            Some("bind") => format!("bind 127.0.0.1:{}\n", ports.first()),
+            Some("server") => nodes.iter().enumerate().map(server).collect(),
+            _ => format!("{line}\n"),
+        };
+        let lines = include_str!("../../../../deploy/haproxy/tollway.cfg").lines();
+        let config = String::from_iter(lines.map(adapt));
+        Self::haproxy_with(root, ports, &config).await
     }
 
     /// Both as `deploy/` has them, but for their addresses and their certificate, which is `root/api-chain.pem`.
@@ -281,4 +303,65 @@ async fn a_private_node_with_the_settings_in_deploy_is_paid_through_each_proxy_t
             pay.env("SSL_CERT_FILE", "api-chain.pem").env_remove("SSL_CERT_DIR").output().unwrap();
         assert!(paid.status.success(), "{url}: {paid:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gate_behind_the_deployed_balancer_declines_empty_cards_and_none_on_a_liars_word() {
+    let root = tempdir().unwrap();
+    let mut network = network(root.path(), "");
+    let rig = local::tollway().unwrap().with_file_name("tollway-rig");
+    network.set_command(3, rig, &["node", "--lie", "refuse-all"]);
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
+    let folder = network.folder();
+    // The liar gets most requests, and two in a row.
+    let nodes = [0, 3, 3, 1, 3, 3, 2].map(|node| folder.api(node).to_owned());
+    let proxy = Proxy::deployed_balancer(root.path(), &nodes).await;
+    for rider in (10..40).map(AccountId) {
+        let (client, key) = (proxy.client(folder), folder.seed().unwrap().account_key(rider));
+        let order = |id, amount| {
+            let to = Payee::Account(AccountId(2));
+            Order::new(id, SystemTime::now().into(), rider, to, Amount(amount)).unwrap()
+        };
+        let answer =
+            client.pay_within(&order("fare", 5), &key, Some(Canceller::Payer), TIMEOUT).await;
+        assert!(matches!(answer, Update::Done(OrderOutcome::Paid(_))), "{answer:?}");
+        let answer = client.pay_within(&order("dear", BALANCE), &key, None, TIMEOUT).await;
+        assert_eq!(answer, Update::Declined(Code::InsufficientReserve));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_day_is_closed_through_a_balancer_with_one_follower_among_its_validators() {
+    let root = tempdir().unwrap();
+    let root = root.path();
+    let network = running_network(root, "--followers 1").await;
+    let (folder, nodes) = (network.folder(), network.folder().apis());
+    let paid = succeed(root, "pay --dir network --from 1 --to 2 --amount 150 --reference trip");
+    let deployed = Proxy::deployed_balancer(root, &nodes).await;
+    // That one has HAProxy's defaults, so only the client looks for the follower.
+    for proxy in [&deployed, &Proxy::haproxy(root, &nodes, "").await] {
+        for command in ["report 2", "statement 2", "find 2 --reference trip"].repeat(3) {
+            let rows = succeed(root, &format!("{command} --dir network --node {}", proxy.url));
+            assert!(rows.to_string().contains(r#""received":"150""#), "{command}: {rows}");
+        }
+        let client = proxy.client(folder);
+        for _ in 0..5 {
+            let page = client.statement(AccountId(2), Default::default(), TIMEOUT).await.unwrap();
+            assert_eq!(page.lines[0].position.height.0, paid["position"]["height"]);
+        }
+    }
+    // A single request finds it too, once HAProxy has seen the follower ready.
+    let client = deployed.client(folder);
+    eventually("each of ten requests reaches the follower", async || {
+        for _ in 0..10 {
+            client.nodes()[0].statement(AccountId(2), Default::default()).await.ok()?;
+        }
+        Some(())
+    })
+    .await;
+
+    let validators = Proxy::haproxy(root, &nodes[..4], "").await;
+    let report = format!("report 2 --dir network --node {}", validators.url);
+    fail(root, &report, "ask a follower that keeps statements");
 }

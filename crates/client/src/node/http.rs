@@ -6,17 +6,29 @@ use std::{
 };
 
 use bytes::Bytes;
-use reqwest::{RequestBuilder, Response, header};
+use reqwest::{
+    RequestBuilder, Response,
+    header::{self, HeaderName, HeaderValue},
+};
 use serde::{Serialize, de::DeserializeOwned};
 use tollway_protocol::{
-    Code, Malformed, Question, SignedTransfer, encode,
+    Code, Malformed, Nonce, Question, SignedTransfer,
+    api::Problem,
+    encode,
     stream::{self, Submission},
 };
 
 use super::Node;
 use crate::{AnswerChecker, Attempt, Error, connections::Reuse, limits};
 
-pub(super) const SUBMISSIONS: &str = "transfers";
+/// What a `POST` of transfers is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Errand {
+    Submit,
+    /// A validator is also asked to sign its refusals.
+    SubmitAndAskWho,
+    LookUp(Question),
+}
 
 /// A `GET` under `/v1`.
 pub(super) struct Read<'a, Q> {
@@ -41,32 +53,38 @@ impl<'a, Q: Serialize> Read<'a, Q> {
 }
 
 impl Node {
-    pub(super) async fn post(
+    pub(crate) async fn post(
         &self,
-        path: &str,
-        question: Question,
+        errand: Errand,
         transfers: Vec<SignedTransfer>,
         wait: Duration,
     ) -> Result<Attempt, Error> {
+        let (path, question, nonce) = match errand {
+            Errand::Submit => ("transfers", Question::Absence, None),
+            Errand::SubmitAndAskWho => ("transfers", Question::Absence, Some(Nonce::random())),
+            Errand::LookUp(question) => ("certificates", question, None),
+        };
         let submission = Submission { network: self.spec().id(), transfers };
         let body = Bytes::from(encode(&submission));
         let vacancy = if question == Question::Vacancy { "&vacancy=true" } else { "" };
         let request = |http: &reqwest::Client| {
             http.post(format!("{}/v1/{path}?wait_ms={}{vacancy}", self.url, wait.as_millis()))
                 .header(header::CONTENT_TYPE, stream::CONTENT_TYPE)
+                .headers(nonce.into_iter().map(nonce_header).collect())
                 .timeout(wait.saturating_add(limits::ANSWER_GRACE))
                 .body(body.clone())
         };
-        let token = match &self.tokens {
-            Some(tokens) if path == SUBMISSIONS => tokens.at_hand().await,
-            Some(tokens) => tokens.current().await.ok(),
-            None => None,
+        let token = match (&self.tokens, errand) {
+            (Some(tokens), Errand::Submit | Errand::SubmitAndAskWho) => tokens.at_hand().await,
+            (Some(tokens), Errand::LookUp(_)) => tokens.current().await.ok(),
+            (None, _) => None,
         };
         Ok(Attempt::new(
             self.verifier.clone(),
             // A second new connection would make a balancer pass over every other validator.
             Self { single_use: None, ..self.clone() },
             AnswerChecker::new(self.verifier.spec.clone(), submission.transfers).asking(question),
+            nonce,
             self.send_with(token, request).await?,
         ))
     }
@@ -150,7 +168,15 @@ pub(super) async fn accepted(response: Response) -> Result<Response, Error> {
         return Ok(response);
     }
     let problem = serde_json::from_slice(&body(response, limits::JSON_BYTES_MAX).await?);
-    Err(problem.map_or(Error::Status(status.as_u16()), Error::Refused))
+    let refused = |problem: Problem| Error::Refused(problem.printable().into());
+    Err(problem.map_or(Error::Status(status.as_u16()), refused))
+}
+
+/// It never repeats, so it is kept out of HTTP/2's table of recent headers.
+fn nonce_header(nonce: Nonce) -> (HeaderName, HeaderValue) {
+    let mut value = HeaderValue::try_from(nonce.to_string()).expect("it is hexadecimal");
+    value.set_sensitive(true);
+    (HeaderName::from_static(stream::NONCE_HEADER), value)
 }
 
 pub(super) async fn parse<T: DeserializeOwned>(response: Response) -> Result<T, Error> {

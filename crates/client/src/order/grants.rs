@@ -7,31 +7,22 @@ use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 use tollway_protocol::{
-    AccountId, Amount, Code, Debit, Header, Height, Transfer, api, limits::HOLDS_MAX,
+    AccountId, Amount, Code, Debit, Ground, Header, Height, Transfer, api, limits::HOLDS_MAX,
 };
 
-use crate::{Client, Error, Key, Node, limits::READ_TIMEOUT};
+use crate::{Client, Error, Key, Node, Signer, limits::READ_TIMEOUT};
 
 pub enum Finding {
     /// No such grant is on its way.
     Stands,
     /// Any such grant counts by now, so the next decline stands.
     TryAgain,
+    /// Nothing shows that the decline is true.
+    Unproved,
 }
 
 pub fn may_lift(code: Code) -> bool {
-    matches!(
-        code,
-        Code::InsufficientReserve
-            | Code::UnknownAccount
-            | Code::Frozen
-            | Code::WrongKey
-            | Code::NotController
-            | Code::TooManyHolds
-            | Code::NoMandate
-            | Code::OverCap
-            | Code::TooManyMandates
-    )
+    matches!(code.ground(), Ground::Account | Ground::Key)
 }
 
 /// Takes k blocks, unless the accounts can be read, and show the same reason after the latest block.
@@ -60,6 +51,31 @@ pub async fn examine(
     }
 }
 
+/// For a lack of funds on too few nodes' word. It stands if a balance after the latest block is proved to be too
+/// low, which takes k blocks.
+pub async fn prove_lack(
+    client: Client,
+    (transfer, key): (Transfer, Key),
+    reads: Arc<Semaphore>,
+) -> Finding {
+    let height = block_where(&client, |_| true).await.height;
+    block_where(&client, |block| block.carried.height >= height).await;
+    let (_turn, needs) = (reads.acquire().await, transfer.needs());
+    for Debit { account, amount } in needs.card.into_iter().chain([needs.signer]) {
+        let proved = match client.balance(account, Some(height), READ_TIMEOUT).await {
+            Err(error) if error.code().is_some_and(Code::denies_access) => {
+                let owner = client.with_signer(Signer::owner(key.clone()));
+                owner.balance(account, Some(height), READ_TIMEOUT).await
+            }
+            proved => proved,
+        };
+        if proved.is_ok_and(|proved| proved.balance < amount) {
+            return Finding::Stands;
+        }
+    }
+    Finding::Unproved
+}
+
 async fn block_where(client: &Client, is_wanted: impl Fn(&Header) -> bool) -> Header {
     loop {
         match client.latest_block(READ_TIMEOUT).await {
@@ -71,7 +87,7 @@ async fn block_where(client: &Client, is_wanted: impl Fn(&Header) -> bool) -> He
     }
 }
 
-/// The accounts after block `height` or a later one. They are one node's word, as the decline is.
+/// The accounts after block `height` or a later one. They are one node's word, on a decline that an honest node has given.
 struct Accounts<'a> {
     client: &'a Client,
     /// The payer's, with which a till that has no credential reads a private network.

@@ -10,18 +10,25 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::{sync::Semaphore, time::sleep};
-use tollway_protocol::{AccountId, Code, PublicKey, Timestamp, Version};
+use tollway_protocol::{AccountId, Code, Ground, PublicKey, Timestamp, Version};
 
 use super::signing::Unsigned;
 use crate::{
     Answer, Client, Error, Node, Outcome, Tag, Update,
+    declines::Backing,
     limits::{KEY_INQUIRIES_MAX, READ_TIMEOUT},
 };
 
 type PayerKey = (AccountId, PublicKey);
 
 /// What was heard of one version of an attempt.
-pub type News = (Tag, Update<Outcome>);
+pub type News = (Tag, Heard);
+
+#[derive(Clone)]
+pub enum Heard {
+    Declined(Code, Backing),
+    Done(Outcome),
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Form {
@@ -41,13 +48,18 @@ pub struct KeyForms {
     turns: Arc<Semaphore>,
 }
 
-pub fn blames_key(update: &Update<Outcome>) -> bool {
-    let (Update::Declined(code) | Update::Done(Outcome::Unknown { last_refusal: Some(code), .. })) =
-        update
-    else {
-        return false;
-    };
-    matches!(code, Code::BadSignature | Code::WrongKey)
+impl Heard {
+    pub fn blames_key(&self) -> bool {
+        match *self {
+            Self::Declined(code, _)
+            | Self::Done(Outcome::Unknown { last_refusal: Some(code), .. }) => blames_key(code),
+            Self::Done(_) => false,
+        }
+    }
+}
+
+fn blames_key(code: Code) -> bool {
+    matches!(code.ground(), Ground::Signature | Ground::Key)
 }
 
 impl KeyForms {
@@ -121,7 +133,8 @@ async fn inquire(client: &Client, mut attempt: Unsigned) -> Form {
             return Form::Unnamed;
         }
         Some([(_, Update::Done(Outcome::Unknown { .. } | Outcome::Refused(_))), ..]) => {}
-        Some([(_, update), ..]) if !blames_key(update) => return Form::Named,
+        Some([(_, Update::Declined(code)), ..]) if blames_key(*code) => {}
+        Some([_, ..]) => return Form::Named,
         _ => {}
     }
     // The key did not pay this order. It may have paid the payer's others.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -15,19 +15,19 @@ use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, interval_at, sleep},
 };
-use tollway_protocol::{Code, Order, Timestamp, limits::ORDER_ATTEMPTS};
+use tollway_protocol::{ChainSpec, Code, Order, Timestamp, Version, limits::ORDER_ATTEMPTS};
 
 use super::{
     Canceller, OrderOutcome,
     attempts::{Attempts, Step},
     grants::{self, Finding},
-    key_forms::{Form, KeyForms, News, blames_key},
+    key_forms::{Form, Heard, KeyForms, News},
     signing::{Unsigned, sign_and_send},
 };
 use crate::{
     Client, Key, Outcome, Outcomes, Tag, Update,
-    declines::{Belief, SignedBy},
-    limits::BULK_READS_MAX,
+    declines::{Backing, Stakes, Verdict},
+    limits::{BULK_READS_MAX, READ_TIMEOUT},
     pipeline::Report,
     submitter::Kind,
     updates::{self, Uncertain},
@@ -43,10 +43,17 @@ const CATCHING_UP_PER_MS: u64 = 6;
 pub enum Goal {
     Pay,
     PayOrCancel(Canceller),
-    /// A decline takes two nodes' word. It is cancelled with no further look, but only within so long: later the
-    /// gate may have let the rider through.
-    PayAtGate(Option<Canceller>, Duration),
+    PayAtGate(Gate),
     Cancel(Canceller),
+}
+
+pub struct Gate {
+    /// A decline is cancelled with no further look, but only within `deadline`: later the gate may have let the
+    /// rider through.
+    pub or_cancel: Option<Canceller>,
+    pub deadline: Duration,
+    /// One node's word, which is no decline.
+    pub first_refusal: Arc<OnceLock<Code>>,
 }
 
 struct Open {
@@ -101,6 +108,9 @@ struct Payer {
     /// How many more orders may catch up now.
     free_turns: u64,
     reading_time: Fuse<BoxFuture<'static, Timestamp>>,
+    /// The numbers of the epoch that had begun, and of the newest, when the live orders were signed.
+    signed_for: (u32, u32),
+    learning_fees: Fuse<BoxFuture<'static, ()>>,
     /// Each gives its order's index.
     examinations: FuturesUnordered<BoxFuture<'static, (usize, Finding)>>,
     account_reads: Arc<Semaphore>,
@@ -119,15 +129,19 @@ pub async fn run(
 ) {
     // Every replica signs the same attempts, and each only after the absence of the one before.
     let (intake, outcomes) = client.as_sole_signer().open(Kind::Submit, timeout);
-    let belief = match goal {
-        Goal::PayAtGate(..) => Belief::TwoNodes,
-        _ => Belief::OneNode,
+    let stakes = match goal {
+        Goal::Pay | Goal::Cancel(_) => Stakes::Order,
+        Goal::PayOrCancel(_) => Stakes::Cancel,
+        Goal::PayAtGate(_) => Stakes::Gate,
     };
-    let intake = intake.with_declines(&client, SignedBy::Client, belief);
+    let intake = intake.with_declines(&client, stakes);
     let (to_sign, unsigned) = mpsc::unbounded_channel();
     let (failures, not_signed) = mpsc::unbounded_channel();
     let in_known_form = |(order, key): (Order, Key)| {
-        let named = client.named_keys.get(order.payer(), &key);
+        let named = match stakes {
+            Stakes::Gate if form_at_gate(client.spec()) == Form::Named => Some(key.public()),
+            _ => client.named_keys.get(order.payer(), &key),
+        };
         (named.map_or(order, |named| order.with_key(named)), key)
     };
     let open = |(order, key)| Open {
@@ -156,6 +170,8 @@ pub async fn run(
             .lifetime_max_ms
             .saturating_mul(CATCHING_UP_PER_MS),
         reading_time: Fuse::terminated(),
+        signed_for: epochs_of(client.spec()),
+        learning_fees: Fuse::terminated(),
         examinations: FuturesUnordered::new(),
         account_reads: Semaphore::new(BULK_READS_MAX).into(),
         key_forms: KeyForms::new(),
@@ -173,9 +189,7 @@ pub async fn run(
 
 impl Payer {
     async fn run(mut self, mut outcomes: Outcomes, mut not_signed: mpsc::UnboundedReceiver<Tag>) {
-        let spec = self.client.spec().clone();
-        let epochs = || (spec.begun_epoch().number(), spec.newest_epoch().number());
-        let (mut signed_for, period) = (epochs(), spec.newest_epoch().rules().block_interval());
+        let period = self.client.spec().newest_epoch().rules().block_interval();
         let mut ticks = interval_at(Instant::now() + period, period);
         let mut deadline = std::pin::pin!(sleep(self.timeout));
         for index in 0..self.orders.len() {
@@ -187,14 +201,12 @@ impl Payer {
                 Some(()) = OptionFuture::from(updates.as_ref().map(|it| it.closed())) => return,
                 () = &mut deadline, if !self.is_late => self.on_deadline(),
                 time = &mut self.reading_time => self.on_block_time(time),
-                _ = ticks.tick() => if signed_for != epochs() {
-                    signed_for = epochs();
-                    (0..self.orders.len()).for_each(|index| self.sign_another_version(index));
-                },
+                _ = ticks.tick() => self.follow_epochs(),
+                () = &mut self.learning_fees => self.follow_epochs(),
                 Some((index, finding)) = self.examinations.next() => self.on_finding(index, finding),
                 Some(all) = self.key_forms.next() => all.into_iter().for_each(|news| self.hear(news)),
                 Some(report) = outcomes.next_report() => self.on_report(report),
-                Some(tag) = not_signed.recv() => self.hear((tag, Update::Done(Outcome::unknown()))),
+                Some(tag) = not_signed.recv() => self.hear((tag, Heard::Done(Outcome::unknown()))),
             }
             while self.free_turns > 0
                 && let Some(index) = self.waiting.pop_front()
@@ -204,39 +216,65 @@ impl Payer {
         }
     }
 
+    /// Signs every live order again if the fees may have changed.
+    fn follow_epochs(&mut self) {
+        let epochs = epochs_of(self.client.spec());
+        if std::mem::replace(&mut self.signed_for, epochs) != epochs {
+            (0..self.orders.len()).for_each(|index| self.sign_another_version(index));
+        }
+    }
+
+    /// The answer has announced the change, unless a proxy has dropped its headers or the node lies.
+    fn on_fee_raised(&mut self) {
+        if self.signed_for == epochs_of(self.client.spec()) && self.learning_fees.is_terminated() {
+            let client = self.client.clone();
+            let learn = async move { _ = client.learn_epochs(READ_TIMEOUT).await };
+            self.learning_fees = learn.boxed().fuse();
+        }
+        self.follow_epochs();
+    }
+
     fn on_report(&mut self, report: Report) {
         match report {
-            Report::Declined(tag, code) => self.hear((tag, Update::Declined(code))),
+            Report::Judged(tag, Verdict::Declined(code, backing)) => {
+                self.hear((tag, Heard::Declined(code, backing)));
+            }
+            Report::Judged(_, Verdict::FeeRaised) => self.on_fee_raised(),
             Report::Delivered(all, _capacity) => {
-                all.into_iter().for_each(|it| self.hear((it.tag, Update::Done(it.outcome))));
+                all.into_iter().for_each(|it| self.hear((it.tag, Heard::Done(it.outcome))));
             }
         }
     }
 
-    fn hear(&mut self, (tag, mut update): News) {
+    fn hear(&mut self, (tag, mut heard): News) {
         let (index, attempt) = untag(tag);
         if self.orders[index].phase == Phase::Done {
             return;
         }
-        if tag & NAMES_KEY == 0 && blames_key(&update) {
-            let refused = self.unsigned(index, attempt);
-            let left = self.timeout.saturating_sub(self.began_at.elapsed());
-            match self.key_forms.of(&self.client, refused, (tag, update.clone()), left) {
+        if tag & NAMES_KEY == 0 && heard.blames_key() {
+            let form = if let Goal::PayAtGate(_) = self.goal {
+                Some(form_at_gate(self.client.spec()))
+            } else {
+                let refused = self.unsigned(index, attempt);
+                let left = self.timeout.saturating_sub(self.began_at.elapsed());
+                self.key_forms.of(&self.client, refused, (tag, heard.clone()), left)
+            };
+            match form {
                 None => return,
                 Some(Form::Unnamed) => {}
                 Some(Form::Named) => {
                     self.name_key(index);
                     // The refusal was of this version's form, and says nothing of the order.
-                    let Update::Done(Outcome::Unknown { last_refusal, .. }) = &mut update else {
+                    let Heard::Done(Outcome::Unknown { last_refusal, .. }) = &mut heard else {
                         return;
                     };
                     *last_refusal = None;
                 }
             }
         }
-        match update {
-            Update::Declined(code) => self.on_decline(index, code),
-            Update::Done(outcome) => {
+        match heard {
+            Heard::Declined(code, backing) => self.on_decline(index, code, backing),
+            Heard::Done(outcome) => {
                 let step = self.orders[index].attempts.hear(attempt, outcome);
                 self.take(index, step);
             }
@@ -251,8 +289,12 @@ impl Payer {
         }
     }
 
-    fn on_decline(&mut self, index: usize, code: Code) {
+    fn on_decline(&mut self, index: usize, code: Code, backing: Backing) {
         self.end_turn(index);
+        if let (Goal::PayAtGate(gate), Backing::Short) = (&self.goal, backing) {
+            _ = gate.first_refusal.set(code);
+            return;
+        }
         let open = &mut self.orders[index];
         let Some(updates) = self.updates.as_ref().filter(|_| !open.is_reported) else { return };
         if !std::mem::replace(&mut open.is_declined, true) {
@@ -260,31 +302,39 @@ impl Payer {
         }
         let awaits_grants = match self.goal {
             Goal::PayOrCancel(_) => true,
-            Goal::PayAtGate(Some(_), deadline) if self.began_at.elapsed() < deadline => false,
-            Goal::Pay | Goal::PayAtGate(..) | Goal::Cancel(_) => return,
-        };
-        match open.cancelling {
-            Cancelling::No if awaits_grants && grants::may_lift(code) => {
-                open.cancelling = Cancelling::Examining;
-                let transfer = open.attempts.order.attempt(self.client.spec(), 0);
-                let finding = grants::examine(
-                    self.client.clone(),
-                    (transfer, open.key.clone()),
-                    code,
-                    self.account_reads.clone(),
-                );
-                self.examinations.push(finding.map(move |finding| (index, finding)).boxed());
+            Goal::PayAtGate(Gate { or_cancel: Some(_), deadline, .. })
+                if self.began_at.elapsed() < deadline =>
+            {
+                false
             }
-            Cancelling::No | Cancelling::AtNextDecline => self.on_finding(index, Finding::Stands),
-            Cancelling::Examining | Cancelling::Yes => {}
-        }
+            Goal::Pay | Goal::PayAtGate(_) | Goal::Cancel(_) => return,
+        };
+        let (client, reads) = (self.client.clone(), self.account_reads.clone());
+        let payment = (open.attempts.order.attempt(client.spec(), 0), open.key.clone());
+        let finding = match (open.cancelling, backing) {
+            (Cancelling::Examining | Cancelling::Yes, _) => return,
+            (_, Backing::Short) if code == Code::InsufficientReserve => {
+                grants::prove_lack(client, payment, reads).boxed()
+            }
+            (_, Backing::Short) => return,
+            (Cancelling::No, Backing::Enough) if awaits_grants && grants::may_lift(code) => {
+                open.cancelling = Cancelling::Examining;
+                grants::examine(client, payment, code, reads).boxed()
+            }
+            (Cancelling::No | Cancelling::AtNextDecline, Backing::Enough) => {
+                return self.on_finding(index, Finding::Stands);
+            }
+        };
+        self.examinations.push(finding.map(move |finding| (index, finding)).boxed());
     }
 
     /// A version is declined only once, so it takes another to try again.
     fn on_finding(&mut self, index: usize, finding: Finding) {
-        self.orders[index].cancelling = match finding {
-            Finding::Stands => Cancelling::Yes,
-            Finding::TryAgain => Cancelling::AtNextDecline,
+        let cancelling = &mut self.orders[index].cancelling;
+        *cancelling = match (*cancelling, finding) {
+            (Cancelling::Yes, _) | (_, Finding::Unproved) => return,
+            (_, Finding::Stands) => Cancelling::Yes,
+            (_, Finding::TryAgain) => Cancelling::AtNextDecline,
         };
         self.sign_another_version(index);
     }
@@ -365,7 +415,8 @@ impl Payer {
         let Open { attempts, key, phase, cancelling, .. } = &self.orders[index];
         let canceller = match &self.goal {
             Goal::Cancel(canceller) => Some(canceller),
-            Goal::PayOrCancel(canceller) | Goal::PayAtGate(Some(canceller), _) => {
+            Goal::PayOrCancel(canceller)
+            | Goal::PayAtGate(Gate { or_cancel: Some(canceller), .. }) => {
                 Some(canceller).filter(|_| *cancelling == Cancelling::Yes)
             }
             _ => None,
@@ -431,6 +482,15 @@ impl Payer {
     }
 }
 
+fn epochs_of(spec: &ChainSpec) -> (u32, u32) {
+    (spec.begun_epoch().number(), spec.newest_epoch().number())
+}
+
+/// A gate has no time to ask which form its payer needs, and a first key may be named too.
+fn form_at_gate(spec: &ChainSpec) -> Form {
+    if spec.begun_epoch().rules().version >= Version::FARES { Form::Named } else { Form::Unnamed }
+}
+
 /// The order's index, and the attempt's number.
 fn untag(tag: Tag) -> (usize, u32) {
     let tag = tag & !NAMES_KEY;
@@ -439,6 +499,6 @@ fn untag(tag: Tag) -> (usize, u32) {
 
 /// If no block is proved, the attempts go one by one.
 async fn block_time(client: Client) -> Timestamp {
-    let block = client.latest_block(crate::limits::READ_TIMEOUT).await;
+    let block = client.latest_block(READ_TIMEOUT).await;
     block.map(|block| block.time).unwrap_or_default()
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tollway_protocol::{Code, Question, SignedTransfer, Timestamp, Transfer};
 
-use crate::{Answer, Outcome};
+use crate::{Answer, Outcome, declines::Word};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -27,13 +27,18 @@ pub trait Ticket {
         false
     }
 
-    /// Whether the caller is to hear of a decline only once a second node gives one. Others are then asked at once.
-    fn wants_second_opinion(&self) -> bool {
+    /// Whether the caller counts the nodes that refuse it. Validators are then asked to sign their refusals.
+    fn counts_refusals(&self) -> bool {
         false
     }
 
-    /// A node has refused this very transfer.
-    fn on_refusal(&mut self, _code: Code) {}
+    /// A node that was asked beside another has accepted it.
+    fn on_second_acceptance(&mut self) {}
+
+    /// A node has refused this very transfer. Returns how many more to ask at once.
+    fn on_refusal(&mut self, _transfer: &Transfer, _word: Word) -> usize {
+        0
+    }
 }
 
 impl Ticket for u64 {}
@@ -45,7 +50,7 @@ pub enum Kind {
 }
 
 /// What a request goes over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Connection {
     Shared,
     /// One of its own, if possible. A balancer that deals connections gives it to another validator.
@@ -71,6 +76,8 @@ pub struct RequestId(pub(super) u64);
 pub enum Progress {
     /// How long the node says that the transfers which it accepts will wait in its queue.
     QueueWait(Duration),
+    /// This validator has signed the refusals of the next answer. The signature is verified.
+    RefusedBy(u16),
     Answer(Answer),
     End(End),
 }
@@ -100,6 +107,8 @@ pub enum Action<T> {
         transfers: Vec<SignedTransfer>,
         wait: Duration,
         connection: Connection,
+        /// Whether to ask the node to sign its refusals.
+        counts_refusals: bool,
     },
     /// Stop listening to the request. Anything more about it is ignored.
     Cancel(RequestId),

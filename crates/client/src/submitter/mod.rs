@@ -46,6 +46,7 @@ use self::{
     taps::Taps,
     window::Arrival,
 };
+pub use crate::declines::Word;
 use crate::{
     Answer, Outcome, Policy,
     limits::{
@@ -167,6 +168,11 @@ impl<T: Ticket> Submitter<T> {
                     self.gateways.on_queue_wait(request.node, wait, now.elapsed);
                 }
             }
+            Progress::RefusedBy(validator) => {
+                if let Some(request) = self.requests.get_mut(&id) {
+                    request.refused_by = Some(validator);
+                }
+            }
             Progress::Answer(answer) => self.on_answer(now, id, answer),
             Progress::End(end) => self.on_end(now, id, end),
         }
@@ -194,6 +200,14 @@ impl<T: Ticket> Submitter<T> {
                     self.credit.on_resent(request.size, no_room);
                 }
                 self.on_refusals(now, id, &refusals);
+                let request = &self.requests[&id];
+                if (kind, request.purpose, was_heard) == (Kind::Submit, Purpose::Extra, false) {
+                    for key in request.keys() {
+                        if let Some(transfer) = self.pending.get_mut(key) {
+                            transfer.ticket.on_second_acceptance();
+                        }
+                    }
+                }
             }
             Answer::Certified { rows, positions, certificate } => {
                 self.credit.on_certified(rows.len());
@@ -524,7 +538,9 @@ impl<T: Ticket> Submitter<T> {
     }
 
     fn on_refusals(&mut self, now: Now, id: RequestId, refusals: &[Refusal]) {
-        let Request { node, kind, purpose, size, .. } = self.requests[&id];
+        let request = self.requests.get_mut(&id).expect("the caller has found it");
+        let validator = request.refused_by.take();
+        let Request { node, kind, purpose, size, .. } = *request;
         if kind == Kind::Submit && refusals.iter().any(|it| it.code == Code::Overloaded) {
             self.gateways.on_overloaded(node, now.elapsed);
         }
@@ -544,8 +560,9 @@ impl<T: Ticket> Submitter<T> {
             let Some(key) = request.take(row) else { continue };
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if kind == Kind::Submit {
-                if transfer.pass_on_refusal((node, self.gateways.count()), code) {
-                    doubted.push(key);
+                let word = Word { code, address: node, validator };
+                if let count @ 1.. = transfer.ticket.on_refusal(&transfer.signed.transfer, word) {
+                    doubted.push((key, count));
                 }
                 transfer.note_refusal(code);
                 self.taps.on_refusal(&transfer.signed.transfer, transfer.serial, code, now.clock);
@@ -577,7 +594,7 @@ impl<T: Ticket> Submitter<T> {
             }
         }
         self.follow_refused(now, node, &held_back);
-        self.ask_second_opinion(now, node, doubted);
+        self.ask_opinions(now, node, &doubted);
         referred.retain(|&key| !self.end_if_cancelled(key));
         if !referred.is_empty() {
             self.open(now, (node, Kind::LookUp, Purpose::Extra), &referred);

@@ -6,14 +6,13 @@ use rand::{Rng, RngExt};
 use tollway_protocol::{Code, Epoch, Question, SignedTransfer, Timestamp};
 
 use super::{
-    Action, Kind, Now, Order, RequestId, Ticket,
+    Action, Connection, Kind, Now, Order, RequestId, Ticket,
     gateways::Turn,
     queue::Senders,
     request::{Purpose, Request},
 };
 use crate::{
     Outcome,
-    declines::is_decline,
     limits::{REVISIT_ONE_IN, VACANCY_PAUSE_PARTS},
 };
 
@@ -52,8 +51,8 @@ pub(super) struct Pending<T> {
     /// A node kept it queued through a whole wait, and may still have it, whatever it says of a repeat.
     was_kept: bool,
     last_refusal: Option<Code>,
-    /// The node whose decline awaits a second opinion.
-    first_to_decline: Option<u16>,
+    /// The addresses whose opinions it has had or asked for, once for each time.
+    consulted: Vec<u16>,
     /// So many nodes have said so that it is the reason to give, whatever the others say.
     agreed_refusal: Option<Code>,
     /// With the node that gave each.
@@ -107,7 +106,7 @@ impl<T: Ticket> Pending<T> {
             copies: 0,
             was_kept: false,
             last_refusal: None,
-            first_to_decline: None,
+            consulted: Vec::new(),
             agreed_refusal: None,
             denials: Vec::new(),
             fruitless: 0,
@@ -257,17 +256,26 @@ impl<T: Ticket> Pending<T> {
         self.forget_copy();
     }
 
-    /// Tells the caller that one of so many `nodes` has refused it, unless that takes a second opinion. Returns
-    /// whether others should now be asked for one.
-    pub fn pass_on_refusal(&mut self, (node, nodes): (usize, usize), code: Code) -> bool {
-        if nodes > 1 && is_decline(code) && self.ticket.wants_second_opinion() {
-            let is_first = self.first_to_decline.is_none();
-            if *self.first_to_decline.get_or_insert(node as u16) == node as u16 {
-                return is_first;
-            }
+    /// Where to ask for `count` more opinions, now that `refuser` has given one. The addresses of `nodes` that have
+    /// not been asked come first. The rest go where the last came from, since that may be a balancer.
+    pub fn consult(
+        &mut self,
+        (refuser, count): (usize, usize),
+        nodes: &[usize],
+    ) -> Vec<(usize, Connection)> {
+        if !self.consulted.contains(&(refuser as u16)) {
+            self.consulted.push(refuser as u16);
         }
-        self.ticket.on_refusal(code);
-        false
+        let unasked =
+            nodes.iter().copied().filter(|&node| !self.consulted.contains(&(node as u16)));
+        let chosen = Vec::from_iter(unasked.chain(std::iter::repeat(refuser)).take(count));
+        let with_connection = |node: usize| {
+            // A balancer of requests needs no new connection, which takes several round trips.
+            let times = self.consulted.iter().filter(|&&asked| asked == node as u16).count();
+            self.consulted.push(node as u16);
+            (node, if times < 2 { Connection::Shared } else { Connection::New })
+        };
+        chosen.into_iter().map(with_connection).collect()
     }
 
     /// A node refused a submission of it.
@@ -316,10 +324,11 @@ impl<T: Ticket> Pending<T> {
         self.is_turned_away = true;
         let is_alike = |(_, known): &&(usize, Denial)| discriminant(known) == discriminant(&denial);
         let is_repeat = self.denials.iter().filter(is_alike).any(|&(by, _)| by == node);
-        if is_repeat && !self.is_news(node, denial) {
+        if !is_repeat || self.is_news(node, denial) {
+            self.denials.push((node, denial));
+        } else if !matches!(denial, Denial::Foreign(_)) {
             return None;
         }
-        self.denials.push((node, denial));
         if !is_repeat {
             self.fruitless = 0;
         }
@@ -330,7 +339,11 @@ impl<T: Ticket> Pending<T> {
             if alike > faults || alike == nodes {
                 self.agreed_refusal = Some(code);
             }
-            return (agreeing.len() == nodes).then(|| self.unknown());
+            // An address may be a balancer, and its liar must not end the search for a second opinion.
+            let is_doubted = self.order.kind == Kind::Submit
+                && code == Code::BadSignature
+                && self.ticket.awaits_decline();
+            return (agreeing.len() == nodes && !is_doubted).then(|| self.unknown());
         }
         agreeing.retain(|known| matches!(known, Denial::Absent { validator: Some(number) } if epoch.numbered(*number).is_some()));
         agreeing.sort_unstable();

@@ -31,6 +31,8 @@ pub(super) struct Request {
     pub has_copies: bool,
     pub has_hot_sender: bool,
     pub is_heard: bool,
+    /// The validator that has signed the refusals which come next.
+    pub refused_by: Option<u16>,
     /// Once it is late, it is kept only for any proof that it may yet bring.
     pub is_late: bool,
     pub sent_at: Duration,
@@ -109,6 +111,7 @@ impl Request {
             has_copies: transfers.clone().any(|pending| pending.copies > 0),
             has_hot_sender: transfers.clone().any(|pending| pending.senders == Senders::Hot),
             is_heard: false,
+            refused_by: None,
             is_late: false,
             sent_at: now.elapsed,
             heard_at: now.elapsed,

@@ -12,12 +12,9 @@ use super::{
     queue::{Line, Place, Senders},
     request::{Purpose, Request},
 };
-use crate::{
-    declines::is_decline,
-    limits::{
-        DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, PROBE_ROWS, QUEUE_FULL_INTERVALS, REQUEST_ROWS_MAX,
-        STEADY_ROWS_MAX, SUBMISSION_WAIT,
-    },
+use crate::limits::{
+    DOUBTFUL_ONE_IN, FIRST_WINDOW_ROWS_MIN, PROBE_ROWS, QUEUE_FULL_INTERVALS, REQUEST_ROWS_MAX,
+    STEADY_ROWS_MAX, SUBMISSION_WAIT,
 };
 
 pub(super) const NEW: [Line; 2] = [Line::New(Senders::Riders), Line::New(Senders::Hot)];
@@ -187,7 +184,7 @@ impl<T: Ticket> Submitter<T> {
                 if lack_of(code).is_some() {
                     transfer.note_held_back(code);
                 }
-            } else if is_decline(code)
+            } else if code.ground().may_decline()
                 && transfer.next_kind(now.clock) == Kind::Submit
                 && self.may_go_out_of_turn(now, key)
                 && self.queue.remove(key).is_some()
@@ -200,14 +197,24 @@ impl<T: Ticket> Submitter<T> {
         }
     }
 
-    /// `node` has declined these. Two others are asked, since one may be silent.
-    pub(super) fn ask_second_opinion(&mut self, now: Now, node: usize, mut keys: Vec<Key>) {
-        keys.retain(|&key| self.pending.get(key).is_some_and(|it| !it.is_given_up(now)));
-        if keys.is_empty() {
+    /// `refuser` has refused these, and each needs so many more opinions.
+    pub(super) fn ask_opinions(&mut self, now: Now, refuser: usize, doubted: &[(Key, usize)]) {
+        if doubted.is_empty() {
             return;
         }
-        let others = self.gateways.next_for_scout(now.elapsed).into_iter().filter(|&it| it != node);
-        others.take(2).for_each(|it| self.open(now, (it, Kind::Submit, Purpose::Extra), &keys));
+        let (nodes, mut requests) =
+            (self.gateways.next_for_scout(now.elapsed), BTreeMap::<_, Vec<_>>::new());
+        for &(key, count) in doubted {
+            let Some(transfer) = self.pending.get_mut(key) else { continue };
+            if !transfer.is_given_up(now) {
+                for request in transfer.consult((refuser, count), &nodes).into_iter().enumerate() {
+                    requests.entry(request).or_default().push(key);
+                }
+            }
+        }
+        for ((_, (node, connection)), keys) in requests {
+            self.open_over(now, connection, (node, Kind::Submit, Purpose::Extra), &keys);
+        }
     }
 
     /// The older transfer that went in its turn is paid, so it need not wait out that one's pause.
@@ -267,6 +274,20 @@ impl<T: Ticket> Submitter<T> {
     }
 
     pub(super) fn open(&mut self, now: Now, errand: (usize, Kind, Purpose), keys: &[Key]) {
+        let (node, kind, _) = errand;
+        let asks_again =
+            kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
+        let connection = if asks_again { Connection::New } else { Connection::Shared };
+        self.open_over(now, connection, errand, keys);
+    }
+
+    fn open_over(
+        &mut self,
+        now: Now,
+        connection: Connection,
+        errand: (usize, Kind, Purpose),
+        keys: &[Key],
+    ) {
         let (node, kind, purpose) = errand;
         self.last_request.0 += 1;
         let (id, pending) = (self.last_request, keys.iter().map(|&key| &self.pending[key]));
@@ -286,11 +307,18 @@ impl<T: Ticket> Submitter<T> {
         }
         self.gateways.window(node, kind).on_sent(keys.len(), now.elapsed);
         let wait = if kind == Kind::Submit { SUBMISSION_WAIT } else { self.timing.hedge_delay };
-        let asks_again =
-            kind == Kind::LookUp && keys.iter().any(|&key| self.pending[key].is_absent_at(node));
-        let connection = if asks_again { Connection::New } else { Connection::Shared };
+        let counts_refusals = keys.iter().any(|&key| self.pending[key].ticket.counts_refusals());
         let question = self.requests[&id].question;
-        self.actions.push(Action::Send { id, node, kind, question, transfers, wait, connection });
+        self.actions.push(Action::Send {
+            id,
+            node,
+            kind,
+            question,
+            transfers,
+            wait,
+            connection,
+            counts_refusals,
+        });
     }
 
     /// A scout is one row, and waits for no window.

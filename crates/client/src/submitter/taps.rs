@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use tollway_protocol::{
-    AccountId, Action, Claim, Code, Timestamp, Transfer,
+    AccountId, Action, Claim, Code, Ground, Timestamp, Transfer,
     limits::{TAP_LIFETIME_MAX, TAP_WINDOW},
 };
 
-use crate::{declines::is_decline, limits::TAP_DECLINES_MAX};
+use crate::declines::DECLINING_NODES;
 
 /// A card, a counter, and the transfer's place in the order of handing over.
 type Tap = (AccountId, u64, u64);
@@ -18,7 +18,7 @@ type Tap = (AccountId, u64, u64);
 #[derive(Default)]
 pub(super) struct Taps {
     /// The pending taps that higher ones wait for, with how often each has been declined.
-    awaited: BTreeMap<Tap, u8>,
+    awaited: BTreeMap<Tap, usize>,
 }
 
 impl Taps {
@@ -38,10 +38,14 @@ impl Taps {
             return;
         };
         let Some(declines) = self.awaited.get_mut(&(card, counter, serial)) else { return };
-        let is_postdated = code == Code::TapTooEarly && valid_until.since(clock) > TAP_LIFETIME_MAX;
-        if is_decline(code) || is_postdated {
+        let is_decline = match code.ground() {
+            Ground::Age => code == Code::TapTooEarly && valid_until.since(clock) > TAP_LIFETIME_MAX,
+            ground => ground.may_decline(),
+        };
+        // Retries go round the nodes, so one liar is not enough.
+        if is_decline {
             *declines += 1;
-            if *declines == TAP_DECLINES_MAX {
+            if *declines == DECLINING_NODES {
                 self.remove(transfer, serial);
             }
         }

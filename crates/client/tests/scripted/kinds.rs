@@ -43,8 +43,9 @@ impl Ticket for Caller {
         self.0.borrow().refusals.is_empty()
     }
 
-    fn on_refusal(&mut self, code: Code) {
-        self.0.borrow_mut().refusals.push(code);
+    fn on_refusal(&mut self, _: &Transfer, word: Word) -> usize {
+        self.0.borrow_mut().refusals.push(word.code);
+        0
     }
 }
 

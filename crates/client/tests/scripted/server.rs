@@ -3,7 +3,10 @@
 use std::{
     collections::HashSet,
     convert::Infallible,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -11,7 +14,7 @@ use axum::{
     Json, Router,
     body::{Body, Bytes},
     extract::{Path, Query, State},
-    http::StatusCode,
+    http::{HeaderMap, Method, StatusCode, Uri},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -21,11 +24,11 @@ use tokio::{
 };
 use tollway_client::Client;
 use tollway_protocol::{
-    Absence, AccountId, Amount, ChainSpec, Code, Height, Nonce, Question, SignedTransfer,
+    Absence, AccountId, Amount, ChainSpec, Code, Declines, Height, Nonce, Question, SignedTransfer,
     Timestamp, Transfer, TransferId,
     api::{self, Hex},
     decode,
-    stream::{Event, Refusal, Row, Submission},
+    stream::{Event, NONCE_HEADER, REFUSED_BY_HEADER, Refusal, Row, Submission},
 };
 
 use crate::chain::{Chain, SEED};
@@ -46,6 +49,10 @@ pub enum Script {
     Censor,
     /// Refuses everything, with this hint.
     Refuse(Code, u32),
+    /// The node that gets the first submission refuses all submissions so. The others are honest.
+    FirstRefuses(Code),
+    /// Refuses every submission but a cancel, and answers reads.
+    Decline(Code),
     /// Has transfers ordered, and says that it refused them.
     OrderAndRefuse(Code),
     /// Drops transfers, and signs as this validator that they expired.
@@ -69,6 +76,8 @@ pub struct World {
     pub scripts: Vec<Script>,
     /// Honest nodes refuse these senders for want of reserve.
     pub unfunded: HashSet<AccountId>,
+    /// These sign no refusals, as nodes of 0.4.0 do not.
+    pub unsigning: HashSet<usize>,
     /// Every row submitted: through which node.
     pub submitted: Vec<(usize, SignedTransfer)>,
     /// Every read of a balance, with its node.
@@ -97,6 +106,7 @@ impl Stage {
             chain,
             scripts: scripts.to_vec(),
             unfunded: HashSet::new(),
+            unsigning: HashSet::new(),
             submitted: vec![],
             reads: vec![],
             free_links: vec![],
@@ -163,6 +173,25 @@ impl Stage {
         self.client_at([url].into_iter())
     }
 
+    /// With one address, which deals requests over the nodes: each gets three in a row.
+    pub async fn client_through_proxy(&self) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, nodes) =
+            (format!("http://{}", listener.local_addr().unwrap()), self.urls.clone());
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let dealt = Arc::new(AtomicUsize::new(0));
+        let pass_on = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+            let node = &nodes[dealt.fetch_add(1, Relaxed) / 3 % nodes.len()];
+            let request = http.request(method, format!("{node}{}", uri.path_and_query().unwrap()));
+            async move {
+                let answer = request.headers(headers).body(body).send().await.unwrap();
+                Response::<reqwest::Body>::from(answer).map(Body::new)
+            }
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
+        self.client_at([url].into_iter())
+    }
+
     fn client_at(&self, urls: impl Iterator<Item = String>) -> Client {
         let spec = ChainSpec::new(self.world().chain.spec.genesis().clone()).unwrap();
         Client::new(spec.into(), urls).unwrap()
@@ -221,8 +250,15 @@ impl World {
         submits: bool,
     ) -> Option<(Code, u32)> {
         let script = self.scripts[node];
-        if let Script::Refuse(code, hint) = script {
-            return Some((code, hint));
+        match script {
+            Script::Refuse(code, hint) => return Some((code, hint)),
+            Script::FirstRefuses(code) if submits && self.submitted[0].0 == node => {
+                return Some((code, 0));
+            }
+            Script::Decline(code) if submits && !signed.transfer.is_cancel() => {
+                return Some((code, 0));
+            }
+            _ => {}
         }
         if !submits
             || matches!(script, Script::Censor | Script::ClaimExpired(_) | Script::Retired(_))
@@ -273,8 +309,9 @@ async fn answer(
     State((stage, node)): State<(Stage, usize)>,
     Path(errand): Path<String>,
     Query(query): Query<api::LookUpQuery>,
+    headers: HeaderMap,
     body: Bytes,
-) -> Body {
+) -> Response {
     let (transfers, submits) =
         (decode::<Submission>(&body).unwrap().transfers, errand == "transfers");
     let script = stage.world().scripts[node];
@@ -285,12 +322,19 @@ async fn answer(
         return std::future::pending().await;
     }
     let (mut refusals, mut waiting) = (vec![], vec![]);
-    for (row, signed) in (0..).zip(transfers) {
+    for (row, signed) in (0..).zip(transfers.clone()) {
         match stage.world().refusal(node, signed, submits) {
             Some((code, retry_after_ms)) => refusals.push(Refusal { row, code, retry_after_ms }),
             None => waiting.push((row, signed)),
         }
     }
+    let sign = || {
+        let (nonce, world) = (headers.get(NONCE_HEADER)?.to_str().ok()?, stage.world());
+        let declines = Declines::of(nonce.parse().unwrap(), &transfers, &refusals)?;
+        let by = declines.sign(&world.chain.spec, node as u16, world.chain.identity(node as u16));
+        (!world.unsigning.contains(&node)).then(|| [(REFUSED_BY_HEADER, by.to_header())])
+    };
+    let refused_by = sign();
     let (frames, mut outgoing) = mpsc::unbounded_channel();
     let send = move |mut event| {
         if let Script::Tamper(tamper) = script {
@@ -308,7 +352,8 @@ async fn answer(
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     });
-    Body::from_stream(futures::stream::poll_fn(move |context| outgoing.poll_recv(context)))
+    let frames = futures::stream::poll_fn(move |context| outgoing.poll_recv(context));
+    (refused_by, Body::from_stream(frames)).into_response()
 }
 
 async fn freshness(

@@ -12,11 +12,15 @@ use axum::{
     middleware::{Next, from_fn_with_state, map_response},
     response::{IntoResponse, Response},
 };
-use tollway_protocol::{Code, access::SHOWN_TRANSFER_HEADER, stream::QUEUE_HEADER};
+use tollway_protocol::{
+    Code, Hash,
+    access::SHOWN_TRANSFER_HEADER,
+    stream::{NODE_HEADER, QUEUE_HEADER},
+};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::access::Tokens;
-use crate::{Rejection, limits::PREFLIGHT_LIFETIME};
+use crate::{Gateway, Rejection, limits::PREFLIGHT_LIFETIME};
 
 /// A browser's own word of where a request comes from, which no page can set.
 pub(super) const FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
@@ -82,6 +86,17 @@ pub(super) fn with_cors(router: Router, browser_origins: &[String]) -> Router {
         .expose_headers([RETRY_AFTER, HeaderName::from_static(QUEUE_HEADER)])
         .max_age(PREFLIGHT_LIFETIME);
     router.layer(cors)
+}
+
+/// It stays the same over restarts.
+pub(super) fn name(gateway: &Gateway) -> u16 {
+    let Hash(hash) = Hash::tagged("tollway/node", &gateway.node.identity.public());
+    u16::from_le_bytes([hash[0], hash[1]])
+}
+
+pub(super) async fn add_name(State(name): State<u16>, mut response: Response) -> Response {
+    response.headers_mut().insert(NODE_HEADER, name.into());
+    response
 }
 
 async fn for_proxies(mut response: Response) -> Response {

@@ -84,6 +84,10 @@ fn router(api: Api) -> Router {
         .route_layer(from_fn_with_state(api.clone(), limit_reads))
         .routes(routes!(blocks::feed))
         .routes(routes!(blocks::entries))
+        .route_layer(map_response_with_state(
+            intermediaries::name(&api.gateway),
+            intermediaries::add_name,
+        ))
         .routes(routes!(transfers::submit))
         .routes(routes!(transfers::certificates))
         .routes(routes!(reads::status))

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::{sync::mpsc, time::Instant};
 use tollway_core::{Caller, Limit};
 use tollway_host::turns::CALLER;
-use tollway_protocol::access::SHOWN_TRANSFER_HEADER;
+use tollway_protocol::{access::SHOWN_TRANSFER_HEADER, stream::NONCE_HEADER};
 use tower_service::Service;
 
 use super::{Api, allowance::Allowance, proxies::unlisted_client, quota::charged};
@@ -194,6 +194,7 @@ fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
         ORIGIN,
         super::intermediaries::FETCH_SITE,
         shown_transfer,
+        HeaderName::from_static(NONCE_HEADER),
     ] {
         if let Some(value) = head.headers.get(&name)
             && let Ok(value) = HeaderValue::from_bytes(value.as_bytes())

@@ -65,10 +65,13 @@ pub(super) async fn submit(
     let rows = announced_rows(&request);
     let Carrier(connection) = request.extensions().get().cloned().unwrap_or_default();
     let allowance: Allowance = request.extensions().get().cloned().unwrap_or_default();
+    let nonce = request.headers().get(stream::NONCE_HEADER);
+    let nonce = nonce.and_then(|value| value.to_str().ok()?.parse().ok());
     let posted = Posted::read::<Wait>(request, &api).await.inspect_err(|it| count(it, rows))?;
     let reply = posted.reply(&api, &api.quotas.submitted_transfers);
     let reply = reply.inspect_err(|it| count(it, posted.transfers.len()))?;
-    let events = api.gateway.submit(posted.holder.clone(), posted.transfers, posted.wait).await?;
+    let events =
+        api.gateway.submit_with(nonce, posted.holder, posted.transfers, posted.wait).await?;
     // A stranger can open connections for nothing, as fast as they are closed. This one pays a fee.
     if events.new_transfers > 0 {
         allowance.pay(events.new_transfers);
@@ -230,10 +233,12 @@ fn check_strings(json: &[u8]) -> Result<(), Rejection> {
 impl Reply {
     fn send(self, gateway: &Gateway, events: Events) -> Response {
         let queue = events.queue_wait.map(|wait| [(stream::QUEUE_HEADER, wait.as_millis() as u64)]);
+        let refused_by =
+            events.refused_by.as_ref().map(|by| [(stream::REFUSED_BY_HEADER, by.to_header())]);
         let answer = match self.json {
             Some(transfers) => answer::json(gateway, transfers, events, self.permits),
             None => answer::binary(events, self.permits),
         };
-        (queue, answer).into_response()
+        (queue, refused_by, answer).into_response()
     }
 }

@@ -8,6 +8,9 @@ use crate::{Amount, Code};
 /// The media type of a [`Problem`].
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 
+/// No honest node's explanation is longer.
+const TEXT_CHARACTERS_MAX: usize = 2000;
+
 /// Why a request or a transfer was refused, as RFC 9457 lays it out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -59,4 +62,22 @@ impl Problem {
             left: None,
         }
     }
+
+    /// For one that a node has sent. Its text reaches terminals and logs, where a liar's could clear the screen
+    /// or forge a line.
+    pub fn printable(self) -> Self {
+        let (kind, title) = (escape(self.kind), escape(self.title));
+        Self { kind, title, detail: self.detail.map(escape), ..self }
+    }
+}
+
+fn escape(text: String) -> String {
+    let mut escaped = String::new();
+    for character in text.chars().take(TEXT_CHARACTERS_MAX) {
+        match character {
+            '"' | '\'' | '\\' => escaped.push(character),
+            _ => escaped.extend(character.escape_debug()),
+        }
+    }
+    escaped
 }

@@ -98,8 +98,8 @@ class Client:
 
         `Expired` says that the order is not paid and never will be. `Refused` is only about these
         terms. After `Unknown`, call again with the same order, and place no other in its stead.
-        `on_decline` is called as soon as a node turns it away. With `or_cancel` it is then
-        cancelled: by its signer, or given the payee's key, at the payee's expense.
+        `on_decline` is called once two nodes turn it away. With `or_cancel` it is cancelled once
+        f + 1 do: by its signer, or given the payee's key, at the payee's expense.
         """
         order = Order(order_id, placed_at, sender, payee, amount)
         request = {

@@ -66,10 +66,10 @@ class Unknown:
 
 @dataclass(frozen=True, slots=True)
 class Declined:
-    """A node has turned it away for a reason of its own, such as a lack of funds.
+    """Two nodes have turned it away for a reason of its own, such as a lack of funds.
 
-    This is provisional, and no outcome. The node may lie, or money may arrive, and the client goes
-    on trying.
+    Away from a gate, one is enough if no other can be found. This is provisional, and no outcome.
+    They may lie, or money may arrive, and the client goes on trying.
     """
 
     code: Code

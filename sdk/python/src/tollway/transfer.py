@@ -92,6 +92,9 @@ class Transfer:
             lifetime = spec.rules.lifetime_max_ms / 2000
         expires_at = round((time.time() + lifetime) * 1000)
         check_terms(sender, payee, amount)
+        if isinstance(payee, Terms) and payee.to_json()["kind"] in ("pay", "open"):
+            # Only the shortest form is valid.
+            payee = _payee_from_json(call("annotate", to=payee.to_json()))
         fee = fee_limit(spec, payee, amount)
         return cls(sender, payee, amount, fee, os.urandom(ID_BYTES), expires_at)
 
