@@ -26,6 +26,7 @@ use tollway_protocol::{
 use crate::{
     credentials::{self, CredentialOption},
     output::progress,
+    reference_cell,
     setup::create_folder,
 };
 
@@ -269,6 +270,7 @@ async fn fetch_block(node: Node, height: Height) -> Result<(Block, Rows)> {
         };
         let hold = hold.map(String::from).unwrap_or_default();
         let subject = transfer.subject().map(|account| account.to_string()).unwrap_or_default();
+        let reference = reference_cell::write(reference);
         let (kind, signed) = (action.kind(), hex::encode(encode(signed)));
         writeln!(
             rows.actions,

@@ -21,6 +21,7 @@ mod migrate;
 mod not_ready;
 mod output;
 mod payments;
+mod reference_cell;
 mod setup;
 mod sign_with;
 mod state_proof;

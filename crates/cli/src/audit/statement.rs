@@ -14,7 +14,7 @@ use super::{
     period::Period,
     table::Table,
 };
-use crate::{connection::Connection, dated, output::Output};
+use crate::{connection::Connection, dated, output::Output, reference_cell};
 
 #[derive(Args)]
 pub struct Options {
@@ -34,16 +34,12 @@ pub struct Search {
     #[arg(long, value_name = "TEXT", value_parser = text, required_unless_present = "hex")]
     reference: Option<Reference>,
     /// The reference in hexadecimal, as a statement shows it.
-    #[arg(long, value_parser = hexadecimal, conflicts_with = "reference")]
+    #[arg(long, value_parser = reference_cell::read, conflicts_with = "reference")]
     hex: Option<Reference>,
 }
 
 fn text(text: &str) -> Result<Reference> {
     Ok(Reference::new(text)?)
-}
-
-fn hexadecimal(text: &str) -> Result<Reference> {
-    Ok(Reference::new(hex::decode(text)?)?)
 }
 
 /// A line of the CSV, or an element of the JSON.
@@ -59,12 +55,12 @@ struct Row {
     received: Option<Amount>,
     fee: Option<Amount>,
     balance: Option<Amount>,
-    reference: Option<Reference>,
+    reference: Option<String>,
 }
 
 impl Row {
     /// It has no balance yet.
-    fn of(line: &StatementLine) -> Self {
+    fn of(line: &StatementLine, output: Output) -> Self {
         let Position { height, index } = line.position;
         let row = |kind: &str, id, counterparty| Self {
             kind: kind.into(),
@@ -89,7 +85,10 @@ impl Row {
                 paid: Some(paid),
                 received: Some(received),
                 fee: Some(fee),
-                reference: Some(reference),
+                reference: Some(match output.json {
+                    true => reference.to_string(),
+                    false => reference_cell::write(reference),
+                }),
                 ..row(&action.to_string(), Some(id), counterparty)
             },
         }
@@ -111,7 +110,7 @@ pub async fn run(Options { audited, period, connection }: Options, output: Outpu
     let print = async |lines: &[StatementLine]| {
         for line in lines {
             balance += line.movement.change();
-            table.write(&Row { balance: Some(as_balance(balance)?), ..Row::of(line) })?;
+            table.write(&Row { balance: Some(as_balance(balance)?), ..Row::of(line, output) })?;
         }
         Ok(())
     };
@@ -127,7 +126,7 @@ pub async fn find(Search { options, reference, hex }: Search, output: Output) ->
     let (mut table, mut is_found) = (Table::new(output), false);
     let print = async |lines: &[StatementLine]| {
         is_found |= !lines.is_empty();
-        lines.iter().try_for_each(|line| table.write(&Row::of(line)))
+        lines.iter().try_for_each(|line| table.write(&Row::of(line, output)))
     };
     books.of(audited.account).await?.search(reference, print).await?;
     ensure!(is_found, "no line of the period has the reference {reference:?}");

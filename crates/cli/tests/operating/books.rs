@@ -11,7 +11,9 @@ use tollway_rig::local::TIMEOUT;
 
 use crate::{
     fares::run,
-    program::{ACCOUNTS, BALANCE, WRONG_COMMAND, eventually, exit_with, fail, running_network},
+    program::{
+        ACCOUNTS, BALANCE, WRONG_COMMAND, eventually, exit_with, fail, running_network, tollway,
+    },
     traffic,
 };
 
@@ -216,4 +218,32 @@ async fn an_account_follows_its_own_feed_and_a_controller_reads_its_cards_while_
     let frozen = number(&run(root, "freeze --account 3")["position"]["height"]);
     network.wait_for(FOLLOWER, |status| status.executed_height.0 >= frozen).await.unwrap();
     assert_eq!(amounts(3, Some(card)).await, forbidden);
+}
+
+/// A spreadsheet would save both of these as 3.23032373031313E+023.
+#[tokio::test]
+async fn numeric_references_are_written_so_that_a_spreadsheet_keeps_them_apart() {
+    let root = tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "--followers 1").await);
+    let invoices = ["202701100001", "202701100002"];
+    let paid =
+        invoices.map(|it| run(root, &format!("pay --from 1 --to 2 --amount 5 --reference {it}")));
+    let height = Height(number(&paid[1]["position"]["height"]));
+    network.wait_for(FOLLOWER, |status| status.executed_height >= height).await.unwrap();
+    network.export(FOLLOWER, &root.join("export")).unwrap();
+    let actions = fs::read_to_string(root.join("export/actions.csv")).unwrap();
+    let printed = |command: &str| {
+        let output = tollway(root, &format!("{command} --dir network")).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let has_last = async || printed("statement 2").find(paid[1]["id"].as_str().unwrap());
+    eventually("the statement has both", has_last).await;
+
+    for hex in invoices.map(hex::encode) {
+        let (cell, find) = (format!("[{hex}]"), format!("find 2 --hex [{hex}]"));
+        for csv in [&actions, &printed("statement 2"), &printed(&find)] {
+            assert!(csv.split([',', '\n']).any(|it| it == cell), "{csv}");
+        }
+        assert_eq!(run(root, &find)[0]["reference"], hex);
+    }
 }
