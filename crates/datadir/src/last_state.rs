@@ -19,11 +19,11 @@ use commonware_consensus::Viewable;
 use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_core::sync::{Choice, Conflict};
 use tollway_history::{OfflineShares, lineage::header_file_ends};
-use tollway_host::{Host, Pools, Priority, Workers, data_files, os};
+use tollway_host::{Host, Pools, Priority, Runtime, Workers, data_files, os};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_node::{
     epochs::{self, files::Files},
-    sync::{Journal, OpenSlice, Snapshots},
+    sync::{Journal, OpenSlice, ProvedSlice, Snapshots},
 };
 use tollway_protocol::{
     Block, ChainSpec, CompactBlock, EngineFinalization, Finality, Finalization, Hash, Header,
@@ -32,7 +32,10 @@ use tollway_protocol::{
 use tollway_store::Store;
 
 use super::{
-    EPOCHS_FILE, Folder, add_saved_epochs, backup::NodeFiles, share_folder, stopped_journal,
+    EPOCHS_FILE, Folder, add_saved_epochs,
+    backup::NodeFiles,
+    reach::{self, Point, Reach},
+    share_folder, stopped_journal,
 };
 
 pub struct LastState {
@@ -95,93 +98,152 @@ pub fn read(
     runtime::Runner::new(runtime).start(async |context| {
         let host = Host::new(context.child("host"), workers);
         host.data_folder().set(Some(data.clone()));
+        // One that cannot be used is like none, and the export says where it stops.
+        let checkpoint = spec.at_genesis();
+        let _ = add_saved_epochs(&epochs_file, &checkpoint);
+        let scratch = scratch.path();
+        let reader = Reader {
+            dir,
+            data: &data,
+            scratch,
+            folder,
+            keys,
+            host: host.clone(),
+            spec,
+            checkpoint,
+            choice,
+        };
+        // A reading learns the changes that data/epochs has lost. Until then it could verify nothing that later
+        // validators have signed, so it begins again.
         let read = async {
-            let folder_of = |partition: &str| data_files::read_only(data.join(partition));
-            let saved = Files(folder_of(epochs::files::PARTITION)).load(&spec).await?;
-            let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
-            let snapshots =
-                Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
-            let start = match snapshots.load().await {
-                Some((state, carrier)) => {
-                    ensure_own_chain(&store, &carrier).await?;
-                    (state, Some(carrier))
-                }
-                None => (genesis(&folder, &spec, keys)?, None),
-            };
-            let mut proofs = Proofs::default();
-            for files in stopped_journal::parts(&data.join(Journal::partition(&spec)), 0).await? {
-                let found = stopped_journal::finalizations_in(&files, scratch.path(), &context, &spec);
-                if proofs.add_journal(&spec, &store, &found.await?).await.is_break() {
-                    break;
+            loop {
+                let known = reader.spec.epochs().count();
+                let outcome = reader.read(&context, through).await;
+                if reader.spec.epochs().count() == known {
+                    return outcome;
                 }
             }
-            let boundaries = spec.boundaries().map(|boundary| boundary.finality.clone());
-            for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
-                proofs.add_saved(&store, proof).await;
-            }
-            let open = OpenSlice::load(&host, &spec, &store, folder_of(OpenSlice::PARTITION)).await;
-            if let Some(open) = open.get().filter(|it| it.finality.verify_prefix(&spec).is_ok()) {
-                proofs.add_slice(open.finality);
-            }
-            let shares = OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
-            let mut shares = shares.await.context("cannot list the node's shares")?;
-            let mut passed_over = None;
-            if let Some(choice) = choice {
-                ensure_chosen(choice, &store, &open, start.1.as_ref()).await?;
-                passed_over = shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
-            }
-            let sealed = shares.compare_with(&store).await;
-            // One that cannot be used is like none, and the export says where it stops.
-            let checkpoint = spec.at_genesis();
-            let _ = add_saved_epochs(&epochs_file, &checkpoint);
-            let sources = Sources { store: &store, proofs: &proofs, shares, checkpoint };
-            let mut last = replay(&host, spec, sources, start, through).await?;
-            last.committed_height = last.committed_height.max(top).max(sealed.committed_height);
-            // The log cannot show that its newest file is gone.
-            for (height, header) in header_file_ends(folder_of, &host, &last.spec).await {
-                match cut_off_transfers(&store, header, last.committed_height).await {
-                    Some(transfers) => last.lacks_later_block |= transfers > 0,
-                    None => last.committed_height = last.committed_height.max(height),
-                }
-            }
-            last.lacks_later_block |= sealed.unverified_height > last.committed_height;
-            last.lacks_later_block |= choice.is_some_and(|it| last.falls_short_of(it));
-            if let Some(name) = passed_over.filter(|it| it.segment.last > last.committed_height) {
-                bail!(
-                    "shares/{name} goes beyond block {0}, and nothing here links it to the `choice` in \
-                     node.toml. If there was only one chain, or the validators refused that choice, remove \
-                     the line to include those payments. If they are an abandoned chain's, move aside the \
-                     files of shares/ that end above block {0}",
-                    last.committed_height
-                );
-            }
-            if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
-                bail!(
-                    "shares/{name} is damaged, unreadable or another network's, and may prove a later \
-                     block. Try again, or another node. To do without it, move it aside"
-                );
-            }
-            if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height) {
-                bail!(
-                    "the snapshot of block {height} is damaged or cannot be read, and the rest only \
-                     reaches block {}. Try again, or another node. To do without it, move \
-                     data/snapshots/{:016x} aside",
-                    last.settled_height,
-                    height.0
-                );
-            }
-            // Up to here that height was of whole blocks.
-            if let Some(slice) = &last.open_slice {
-                last.lacks_later_block |= last.committed_height >= slice.height;
-            }
-            last.committed_height = last.committed_height.max(proofs.sliced_height());
-            Ok(last)
         };
         tokio::select! {
             reason = host.failure() => Err(anyhow!(reason)),
             result = read => result,
         }
     })
+}
+
+struct Reader<'a> {
+    dir: &'a Path,
+    data: &'a Path,
+    scratch: &'a Path,
+    folder: Folder,
+    keys: GenesisKeys,
+    host: Host,
+    spec: Arc<ChainSpec>,
+    /// What `epochs.json` has. It may be of another chain.
+    checkpoint: ChainSpec,
+    choice: Option<Choice>,
+}
+
+impl Reader<'_> {
+    async fn read(&self, context: &impl Runtime, through: Option<Height>) -> Result<LastState> {
+        let &Self { dir, data, scratch, choice, .. } = self;
+        let Self { folder, keys, host, spec, checkpoint, .. } = self;
+        let folder_of = |partition: &str| data_files::read_only(data.join(partition));
+        let saved = Files(folder_of(epochs::files::PARTITION)).load(spec).await?;
+        let (store, top) = Store::open_read_only(folder_of, host.clone(), spec.clone()).await;
+        let snapshots =
+            Snapshots::open_read_only(folder_of, host.clone(), spec.clone(), keys.clone()).await;
+        let start = match snapshots.load().await {
+            Some((state, carrier)) => {
+                ensure_own_chain(&store, &carrier).await?;
+                (state, Some(carrier))
+            }
+            None => (genesis(folder, spec, keys.clone())?, None),
+        };
+        let mut proofs = Proofs::default();
+        // The file that shows which committee sits may be lost.
+        let committees =
+            spec.committees().filter(|it| it.committee() >= spec.sitting().committee());
+        for spec in Vec::from_iter(committees.map(|epoch| spec.pinned(epoch))).iter().rev() {
+            for files in stopped_journal::parts(&data.join(Journal::partition(spec)), 0).await? {
+                let found = stopped_journal::finalizations_in(&files, scratch, context, spec);
+                if proofs.add_journal(spec, &store, &found.await?).await.is_break() {
+                    break;
+                }
+            }
+        }
+        let boundaries = spec.boundaries().map(|boundary| boundary.finality.clone());
+        for proof in boundaries.chain(saved.handover.get()).chain(start.1.clone()) {
+            proofs.add_saved(&store, proof).await;
+        }
+        let open = OpenSlice::load(host, spec, &store, folder_of(OpenSlice::PARTITION)).await;
+        let mut claims = reach::claims_beside_the_log(data, spec);
+        if let Some(ProvedSlice { finality, .. }) = open.get() {
+            // A proof that cannot be verified may be of a committee that is not known here.
+            claims.push(Point::of(&finality.header));
+            if finality.verify_prefix(spec).is_ok() {
+                proofs.add_slice(finality);
+            }
+        }
+        let shares =
+            OfflineShares::list(host.clone(), spec.clone(), share_folder::open_to_read(dir).into());
+        let mut shares = shares.await.context("cannot list the node's shares")?;
+        let mut passed_over = None;
+        if let Some(choice) = choice {
+            ensure_chosen(choice, &store, &open, start.1.as_ref()).await?;
+            passed_over = shares.keep_chosen(choice, &store, start.0.height().min(top)).await;
+        }
+        let sealed = shares.compare_with(&store).await;
+        let sources = Sources { store: &store, proofs: &proofs, shares, checkpoint };
+        let mut last = replay(host, spec.clone(), sources, start, through).await?;
+        last.committed_height = last.committed_height.max(top).max(sealed.committed_height);
+        // The log cannot show that its newest file is gone.
+        for (height, header) in header_file_ends(folder_of, host, &last.spec).await {
+            match cut_off_transfers(&store, header, last.committed_height).await {
+                Some(transfers) => last.lacks_later_block |= transfers > 0,
+                None => last.committed_height = last.committed_height.max(height),
+            }
+        }
+        last.lacks_later_block |= sealed.unverified_height > last.committed_height;
+        last.lacks_later_block |= choice.is_some_and(|it| last.falls_short_of(it));
+        if let Some(name) = passed_over.filter(|it| it.segment.last > last.committed_height) {
+            bail!(
+                "shares/{name} goes beyond block {0}, and nothing here links it to the `choice` in \
+                     node.toml. If there was only one chain, or the validators refused that choice, remove \
+                     the line to include those payments. If they are an abandoned chain's, move aside the \
+                     files of shares/ that end above block {0}",
+                last.committed_height
+            );
+        }
+        if let Some(name) = sealed.unusable.filter(|it| it.segment.last > last.committed_height) {
+            bail!(
+                "shares/{name} is damaged, unreadable or another network's, and may prove a later \
+                     block. Try again, or another node. To do without it, move it aside"
+            );
+        }
+        if let Some(height) = snapshots.highest_passed_over().filter(|&it| it > last.settled_height)
+        {
+            bail!(
+                "the snapshot of block {height} is damaged or cannot be read, and the rest only \
+                     reaches block {}. Try again, or another node. To do without it, move \
+                     data/snapshots/{:016x} aside",
+                last.settled_height,
+                height.0
+            );
+        }
+        // Up to here that height was of whole blocks.
+        if let Some(slice) = &last.open_slice {
+            last.lacks_later_block |= last.committed_height >= slice.height;
+        }
+        let known = last
+            .open_slice
+            .iter()
+            .map(Point::of)
+            .fold(Point::whole(last.committed_height), Point::max);
+        last.lacks_later_block |= Reach::of(known, claims).falls_short();
+        last.committed_height = last.committed_height.max(proofs.sliced_height());
+        Ok(last)
+    }
 }
 
 /// A power cut can keep a commit's header, and lose its proof. No client has heard of such a block from
@@ -308,8 +370,7 @@ struct Sources<'a> {
     store: &'a Store,
     proofs: &'a Proofs,
     shares: OfflineShares,
-    /// What `epochs.json` has. It may be of another chain.
-    checkpoint: ChainSpec,
+    checkpoint: &'a ChainSpec,
 }
 
 /// Whether `spec` has the changes that the block has recorded, once it has taken the block's own from the checkpoint.
@@ -400,7 +461,7 @@ async fn replay(
             (block, finality)
         } else if let Some(parent) = &last
             && let Some((block, finality)) = shares.block_after(parent).await
-            && learn_change(&spec, &checkpoint, block.compact())
+            && learn_change(&spec, checkpoint, block.compact())
         {
             (block, finality)
         } else {
@@ -409,7 +470,7 @@ async fn replay(
         let (height, header) = (block.height(), block.header().clone());
         ensure!(finality.header == header, "block {height} is not the one that is committed");
         // A commit may be on disk before the change that its block records, as the proof of an earlier one.
-        let has_changes = learn_change(&spec, &checkpoint, block.compact());
+        let has_changes = learn_change(&spec, checkpoint, block.compact());
         if wanted.is_some() && !has_changes {
             break;
         }

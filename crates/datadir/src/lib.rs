@@ -6,6 +6,7 @@ pub mod data_folder;
 mod folder;
 pub mod last_state;
 pub mod migrate;
+pub mod reach;
 pub mod secret_file;
 pub mod share_folder;
 mod stopped_journal;

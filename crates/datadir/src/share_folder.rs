@@ -23,7 +23,7 @@ use tollway_history::ShareName;
 use tollway_host::{
     data_files,
     disk::{self, Cache, Disk, DiskError, Io, Stamp, Subfolders},
-    durable,
+    durable, os,
     watched_folder::WatchedFolder,
 };
 
@@ -250,7 +250,7 @@ impl disk::File for OpenFile {
 
     fn sync(&self) -> Io<'_, ()> {
         let file = self.0.clone();
-        blocking(move || file.sync_data().map(|()| evict(&file)))
+        blocking(move || file.sync_data().map(|()| os::evict(&file)))
     }
 }
 
@@ -262,13 +262,7 @@ fn read_at(file: &File, offset: u64, length: usize, cache: Cache) -> io::Result<
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, offset)?;
     if let Cache::Bypass = cache {
-        evict(file);
+        os::evict(file);
     }
     Ok(bytes.into())
-}
-
-/// So that the next check reads the disk, and not the page cache. It is only advice, and may fail.
-fn evict(_file: &File) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollway_host::{Runtime, data_files};
+use tollway_host::{Runtime, data_files, durable};
 use tollway_node::{sync::Journal, vote_store::FileName};
 use tollway_protocol::{ChainSpec, EngineFinalization};
 
@@ -46,10 +46,15 @@ pub async fn finalizations_in(
     };
     let partition = format!("votes-{}", first.display());
     let folder = scratch.join(&partition);
+    // Another committee's journal has files of the same names.
+    if folder.exists() {
+        fs::remove_dir_all(&folder).context("cannot write to the temporary folder")?;
+    }
     for file in files {
         let (name, bytes) =
             (file.file_name().unwrap_or_default(), fs::read(file).with_context(doubt)?);
-        let copied = fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join(name), bytes));
+        let copied =
+            durable::create_folder(&folder).and_then(|()| fs::write(folder.join(name), bytes));
         copied.context("cannot write to the temporary folder")?;
     }
     Journal::finalizations(context, &partition, spec).await.with_context(doubt)

@@ -34,6 +34,12 @@ pub fn lock_folder(data: &Path) -> Result<File> {
     }
 }
 
+/// So that the next check reads the disk, and not the page cache. It is only advice, and may fail.
+pub fn evict(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 /// The room that is left on the folder's disk.
 pub fn free_bytes(folder: &Path) -> Option<u64> {
     rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize)

@@ -1,6 +1,6 @@
 //! The list of a backup's files.
 
-use std::{collections::BTreeMap, path::Path, time::SystemTime};
+use std::{collections::BTreeMap, mem, path::Path, time::SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -18,7 +18,7 @@ const ENCRYPTED_FORMAT: u32 = 3;
 const CHECKSUM_KEY: &[u8] = br#"{"checksum":""#;
 pub const PART_BYTES: u64 = 16 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Index {
     format: u32,
     network: Hash,
@@ -30,6 +30,9 @@ pub struct Index {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_id: Option<KeyId>,
     pub sections: BTreeMap<Section, BTreeMap<String, Saved>>,
+    /// Where [`Section::Open`] is written. Release 0.4.0 passes over this, and would refuse another section.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    open: BTreeMap<String, Saved>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +53,20 @@ pub struct Part {
 
 impl Index {
     pub fn empty(network: Hash, node: PublicKey, key_id: Option<KeyId>) -> Self {
-        Self { format: FORMAT, network, node, writes: 0, key_id, sections: BTreeMap::new() }
+        let (sections, open) = Default::default();
+        Self { format: FORMAT, network, node, writes: 0, key_id, sections, open }
+    }
+
+    pub fn parse(bytes: &[u8]) -> serde_json::Result<Self> {
+        let mut index: Self = serde_json::from_slice(bytes)?;
+        index.take_in_open();
+        Ok(index)
+    }
+
+    fn take_in_open(&mut self) {
+        if !self.open.is_empty() {
+            self.sections.insert(Section::Open, mem::take(&mut self.open));
+        }
     }
 
     /// `None` unless a checksum shows that it is as it was written.
@@ -68,7 +84,7 @@ impl Index {
             [FORMAT, ENCRYPTED_FORMAT].contains(&format),
             "the backup is in format {format}, and this program reads 1 to {ENCRYPTED_FORMAT}"
         );
-        let index: Self = serde_json::from_slice(bytes).context(DAMAGED)?;
+        let index = Self::parse(bytes).context(DAMAGED)?;
         index.ensure_network(network)?;
         let is_well_formed = |(_, name, file): (_, &str, &Saved)| {
             is_plain_name(name) && file.has_consistent_length()
@@ -103,7 +119,9 @@ impl Index {
     pub fn next_version(&mut self) -> Result<Bytes> {
         self.format = if self.key_id.is_some() { ENCRYPTED_FORMAT } else { FORMAT };
         self.writes = self.writes.wrapping_add(1);
+        self.open = self.sections.remove(&Section::Open).unwrap_or_default();
         let rest = [b"\",", &serde_json::to_vec(self)?[1..]].concat();
+        self.take_in_open();
         Ok([CHECKSUM_KEY, &checksum(&rest), &rest].concat().into())
     }
 

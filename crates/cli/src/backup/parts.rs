@@ -8,16 +8,17 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 use tollway_datadir::backup::{BlockId, Contents, HeaderFile, Section};
 use tollway_protocol::Hash;
 
 use super::{
-    Node,
+    FILES_AT_ONCE, Node,
     index::{Index, PART_BYTES, Part, Saved},
     store::Store,
 };
-use crate::output::note;
+use crate::output::{note, progress};
 
 /// A file from the backup, with zeros for any part that is missing, damaged or unreadable.
 pub struct Fetched {
@@ -162,13 +163,16 @@ pub struct Parts {
     /// With their lengths, as the run began.
     pub listed: BTreeMap<Hash, u64>,
     is_sound: RefCell<BTreeMap<Hash, bool>>,
+    /// Sent, and not yet checked.
+    unconfirmed: RefCell<BTreeSet<Part>>,
     pub sent_bytes: Cell<u64>,
 }
 
 impl Parts {
     pub async fn list(store: Store, trust: Trust) -> Result<Self> {
         let listed = store.parts().await?;
-        Ok(Self { store, trust, listed, is_sound: RefCell::default(), sent_bytes: Cell::new(0) })
+        let (is_sound, unconfirmed, sent_bytes) = Default::default();
+        Ok(Self { store, trust, listed, is_sound, unconfirmed, sent_bytes })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -185,7 +189,7 @@ impl Parts {
         Ok(*self.is_sound.borrow_mut().entry(part.hash).or_insert(is_sound))
     }
 
-    /// Whether each of its parts has passed a check, or was sent.
+    /// Whether each of its parts has passed a check.
     pub fn hold(&self, saved: &Saved) -> bool {
         saved.parts.iter().all(|hash| self.is_sound.borrow().get(hash) == Some(&true))
     }
@@ -197,14 +201,35 @@ impl Parts {
             let length = PART_BYTES.min(bytes.len() as u64);
             let part = bytes.split_to(length as usize);
             let (hash, part) = spawn_blocking(move || (Hash::of(&[&part]), part)).await?;
-            if !self.check(Part { hash, length }).await? {
+            let named = Part { hash, length };
+            if !self.check(named).await? && self.unconfirmed.borrow_mut().insert(named) {
                 self.store.put_part(hash, part).await?;
-                self.is_sound.borrow_mut().insert(hash, true);
                 self.sent_bytes.set(self.sent_bytes.get() + length);
             }
             hashes.push(hash);
         }
         Ok(hashes)
+    }
+
+    /// Checks the parts that were sent since the last call. False if the store has not kept one.
+    pub async fn confirm_sent(&self) -> Result<bool> {
+        let sent = self.unconfirmed.take();
+        let listed = match self.trust {
+            Trust::ByLength if !sent.is_empty() => self.store.parts().await?,
+            _ => BTreeMap::new(),
+        };
+        let bar = progress("reading back", sent.len() as u64);
+        let confirm = async |part: Part| {
+            let is_sound = match self.trust {
+                Trust::ReadBack => fetch_part(&self.store, part).await?.is_some(),
+                Trust::ByLength => listed.get(&part.hash) == Some(&part.length),
+            };
+            self.is_sound.borrow_mut().insert(part.hash, is_sound);
+            bar.inc(1);
+            anyhow::Ok(is_sound)
+        };
+        let verdicts = stream::iter(sent).map(confirm).buffer_unordered(FILES_AT_ONCE);
+        Ok(!verdicts.try_collect::<Vec<_>>().await?.contains(&false))
     }
 
     /// Only parts that this run found or sent. Any other is a later run's.

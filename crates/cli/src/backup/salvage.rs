@@ -60,7 +60,7 @@ pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Dou
         store.encryption.ensure_fits(index.key_id)?;
         return Ok((index, Doubts::default()));
     }
-    let parsed = serde_json::from_slice::<Index>(text).ok();
+    let parsed = Index::parse(text).ok();
     let listed = match store.parts().await {
         // Keys that may only read objects cannot list them.
         Err(error) if parsed.is_some() && Bucket::is_forbidden(&error) => BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::{
     fs::{DirBuilder, File, TryLockError},
     io::{self, ErrorKind, Write},
     os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf, absolute},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use tokio::{fs, task::spawn_blocking};
 use tollway_host::{
     durable::{self, NewFile, Readers},
+    os,
     owner::{self, User},
 };
 use tollway_protocol::Hash;
@@ -70,6 +71,21 @@ impl Store {
 
     pub fn is_folder(&self) -> bool {
         matches!(self.place, Place::Folder(_))
+    }
+
+    /// A backup in the folder of its node, or on one of the volumes that this links to, would be lost with it.
+    pub fn ensure_outside(&self, dir: &Path) -> Result<()> {
+        let Place::Folder(folder) = &self.place else { return Ok(()) };
+        let place =
+            real_path(folder).with_context(|| format!("cannot find {}", folder.display()))?;
+        for own in ["", "data", "shares", "progress"].map(|name| dir.join(name)) {
+            ensure!(
+                !own.canonicalize().is_ok_and(|own| place.starts_with(own)),
+                "{} is inside the node's own folder, and would be lost with it. Back up to another disk",
+                folder.display()
+            );
+        }
+        Ok(())
     }
 
     /// Makes a folder if need be, for its owner alone, and keeps other runs from writing there. A bucket has
@@ -237,6 +253,20 @@ impl Store {
     }
 }
 
+/// With no link and no `..`, though its end need not exist yet.
+fn real_path(path: &Path) -> io::Result<PathBuf> {
+    let mut real = PathBuf::new();
+    for component in absolute(path)?.components() {
+        if component == Component::ParentDir {
+            real.pop();
+        } else {
+            real.push(component);
+            real = real.canonicalize().unwrap_or(real);
+        }
+    }
+    Ok(real)
+}
+
 fn name_of(hash: Hash) -> String {
     format!("{PARTS}/{hash}")
 }
@@ -263,5 +293,13 @@ async fn list(folder: &Path) -> Result<Vec<(String, u64)>> {
 /// A crash leaves the old file or the new.
 async fn replace(path: &Path, bytes: Bytes) -> Result<()> {
     let mut file = NewFile::begin(path, Readers::Owner)?;
-    Ok(spawn_blocking(move || file.write_all(&bytes).and_then(|()| file.replace())).await??)
+    let path = path.to_owned();
+    let write = move || {
+        file.write_all(&bytes)?;
+        file.replace()?;
+        // Or reading it back would show only what this machine remembers.
+        File::open(path).iter().for_each(os::evict);
+        io::Result::Ok(())
+    };
+    Ok(spawn_blocking(write).await??)
 }

@@ -4,7 +4,7 @@
 //! counts. So the backup outlives an index that rots or is lost, and a delayed write that puts an earlier
 //! index in its place on a server that ignores conditions.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tollway_protocol::Hash;
 
@@ -59,6 +59,8 @@ pub async fn newest(store: &Store, found: Option<Bytes>) -> Result<Option<Bytes>
 pub async fn add(store: &Store, index: &Bytes) -> Result<()> {
     let own = Version::of(index);
     store.put(&own.path(), index.clone()).await?;
+    let kept = store.get(&own.path(), None).await?;
+    ensure!(kept.as_ref() == Some(index), "the store has not kept {} as it was sent", own.path());
     // Those that stay do no harm, and the next run removes them.
     let earlier = list(store).await.unwrap_or_default().into_iter();
     let mut earlier =

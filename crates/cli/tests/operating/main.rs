@@ -37,6 +37,7 @@ mod leaders;
 mod leaks;
 mod learning;
 mod long_transfers;
+mod lost_files;
 mod mandates;
 mod manual;
 mod misbehaviour;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tollway_host::data_files::{self, HEADER_BYTES, body_of};
-use tollway_protocol::{EpochMark, Hash, Header, Height, Timestamp, decode};
+use tollway_protocol::{EpochMark, Finality, Hash, Header, Height, Timestamp, decode};
 use tollway_store::{
     edit::{Change, Edit},
     name::SegmentName,
@@ -19,6 +19,7 @@ use tollway_store::{
 };
 
 use super::{BlockId, contents::Heights};
+use crate::reach::Point;
 
 /// A node pads a write with fewer zeros than this.
 const PADDING_BYTES: usize = 4096;
@@ -37,6 +38,22 @@ pub struct Blocks {
     pub(super) layout: Option<Layout>,
     /// The last change that its committed blocks have recorded.
     pub(super) mark: Option<EpochMark>,
+    /// `None` in an index that was written without them.
+    pub(super) slices: Option<Slices>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Slices {
+    /// The latest of which the file has a proof.
+    pub proved: Option<Point>,
+    /// Those of blocks that the file does not commit.
+    pub stored: Vec<StoredSlice>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StoredSlice {
+    pub point: Point,
+    pub borrowed: Vec<Borrowed>,
 }
 
 /// What shows whether a block is whole that has batches in an earlier file.
@@ -47,6 +64,16 @@ pub(super) struct Layout {
     /// The bytes that are neither a sound record nor padding.
     pub holes: Vec<Range<usize>>,
     pub borrowed: Vec<Borrowed>,
+    /// Of the file's body. `None` in an index that was written without it.
+    pub length: Option<usize>,
+}
+
+impl Layout {
+    /// Whether the file has these bytes, and they are sound.
+    pub fn has(&self, bytes: &Range<usize>) -> bool {
+        let overlaps = |hole: &Range<usize>| hole.start < bytes.end && bytes.start < hole.end;
+        self.length.is_none_or(|length| bytes.end <= length) && !self.holes.iter().any(overlaps)
+    }
 }
 
 /// Where the file with this salt has batches of the block at this height.
@@ -72,7 +99,7 @@ impl Blocks {
             (blocks.last, blocks.time) = (blocks.last.max(Some(id)), blocks.time.max(header.time));
         }
         let (mut committed, mut stored, mut borrowed) = (Vec::new(), Vec::new(), Vec::new());
-        let mut highest = None;
+        let (mut highest, mut slices) = (None, Slices::default());
         for Edit { height, block, change } in scan.usable_edits() {
             let (contents, segments) = match change {
                 Change::Stored { contents, segments } => (contents, segments),
@@ -80,33 +107,62 @@ impl Blocks {
                     committed.push(height);
                     continue;
                 }
-                Change::Fingerprinted(_) | Change::SliceProved { .. } => continue,
+                Change::SliceProved { proof } => {
+                    let proof = scan.records.get(&proof).map(|it| decode::<Finality>(it.body));
+                    let slice = proof.and_then(Result::ok).map(|it| Point::of(&it.header));
+                    slices.proved = slices.proved.max(slice);
+                    continue;
+                }
+                Change::Fingerprinted(_) => continue,
             };
             let others = segments.iter().filter(|&&other| other != segment);
             blocks.needs.extend(others.clone().map(|other| other.number));
             let is_abandoned = hashes.get(&height).is_some_and(|hash| *hash != block);
             let header = Header::deserialize(&mut { scan.records.get(&contents)?.body }).ok()?;
-            // A slice must not pass for its block, which a later file may have lost.
-            if is_abandoned || header.is_slice() {
+            if is_abandoned {
                 continue;
             }
-            stored.push(height);
-            if hashes.contains_key(&height) {
-                highest = highest.max(Some((height, contents)));
-            }
+            let mut elsewhere = Vec::new();
             for &SegmentName { number, salt } in others {
                 let Contents { batches, .. } = decode(scan.records.get(&contents)?.body).ok()?;
                 let there = batches.into_iter().filter(|batch| batch.segment == number);
                 let runs = RangeSet::from_iter(there.map(Address::range));
-                borrowed.extend(runs.into_iter().map(|bytes| Borrowed { height, salt, bytes }));
+                elsewhere.extend(runs.into_iter().map(|bytes| Borrowed { height, salt, bytes }));
+            }
+            // A slice must not pass for its block, which a later file may have lost.
+            if header.is_slice() {
+                slices.stored.push(StoredSlice { point: Point::of(&header), borrowed: elsewhere });
+                continue;
+            }
+            stored.push(height);
+            borrowed.append(&mut elsewhere);
+            if hashes.contains_key(&height) {
+                highest = highest.max(Some((height, contents)));
             }
         }
         if let Some((_, contents)) = highest {
             blocks.mark =
                 decode::<Contents>(scan.records.get(&contents)?.body).ok()?.compact.mark();
         }
-        let layout = Some(Layout { salt: segment.salt, holes: holes(&scan, body), borrowed });
-        Some(Self { committed: runs(committed), stored: runs(stored), layout, ..blocks })
+        let (holes, length) = (holes(&scan, body), Some(body.len()));
+        let layout = Some(Layout { salt: segment.salt, holes, borrowed, length });
+        Some(Self {
+            committed: runs(committed),
+            stored: runs(stored),
+            layout,
+            slices: Some(slices),
+            ..blocks
+        })
+    }
+
+    pub(super) fn open_slices(&self) -> impl Iterator<Item = &StoredSlice> {
+        self.slices.iter().flat_map(|slices| &slices.stored)
+    }
+
+    /// The heights of the slices that it has, or has a proof of.
+    pub(super) fn sliced_heights(&self) -> Heights {
+        let proved = self.slices.as_ref().and_then(|slices| slices.proved);
+        runs(self.open_slices().map(|slice| slice.point).chain(proved).map(|it| it.height))
     }
 
     pub(super) fn heights(&self) -> Heights {

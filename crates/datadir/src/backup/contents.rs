@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tollway_history::{ShareName, is_sound_share};
 use tollway_host::data_files::{self, body_of};
 use tollway_ledger::{GenesisKeys, Restore};
+use tollway_node::sync::OpenSlice;
 use tollway_protocol::{Boundary, ChainSpec, Finality, Hash, Header, Height, SignedChange, decode};
 use tollway_store::{name::SegmentName, open::Label};
 
@@ -18,7 +19,10 @@ use super::{
     headers::Slots,
     names_in,
 };
-use crate::Folder;
+use crate::{
+    Folder,
+    reach::{self, Point},
+};
 
 /// Runs of heights, ascending.
 pub(super) type Heights = Vec<Range<u64>>;
@@ -54,6 +58,8 @@ pub enum Contents {
     },
     Headers(Heights),
     Blocks(Blocks),
+    /// The file in `data/open`, with the slice that it proves.
+    Open(Point),
 }
 
 impl Contents {
@@ -62,6 +68,15 @@ impl Contents {
         match self {
             Self::Snapshot { carrier, .. } => Some(*carrier),
             Self::Blocks(blocks) => blocks.last,
+            _ => None,
+        }
+    }
+
+    /// The latest slice of which it has a proof.
+    pub fn last_slice(&self) -> Option<Point> {
+        match self {
+            Self::Open(slice) => Some(*slice),
+            Self::Blocks(blocks) => blocks.slices.as_ref()?.proved,
             _ => None,
         }
     }
@@ -76,17 +91,24 @@ impl Contents {
 
     /// Whether it was found by a program that checked less.
     pub fn is_outdated(&self) -> bool {
-        matches!(self, Self::Blocks(Blocks { layout: None, .. }))
+        matches!(self, Self::Blocks(Blocks { slices: None, .. }))
     }
 
-    /// Whether it has every header or block that an earlier copy of the file had.
+    /// Whether it has every header, block or slice that an earlier copy of the file had.
     pub fn covers(&self, earlier: &Self) -> bool {
         let has_all = |own: &Heights, wanted| includes(&RangeSet::from_iter(own.clone()), wanted);
         match (self, earlier) {
             (Self::Headers(own), Self::Headers(earlier)) => has_all(own, earlier),
-            (Self::Blocks(own), Self::Blocks(earlier)) => {
-                has_all(&own.committed, &earlier.committed) && has_all(&own.stored, &earlier.stored)
+            (Self::Blocks(own), Self::Blocks(other)) => {
+                has_all(&own.committed, &other.committed)
+                    && has_all(&own.stored, &other.stored)
+                    && other.open_slices().all(|slice| {
+                        own.open_slices().any(|it| it.point == slice.point)
+                            || own.committed.iter().any(|run| run.contains(&slice.point.height.0))
+                    })
+                    && self.last_slice() >= earlier.last_slice()
             }
+            (Self::Open(own), Self::Open(earlier)) => own >= earlier,
             _ => *earlier == Self::Unsound,
         }
     }
@@ -137,6 +159,7 @@ impl Examiner {
             (_, Some(segment)) => Blocks::of(segment, body).map(Contents::Blocks),
             (Section::Blocks, _) => Label::from_bytes(body).map(|_| Contents::Sound),
             (Section::Snapshots, _) => self.snapshot(name, body),
+            (Section::Open, _) => self.open_slice(name, file),
             (Section::Epochs, _) => self.is_sound_epoch(file).then_some(Contents::Sound),
             (Section::Shares, _) => ShareName::parse(name.as_bytes())
                 .filter(|&name| is_sound_share(&self.spec, name, file))
@@ -172,6 +195,11 @@ impl Examiner {
         if self.is_of_records(section, name) {
             return self.unite(name, own, saved);
         }
+        if section == Section::Open {
+            let [own, other] =
+                [own, saved].map(|file| self.examine(section, name, file).last_slice());
+            return (other > own).then(|| saved.clone());
+        }
         let is_sound = |file| self.examine(section, name, file) != Contents::Unsound;
         (!is_sound(own) && is_sound(saved)).then(|| saved.clone())
     }
@@ -196,6 +224,13 @@ impl Examiner {
         let is_whole = ends.len() == restore.chunks() as usize;
         (is_whole && name == snapshot_name(state))
             .then(|| Contents::Snapshot { state, carrier: BlockId::of(&header) })
+    }
+
+    fn open_slice(&self, name: &str, file: &[u8]) -> Option<Contents> {
+        if name != hex::encode(OpenSlice::NAME) || !file.starts_with(&data_files::header()) {
+            return None;
+        }
+        reach::slice_in(file, &self.spec).map(Contents::Open)
     }
 
     fn is_sound_epoch(&self, file: &[u8]) -> bool {

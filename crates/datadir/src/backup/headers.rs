@@ -32,7 +32,7 @@ pub struct Slots {
 }
 
 impl Slots {
-    pub(super) fn of(spec: &ChainSpec) -> Self {
+    pub(crate) fn of(spec: &ChainSpec) -> Self {
         Self { bytes: slot::bytes(spec) as u64 }
     }
 
@@ -214,6 +214,17 @@ impl HeaderFile {
             file.write_all_at(&bytes[within], run.start)?;
         }
         Ok(())
+    }
+
+    /// Whether the file has a slot for this height. Only a commit makes it longer.
+    pub fn reaches(&self, height: Height) -> bool {
+        self.slots.count(self.length) > height.0
+    }
+
+    /// The height of the mark, even if the file no longer reaches it.
+    pub fn mark(&self) -> Option<Height> {
+        let bytes = self.read(&self.slots.at(slot::MARK)).ok()?;
+        Some(block_in(&bytes, slot::MARK)?.height)
     }
 
     /// For a copy that lacks headers which the mark vouches for.

@@ -2,7 +2,7 @@
 
 use tollway_history::share_name_of;
 use tollway_host::data_files;
-use tollway_node::epochs::files::Name as EpochName;
+use tollway_node::{epochs::files::Name as EpochName, sync::OpenSlice};
 use tollway_protocol::{Boundary, Finality, SignedChange, decode, encode};
 use tollway_store::open::{LABEL_NAME, Label};
 
@@ -23,6 +23,9 @@ impl Examiner {
         }
         if Label::from_bytes(body).is_some_and(|label| label.network == network) {
             return Some((Section::Blocks, Self::label_name()));
+        }
+        if OpenSlice::newest_in(body, &self.spec).is_some() {
+            return Some((Section::Open, hex::encode(OpenSlice::NAME)));
         }
         if let Some((Finality { header, .. }, _)) = snapshot_manifest(body) {
             return Some((Section::Snapshots, snapshot_name(header.carried.height)));

@@ -177,7 +177,7 @@ impl NodeFiles {
             examiner.learn_epochs(self, readable_files(&self.arrived(Section::Epochs))?)?;
             // A mended file keeps its name, and may have blocks that no summary knows of.
             remove_folder(&self.data.join(tollway_store::INDEX_PARTITION))?;
-            for section in [Section::Snapshots, Section::Blocks, Section::Epochs] {
+            for section in [Section::Snapshots, Section::Blocks, Section::Open, Section::Epochs] {
                 self.install_files(section, examiner)?;
             }
         }

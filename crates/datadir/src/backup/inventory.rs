@@ -12,6 +12,7 @@ use super::{
     BlockId, Contents,
     blocks::{Blocks, Borrowed},
 };
+use crate::reach::{Point, Reach};
 
 /// Why a node that is restored alone could not use all that it is given.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +28,8 @@ pub enum Flaw {
 pub enum Loss {
     #[error("block {0} is damaged or missing")]
     Block(Height),
+    #[error("a certified slice of block {0}, which is open, is damaged or missing")]
+    Slice(Height),
     #[error("the header of block {0}, which its shares need, is damaged or missing")]
     Header(Height),
     #[error("data/epochs/{0} is damaged")]
@@ -51,6 +54,9 @@ pub struct Inventory {
     pub(super) headers: RangeSet<u64>,
     pub(super) committed: RangeSet<u64>,
     pub(super) stored: RangeSet<u64>,
+    /// The slices whose transfers it has, and those of which it has a proof.
+    stored_slices: BTreeSet<Point>,
+    proved_slices: BTreeSet<Point>,
     /// Of the newest block.
     pub(super) time: Timestamp,
     /// The height of each state, and of the block that carries it.
@@ -96,6 +102,7 @@ impl Inventory {
         let (mut all, mut logs) = (Self::default(), Vec::new());
         for Entry { name, contents, is_whole } in files {
             let Some(contents) = contents.filter(|_| is_whole) else { continue };
+            all.proved_slices.extend(contents.last_slice());
             let verdict = BlockId::ending_share(name).and_then(|last| is_on_chain.get(&last));
             match contents {
                 _ if verdict == Some(&false) => {}
@@ -117,6 +124,7 @@ impl Inventory {
                 }
                 Contents::Headers(heights) => all.headers.extend(heights.clone()),
                 Contents::Blocks(blocks) => logs.push(blocks),
+                Contents::Open(_) => {}
             }
         }
         all.add_blocks(&logs);
@@ -127,16 +135,21 @@ impl Inventory {
 
     fn add_blocks(&mut self, files: &[&Blocks]) {
         let layouts = files.iter().filter_map(|blocks| blocks.layout.as_ref());
-        let holes =
-            BTreeMap::from_iter(layouts.map(|it| (it.salt, RangeSet::from_iter(it.holes.clone()))));
+        let layouts = BTreeMap::from_iter(layouts.map(|layout| (layout.salt, layout)));
+        let last_state = self.snapshots.keys().next_back().copied().unwrap_or_default();
+        let is_lost = |Borrowed { height, salt, bytes }: &Borrowed| match layouts.get(salt) {
+            Some(layout) => !layout.has(bytes),
+            // Up to that state, the other file may have been pruned.
+            None => *height > last_state,
+        };
         for blocks in files {
             let mut stored = RangeSet::from_iter(blocks.stored.clone());
-            for Borrowed { height, salt, bytes } in blocks.layout.iter().flat_map(|it| &it.borrowed)
-            {
-                if holes.get(salt).is_some_and(|holes| holes.overlaps(bytes)) {
-                    stored.remove(height.0..height.next().0);
-                }
+            let borrowed = blocks.layout.iter().flat_map(|layout| &layout.borrowed);
+            for Borrowed { height, .. } in borrowed.filter(|it| is_lost(it)) {
+                stored.remove(height.0..height.next().0);
             }
+            let intact = blocks.open_slices().filter(|slice| !slice.borrowed.iter().any(is_lost));
+            self.stored_slices.extend(intact.map(|slice| slice.point));
             self.stored.extend(stored);
             self.committed.extend(blocks.committed.clone());
             self.time = self.time.max(blocks.time);
@@ -147,6 +160,26 @@ impl Inventory {
     /// The highest committed block that is held whole.
     pub fn tip(&self) -> Height {
         Height(self.committed.intersection(&self.stored).last().map_or(0, |run| run.end - 1))
+    }
+
+    /// With what the node's own folder claims.
+    pub fn reach(&self, nodes_claims: &[Point]) -> Reach {
+        let (tip, held) = (self.tip(), self.proved_slices.intersection(&self.stored_slices));
+        let open = held.filter(|slice| slice.height == tip.next()).max();
+        let claims = self.proved_slices.iter().chain(nodes_claims).copied();
+        Reach::of(open.copied().unwrap_or(Point::whole(tip)), claims)
+    }
+
+    /// What it lacks above its last whole block, by those claims.
+    pub fn lost_end(&self, nodes_claims: &[Point]) -> Option<Loss> {
+        let (reach, next) = (self.reach(nodes_claims), self.tip().next());
+        if !reach.falls_short() {
+            None
+        } else if reach.claimed < Point::whole(next) {
+            Some(Loss::Slice(next))
+        } else {
+            Some(Loss::Block(next))
+        }
     }
 
     /// A node believes only the headers that link to its newest block, and only the shares that those name.
@@ -202,7 +235,8 @@ impl Inventory {
         let first = Some(self.first_required(release));
         let first_shared = self.shared.first().map(|run| run.start);
         let unlinked = first_gap(&self.headers | &self.committed, first_shared);
-        first_gap(&whole | &pruned, first).map(Loss::Block).or(unlinked.map(Loss::Header))
+        let missing = first_gap(&whole | &pruned, first).map(Loss::Block);
+        missing.or(unlinked.map(Loss::Header)).or(self.lost_end(&[]))
     }
 
     /// The node has to keep every block from this one up, whole or as a share, whatever its files show.

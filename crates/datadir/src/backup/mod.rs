@@ -31,36 +31,43 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use tollway_history::ShareName;
 use tollway_host::data_files::{self, HEADER_BYTES};
-use tollway_node::sync::Custody;
+use tollway_node::sync::{Custody, OpenSlice};
+use tollway_protocol::Height;
 
 pub use self::{
     contents::{BlockId, Contents, Examiner},
-    headers::{HeaderFile, Merger, TwoChains},
+    headers::{HeaderFile, Merger, Slots, TwoChains},
     install::ShareListing,
     inventory::{Entry, Flaw, Inventory, Loss, Release},
     own_file::{OwnFile, read_sectors},
 };
-use super::share_folder::{self, Places, layout};
+use super::{
+    reach::{self, Point},
+    share_folder::{self, Places, layout},
+};
 
-/// In the order of copying. The blocks that a running validator prunes meanwhile are in its shares by then.
+/// In the order of copying. The blocks that a running validator prunes meanwhile are in its shares by then,
+/// and the slice that `Open` names is in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Section {
     Snapshots,
     Headers,
+    Open,
     Blocks,
     Epochs,
     Shares,
 }
 
 impl Section {
-    pub const ALL: [Self; 5] =
-        [Self::Snapshots, Self::Headers, Self::Blocks, Self::Epochs, Self::Shares];
+    pub const ALL: [Self; 6] =
+        [Self::Snapshots, Self::Headers, Self::Open, Self::Blocks, Self::Epochs, Self::Shares];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Snapshots => "snapshots",
             Self::Headers => "headers",
+            Self::Open => OpenSlice::PARTITION,
             Self::Blocks => "blocks",
             Self::Epochs => "epochs",
             Self::Shares => share_folder::FOLDER,
@@ -122,6 +129,17 @@ impl NodeFiles {
 
     pub fn headers(&self, examiner: &Examiner) -> Result<HeaderFile> {
         HeaderFile::open(&self.folder(Section::Headers), examiner.slots())
+    }
+
+    pub fn claims(&self, examiner: &Examiner) -> Vec<Point> {
+        reach::claims_beside_the_log(&self.data, &examiner.spec)
+    }
+
+    /// As when its `data` is not mounted, or it has never run.
+    pub fn is_empty(&self, examiner: &Examiner) -> Result<bool> {
+        Ok(self.names_with_records()?.is_empty()
+            && !self.headers(examiner)?.reaches(Height(1))
+            && self.names(Section::Shares)?.is_empty())
     }
 
     /// The files of the block log that hold anything. A start alone leaves a label and empty files.

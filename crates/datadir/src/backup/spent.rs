@@ -42,6 +42,7 @@ impl Inventory {
             }
             (_, Some(Contents::Blocks(blocks))) => {
                 is_gone(file)
+                    && self.has_closed(blocks, &cover)
                     && (self.is_pruned(blocks, &cover, release)
                         || (!file.is_whole && self.has_all(blocks)))
             }
@@ -80,11 +81,17 @@ impl Inventory {
         cover
     }
 
+    /// Whether the blocks of the file's slices are whole elsewhere.
+    fn has_closed(&self, blocks: &Blocks, cover: &Cover) -> bool {
+        let whole = &self.committed & &self.stored;
+        includes(&(&whole | &cover.kept), &blocks.sliced_heights())
+    }
+
     fn has_all(&self, blocks: &Blocks) -> bool {
         includes(&self.committed, &blocks.committed) && includes(&self.stored, &blocks.stored)
     }
 
-    /// If so, it can do without a damaged file whose heights were never known.
+    /// If so, it can do without a file in which no block is known to be.
     fn lacks_no_block(&self, cover: &Cover, release: &Release) -> bool {
         let Release { spec, node, .. } = *release;
         let (whole, end) = (&self.committed & &self.stored, self.tip().next().0);
@@ -93,7 +100,8 @@ impl Inventory {
         let seated = first_seat.filter(|_| spec.epoch_at(self.tip()).index_of(&node).is_some());
         let first_shared = seated.map_or(end, |epoch| epoch.first_height().0.clamp(1, end));
         let given_up = release.first_height.0.clamp(1, end);
-        whole.gaps(&(unexpired..end)).next().is_none()
+        !self.reach(&[]).falls_short()
+            && whole.gaps(&(unexpired..end)).next().is_none()
             && (&whole | &cover.kept).gaps(&(given_up..end)).next().is_none()
             && (&whole | &cover.shared).gaps(&(first_shared..end)).next().is_none()
     }
@@ -102,7 +110,9 @@ impl Inventory {
     fn is_pruned(&self, blocks: &Blocks, cover: &Cover, release: &Release) -> bool {
         let Release { spec, node, expiry: Some(expiry), .. } = *release else { return false };
         let heights = blocks.heights();
-        let Some(last) = heights.iter().map(|run| Height(run.end - 1)).max() else { return true };
+        let Some(last) = heights.iter().map(|run| Height(run.end - 1)).max() else {
+            return self.lacks_no_block(cover, release);
+        };
         let had_seat = spec.epoch_at(last).index_of(&node).is_some();
         let keeps_shares = had_seat && spec.epoch_at(self.tip()).index_of(&node).is_some();
         // Only the time of the file's last block is known, and only that block matters.

@@ -347,6 +347,7 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
             needs,
             layout: None,
             mark: None,
+            slices: None,
         };
         (log_file(spec, number).0, Contents::Blocks(blocks))
     };

@@ -1,8 +1,8 @@
 //! The newest slice that this node has proved to be final, from one start to the next.
 //!
 //! Clients hold certificates of it, and until its block is whole nothing else shows that. So its proof is synced
-//! before any client hears of it, in two places: the block log, which backups copy, and `data/open`, which
-//! shows that the log has lost its newest file.
+//! before any client hears of it, in two places: the block log, and `data/open`, which shows that the log
+//! has lost its newest file.
 
 use std::{future::pending, sync::Arc};
 
@@ -16,8 +16,6 @@ use tollway_host::{
 };
 use tollway_protocol::{ChainSpec, Finality, Hash, Header, Slice, decode, encode};
 use tollway_store::Store;
-
-const NAME: &[u8] = b"proof";
 
 /// The file has two slots that are written in turn, so a torn write leaves the proof before it.
 const SLOT_BYTES: usize = 4096;
@@ -48,6 +46,7 @@ struct SlotFile {
 
 impl OpenSlice {
     pub const PARTITION: &str = "open";
+    pub const NAME: &[u8] = b"proof";
 
     /// It writes nothing, so it serves for a stopped node's folder too.
     pub async fn load(
@@ -56,13 +55,11 @@ impl OpenSlice {
         store: &Store,
         disk: Box<dyn Disk>,
     ) -> Self {
-        let bytes = match read_small(&*disk, NAME, 2 * SLOT_BYTES).await {
+        let bytes = match read_small(&*disk, Self::NAME, 2 * SLOT_BYTES).await {
             Ok(bytes) => bytes,
             Err(error) => stop(host, "read data/open", error).await,
         };
-        let sound = |(slot, bytes)| Some((slot, proof_in(bytes, spec)?));
-        let slots = bytes.chunks(SLOT_BYTES).enumerate().filter_map(sound);
-        let last = slots.max_by_key(|(_, proof)| proof.header.view);
+        let last = Self::newest_in(&bytes, spec);
         let next_slot = last.as_ref().map_or(0, |(slot, _)| 1 - slot);
         let proofs = store.slice_proof().await.into_iter().chain(last.map(|(_, proof)| proof));
         let newest = Watch::default();
@@ -74,6 +71,13 @@ impl OpenSlice {
         }
         let file = Arc::new(Mutex::new(SlotFile { disk, opened: None, next_slot }));
         Self { host: host.clone(), spec: spec.clone(), store: store.clone(), file, newest }
+    }
+
+    /// The latest proof in the file's body whose checksum holds, with its slot.
+    pub fn newest_in(body: &[u8], spec: &ChainSpec) -> Option<(usize, Finality)> {
+        let sound = |(slot, bytes)| Some((slot, proof_in(bytes, spec)?));
+        let slots = body.chunks(SLOT_BYTES).enumerate().filter_map(sound);
+        slots.max_by_key(|(_, proof)| proof.header.view)
     }
 
     /// The newest, unless the log has its whole block.
@@ -138,11 +142,11 @@ impl SlotFile {
 
     /// The proof that is about to be written supersedes all that a file which cannot be opened may hold.
     async fn open(&self) -> Result<Arc<dyn File>, DiskError> {
-        if let Ok((file, _)) = self.disk.open(NAME).await {
+        if let Ok((file, _)) = self.disk.open(OpenSlice::NAME).await {
             return Ok(file);
         }
-        self.disk.remove(NAME).await?;
-        Ok(self.disk.open(NAME).await?.0)
+        self.disk.remove(OpenSlice::NAME).await?;
+        Ok(self.disk.open(OpenSlice::NAME).await?.0)
     }
 }
 

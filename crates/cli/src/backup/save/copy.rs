@@ -158,13 +158,20 @@ impl Copier<'_> {
         }
         if contents == Contents::Unsound {
             // These may be half written. What is left of any other file may be all that there is.
-            if source.section == Section::Snapshots || source.is_being_written() {
+            if matches!(source.section, Section::Snapshots | Section::Open)
+                || source.is_being_written()
+            {
                 return Ok(Copied::Nothing);
             }
             note(format_args!("warning: {} fails its check", source.path.display()));
             if !has_all || !earlier.is_none_or(is_unsound) {
                 return Ok(Copied::Nothing);
             }
+        }
+        let held =
+            earlier.filter(|saved| self.parts.hold(saved)).and_then(|it| it.contents.as_ref());
+        if source.section == Section::Open && held.is_some_and(|held| !contents.covers(held)) {
+            return Ok(Copied::Nothing);
         }
         self.send(source, bytes, contents).await
     }

@@ -5,15 +5,17 @@ mod copy;
 
 use std::{collections::BTreeSet, fmt, fs, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tollway_daemon::notes;
-use tollway_datadir::backup::{
-    BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains,
+use tollway_datadir::{
+    backup::{BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains},
+    reach::Point,
 };
+use tollway_protocol::Height;
 
 use self::copy::Copier;
 use super::{
@@ -61,10 +63,19 @@ struct Run {
 #[tokio::main(flavor = "current_thread")]
 pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) -> Result<BackedUp> {
     let (node, store) = (Node::open(&options)?, Store::at(&options)?);
+    store.ensure_outside(&options.dir)?;
+    ensure!(
+        !node.files.is_empty(&node.examiner)?,
+        "the node has no blocks. Mount its `data`, or let it run first. If it was wiped, it is behind its \
+         backup, which is left as it is"
+    );
     let _lock = store.lock(&options.dir)?;
     let trust = if no_read_back { Trust::ByLength } else { Trust::ReadBack };
     let mut run = Run::begin(node, store, trust).await?;
+    // Before any file is copied, since a running node goes on.
+    let claims = run.node.files.claims(&run.node.examiner);
     let earlier_tip = run.ensure_node_extends_backup()?.map(|tip| tip.height);
+    run.ensure_node_knows_last_slice(&claims)?;
 
     let (mut flaw, mut loss, mut unread) = (None, None, Vec::new());
     let mut inventory = Inventory::default();
@@ -73,10 +84,10 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
             tokio::time::sleep(PASS_PAUSE).await;
         }
         run.node.examiner.learn_epochs(&run.node.files, Vec::new())?;
-        unread = Copier { node: &run.node, parts: &run.parts }.copy_all(&mut run.index).await?;
+        unread = run.copy().await?;
         run.ensure_one_chain()?;
         inventory = run.inventory().await?;
-        (flaw, loss) = (inventory.flaw(earlier_tip), run.loss_in(&inventory)?);
+        (flaw, loss) = (inventory.flaw(earlier_tip), run.loss_in(&inventory, &claims)?);
         // A file that seems damaged at first may only have been half written.
         if flaw.is_none() && (loss.is_none() || pass > 1) {
             break;
@@ -215,6 +226,51 @@ impl Run {
         Ok(Some(tip))
     }
 
+    fn ensure_node_knows_last_slice(&self, claims: &[Point]) -> Result<()> {
+        let slices =
+            self.index.files().filter_map(|(_, _, file)| file.contents.as_ref()?.last_slice());
+        let Some(slice) = slices.max() else { return Ok(()) };
+        let Node { files, examiner, .. } = &self.node;
+        if claims.iter().any(|claim| *claim >= slice)
+            || files.headers(examiner)?.reaches(slice.height)
+        {
+            return Ok(());
+        }
+        for name in files.names_with_records()?.iter().rev() {
+            let own = fs::read(files.folder(Section::Blocks).join(name)).unwrap_or_default();
+            let own = examiner.examine(Section::Blocks, name, &own);
+            let last_block = own.last_block().map(|block| Point::whole(block.height));
+            if own.last_slice().max(last_block) >= Some(slice) {
+                return Ok(());
+            }
+            // Slices follow the last whole block.
+            if last_block.is_some() {
+                break;
+            }
+        }
+        bail!(
+            "the node is behind its backup, which is left as it is: it lacks a certified slice of block {}. \
+             Restore it, or let it catch up. After a choice of chains, back up to a new place",
+            slice.height
+        )
+    }
+
+    /// The index takes the node's files only once the store is seen to hold all that was sent. Returns an error for
+    /// each of those files that could not be read.
+    async fn copy(&mut self) -> Result<Vec<Error>> {
+        for _ in 0..PASSES_MAX {
+            let mut index = self.index.clone();
+            let unread =
+                Copier { node: &self.node, parts: &self.parts }.copy_all(&mut index).await?;
+            if self.parts.confirm_sent().await? {
+                self.index = index;
+                return Ok(unread);
+            }
+            note("warning: a part that was just written cannot be read back, so it is sent again");
+        }
+        bail!("the store does not keep what is written to it. The backup is left as it was")
+    }
+
     /// A node keeps the snapshots of a chain that it has left. They are of no use to a backup.
     fn ensure_one_chain(&mut self) -> Result<()> {
         let (headers, mut foreign) = (self.node.files.headers(&self.node.examiner)?, Vec::new());
@@ -240,10 +296,17 @@ impl Run {
         Ok(Inventory::of(entries, &is_on_chain))
     }
 
-    /// Only the node's headers show that its newest blocks are lost.
-    fn loss_in(&self, inventory: &Inventory) -> Result<Option<Loss>> {
-        let loss = self.node.loss_in(inventory);
-        let (None, Some(next)) = (&loss, inventory.header_beyond_tip()) else { return Ok(loss) };
+    /// Only the node's headers and its other `claims` show that its newest blocks are lost.
+    fn loss_in(&self, inventory: &Inventory, claims: &[Point]) -> Result<Option<Loss>> {
+        if let Some(loss) = self.node.loss_in(inventory) {
+            return Ok(Some(loss));
+        }
+        let Some(next) = inventory.header_beyond_tip() else {
+            let has_no_block = inventory.reach(claims).proved == Point::whole(Height::GENESIS);
+            return Ok(inventory
+                .lost_end(claims)
+                .or(has_no_block.then_some(Loss::Block(Height(1)))));
+        };
         let is_foreign = self.node.files.headers(&self.node.examiner)?.breaks_at(next)?;
         Ok(if is_foreign { None } else { Some(Loss::Block(next)) })
     }

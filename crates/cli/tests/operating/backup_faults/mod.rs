@@ -5,6 +5,7 @@ mod encrypted;
 mod followers;
 mod indexes;
 mod past;
+mod places;
 mod providers;
 mod restoring;
 mod rot;
@@ -390,7 +391,7 @@ async fn a_part_that_the_server_cannot_read_costs_a_restore_no_other_file() {
 
 #[tokio::test]
 async fn a_backup_waits_for_a_busy_server_and_needs_no_authorities_for_plain_http() {
-    let (past, server) = (Past::of(0, "forever").await, Server::start().await);
+    let (past, server) = (Past::of(1, "forever").await, Server::start().await);
     // One more than the library's own attempts.
     let mut refusals = std::iter::repeat_n(StatusCode::SERVICE_UNAVAILABLE, 12);
     server.hook(move |_| ready(refusals.next()));

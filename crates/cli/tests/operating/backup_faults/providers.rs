@@ -60,7 +60,7 @@ async fn a_server_that_refuses_one_form_of_a_request_gets_the_same_backup_by_ano
 
 #[tokio::test]
 async fn a_backup_waits_for_a_gateway_that_restarts() {
-    let past = Past::of(0, "forever").await;
+    let past = Past::of(1, "forever").await;
     for status in [Some(StatusCode::INTERNAL_SERVER_ERROR), Some(StatusCode::BAD_GATEWAY), None] {
         let (server, listings) = (Server::start().await, Arc::new(AtomicUsize::new(0)));
         let counted = listings.clone();
@@ -99,7 +99,7 @@ async fn a_restore_outlasts_a_failing_server_and_soon_gives_up_a_part_that_alway
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_goes_to_the_server_that_the_variable_for_s3_names() {
-    let past = Past::of(0, "forever").await;
+    let past = Past::of(1, "forever").await;
     let (general, specific) = (Server::start().await, Server::start().await);
     let mut backup = command(past.root(), &format!("backup s3://bucket {DIR}"));
     backup.env("AWS_ENDPOINT_URL", general.url()).env("AWS_ENDPOINT_URL_S3", specific.url());
@@ -111,7 +111,7 @@ async fn a_backup_goes_to_the_server_that_the_variable_for_s3_names() {
 /// The server is also the proxy, so that the name need not resolve.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_wants_the_bucket_in_its_host_name_takes_a_backup() {
-    let (past, server) = (Past::of(0, "forever").await, Server::start().await);
+    let (past, server) = (Past::of(1, "forever").await, Server::start().await);
     server.hook(|request| {
         ready((request.headers["host"] != "bucket.localhost").then_some(StatusCode::FORBIDDEN))
     });
@@ -126,7 +126,7 @@ async fn a_server_that_wants_the_bucket_in_its_host_name_takes_a_backup() {
 
 #[tokio::test]
 async fn keys_that_may_not_list_are_told_what_they_lack() {
-    let (past, server) = (Past::of(0, "forever").await, Server::start().await);
+    let (past, server) = (Past::of(1, "forever").await, Server::start().await);
     server.hook(|request| ready((request.method == Method::GET).then_some(StatusCode::FORBIDDEN)));
     let output = server.spawn(past.root(), "backup", DIR).await.unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("s3:ListBucket"), "{output:?}");

@@ -166,7 +166,7 @@ async fn answer(
     if let Some(hooked) = hooked
         && let Some(status) = hooked.await
     {
-        return status.into_response();
+        return (status, [("etag", "\"hooked\"")]).into_response();
     }
     server.apply(request)
 }
