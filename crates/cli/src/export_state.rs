@@ -13,7 +13,7 @@ use crate::{
     export::Table,
     output::progress,
     setup::{accounts::EXPORTED_BALANCE, create_folder, is_vacant, write_json},
-    state_proof::{ACCOUNTS_FILE, PROOF_FILE, Proof, heir},
+    state_proof::{ACCOUNTS_FILE, CLIENTS_FILE, PROOF_FILE, Proof, heir},
 };
 
 #[derive(Args)]
@@ -21,7 +21,7 @@ pub struct Options {
     /// The node's folder. The node must be stopped.
     #[arg(long)]
     dir: PathBuf,
-    /// The folder for accounts.csv and proof.json.
+    /// The folder for accounts.csv, proof.json and for-clients.json. Only the last tells of no account.
     #[arg(long)]
     out: PathBuf,
     /// The last block to include [default: the last whose root is committed]
@@ -105,8 +105,10 @@ pub fn run(Options { dir, out, through }: Options) -> Result<Exported> {
         openings,
         first_keys,
         profiles: state.prove_profiles().map(Hex),
+        for_clients: false,
     };
     write_json(&out.join(PROOF_FILE), &proof)?;
+    write_json(&out.join(CLIENTS_FILE), &proof.for_clients())?;
     accounts.finish()?;
 
     let left_out =

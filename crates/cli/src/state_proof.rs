@@ -1,4 +1,4 @@
-//! `proof.json`, which ties exported accounts to the chain that they came from.
+//! `proof.json`, which ties exported accounts to the chain that they came from, and the part of it that clients get.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +20,7 @@ use tollway_protocol::{
 use crate::{exit::Exit, setup::accounts::Accounts};
 
 pub const PROOF_FILE: &str = "proof.json";
+pub const CLIENTS_FILE: &str = "for-clients.json";
 pub const ACCOUNTS_FILE: &str = "accounts.csv";
 
 /// What `genesis` and `join` need of the file, whichever version of the protocol wrote it.
@@ -29,6 +30,8 @@ pub struct Coverage {
     /// Older programs did not say.
     leaves_out_transfers: Option<bool>,
     pub rules: Option<Rules>,
+    #[serde(default)]
+    for_clients: bool,
     /// The whole file, unless an older program wrote it.
     #[serde(skip)]
     proof: Option<Proof>,
@@ -66,6 +69,20 @@ pub struct Proof {
     /// From version 2: what shows which keys those others must be.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub profiles: Option<Hex<Vec<u8>>>,
+    /// Whether it is a [`ClientsProof`].
+    #[serde(default, skip_serializing)]
+    pub for_clients: bool,
+}
+
+/// What `--in-export` reads of a [`Proof`]: which blocks the export takes in. It tells of no account.
+#[derive(Serialize)]
+pub struct ClientsProof<'a> {
+    for_clients: bool,
+    network: Hash,
+    state: StateSummary,
+    carrier: &'a Option<Hex<Finality>>,
+    block: &'a Option<Hex<Finality>>,
+    epochs: &'a [Hex<Boundary>],
 }
 
 /// The account whose present key the list gives to `account`.
@@ -102,6 +119,7 @@ impl Coverage {
             return Ok(None);
         }
         let mut coverage: Self = read_json(&path)?;
+        ensure!(!coverage.for_clients, only_for_clients(&path));
         let (file, listed, exported) =
             (file.display(), accounts.balances.len(), coverage.state.accounts);
         let advice = "Use the file as `export-state` wrote it";
@@ -165,14 +183,28 @@ impl Coverage {
     }
 }
 
+fn only_for_clients(file: &Path) -> String {
+    format!(
+        "{} is only for `--in-export`, and proves no account. Use the export's own {PROOF_FILE}",
+        file.display()
+    )
+}
+
 /// What to say of a payment that a search of these blocks has ruled out.
 pub fn absence(included: &Included) -> String {
     format!("it is not in blocks 1 to {} (verified against genesis)", included.last)
 }
 
 impl Proof {
+    pub fn for_clients(&self) -> ClientsProof<'_> {
+        let Self { carrier, block, epochs, .. } = self;
+        let (network, state) = (self.network, self.state);
+        ClientsProof { for_clients: true, network, state, carrier, block, epochs }
+    }
+
     /// Checks the proof in `file`, and the accounts beside it.
     pub fn verify(&self, file: &Path, spec: &ChainSpec) -> Result<Proved> {
+        ensure!(!self.for_clients, only_for_clients(file));
         let path = durable::folder_of(file).join(ACCOUNTS_FILE);
         let accounts = Accounts::read(&path)?;
         self.check(&accounts, spec).context(Exit::Unproven)?;

@@ -109,6 +109,26 @@ async fn controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genes
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_file_for_clients_has_only_what_names_the_exported_blocks() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    end_a_network(root).await;
+    let read = |name| tollway_datadir::read_json::<Value>(&root.join("last").join(name)).unwrap();
+    let (whole, public) = (read("proof.json"), read("for-clients.json"));
+    assert!(whole["profiles"].is_string() && whole["first_keys"].is_array());
+    let mut fields = Vec::from_iter(public.as_object().unwrap().keys());
+    fields.sort();
+    assert_eq!(fields, ["block", "carrier", "epochs", "for_clients", "network", "state"]);
+
+    // A genesis that took it for the proof would drop every hold and freeze.
+    let refusal = "is only for `--in-export`";
+    fail(root, "verify --dir network last/for-clients.json", refusal);
+    fs::rename(root.join("last/for-clients.json"), root.join("last/proof.json")).unwrap();
+    succeed(root, "keygen --dir 0 --address 127.0.0.1:1");
+    fail(root, "genesis --dir new --name new --accounts last/accounts.csv 0/card.json", refusal);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_genesis_that_drops_them_is_refused_unless_an_earlier_release_could_have_made_it() {
     let folder = tempdir().unwrap();
     let root = folder.path();

@@ -75,7 +75,8 @@ async fn a_payment_in_an_open_block_outlasts_a_restore_is_exported_and_is_proved
 
     network.start(FOLLOWER).unwrap();
     assert_eq!(status(&network).await["open_slice"], open_slice);
-    let ask = |order, export| format!("{pay} --order fare-{order} --in-export {export}/proof.json");
+    let ask =
+        |order, export| format!("{pay} --order fare-{order} --in-export {export}/for-clients.json");
     assert_eq!(succeed(root, &ask(orders, "all"))["position"], position);
     exit_with(root, &ask(orders + 1, "all"), REFUSED, "not in blocks");
     exit_with(root, &ask(orders, "short"), REFUSED, "not in blocks");
