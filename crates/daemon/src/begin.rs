@@ -23,6 +23,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use tollway_datadir::secret_file;
+use tollway_host::durable;
 use tollway_node::{Journal, Node, UnusedKey};
 use tollway_protocol::ValidatorSecret;
 
@@ -108,7 +109,7 @@ impl Beginning {
                 if self.is_test_network {
                     node.consent_to_begin();
                 } else if !std::mem::replace(&mut has_asked, true) {
-                    fs::write(path(QUESTION), "")?;
+                    durable::write_note(&path(QUESTION), "")?;
                     tracing::info!("no block is known: if the network is new, run `tollway begin`");
                 } else if remove(&path(ANSWER))? {
                     tracing::info!("the operator consents to begin from genesis");
@@ -234,7 +235,7 @@ fn ensure_real_validator(dir: &Path) -> Result<()> {
 
 /// The notice holds until the file is dropped or the process ends.
 fn post(path: &Path, text: &str) -> Result<File> {
-    let notice = fs::write(path, text).and_then(|()| File::open(path));
+    let notice = durable::write_note(path, text).and_then(|()| File::open(path));
     let notice = notice.and_then(|file| file.lock().map(|()| file));
     notice.with_context(|| format!("cannot write {}", path.display()))
 }

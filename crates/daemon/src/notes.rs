@@ -13,7 +13,7 @@ use std::{
 
 use tollway_core::access::Privacy;
 use tollway_host::{
-    durable::{NewFile, Readers},
+    durable::{self, NewFile, Readers},
     owner,
 };
 use tollway_protocol::Timestamp;
@@ -57,7 +57,7 @@ fn replace_status_url(dir: &Path, text: &str) {
     let note = path(dir, STATUS_URL);
     // A new file, so that its owner is the user that runs the node.
     let _ = fs::remove_file(&note);
-    if let Err(error) = fs::write(&note, text) {
+    if let Err(error) = durable::write_note(&note, text) {
         tracing::warn!(%error, "cannot write {}", note.display());
     }
 }

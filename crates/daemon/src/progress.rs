@@ -5,9 +5,9 @@
 //! waits for the note, unless its volume hangs. A validator that cannot write there stops.
 
 use std::{
-    fs::{self, File},
+    fs::{self, DirBuilder, File},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    os::unix::fs::{DirBuilderExt, FileExt},
     path::{Path, PathBuf},
     pin::pin,
     sync::{Arc, OnceLock},
@@ -106,7 +106,7 @@ impl Progress {
     fn prepare_folder(&self) -> io::Result<()> {
         let folder = durable::folder_of(&self.path);
         let note = self.path.clone();
-        fs::create_dir_all(folder)?;
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         self.folder.watch(folder, move |name| note.file_name() == Some(name))
     }
 

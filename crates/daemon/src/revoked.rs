@@ -34,7 +34,7 @@ pub(super) fn take_up(dir: &Path, apply: impl FnOnce(Revoked)) -> Result<()> {
     let (note, hash) = (dir.join("data").join(IN_USE_FILE), hash_of(&revoked));
     apply(revoked);
     // A full disk must stop no start. A failed write leaves the file empty, and the command then gives up.
-    if let Err(error) = fs::write(&note, hash) {
+    if let Err(error) = durable::write_note(&note, hash) {
         tracing::warn!(%error, "cannot write {}", note.display());
     }
     Ok(())

@@ -5,6 +5,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use rustix::{
@@ -17,10 +18,19 @@ const NON_OWNERS: u32 = 0o077;
 /// The mark of a folder that many users share, as they do `/tmp`.
 const STICKY: u32 = 0o1000;
 
+static CLOSES_NEW_FILES: AtomicBool = AtomicBool::new(false);
+
 /// From now on, whatever this process makes is for its owner alone.
 pub fn close_new_files() {
     let closed = Mode::RWXG | Mode::RWXO;
     umask(umask(closed) | closed);
+    CLOSES_NEW_FILES.store(true, Relaxed);
+}
+
+/// The mode to give in the call that makes a file or a folder. Under a default ACL, Linux ignores the umask, and
+/// goes by this alone. So what a library makes must be inside a folder that was made with it.
+pub(crate) fn new_mode(widest: u32) -> u32 {
+    if CLOSES_NEW_FILES.load(Relaxed) { widest & !NON_OWNERS } else { widest }
 }
 
 /// Closes a file or a folder, if it is there. Of a folder that is not this user's to close, such as the top of

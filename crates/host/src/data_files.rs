@@ -93,6 +93,14 @@ pub async fn rename(data: &Path, from: (&str, &[u8]), to: (&str, &[u8])) -> Resu
     Ok(spawn_blocking(rename).await.map_err(|_| DiskError::Closed)??)
 }
 
+/// Makes the partition's folder, or the runtime would leave its mode to the umask. The runtime reports any failure.
+pub async fn prepare(data: &Path, partition: &str) {
+    let folder = data.join(partition);
+    if !folder.exists() {
+        let _ = spawn_blocking(move || durable::create_folder(&folder)).await;
+    }
+}
+
 /// Writes the header again. False if it could not.
 pub async fn mend_header(data: &Path, partition: &str, name: &[u8]) -> bool {
     if !MENDED_PARTITIONS.contains(&partition) {

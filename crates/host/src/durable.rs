@@ -1,16 +1,16 @@
 //! Files that outlive a power cut, and that never take another file's place unasked.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, DirBuilder, File, OpenOptions, Permissions},
     io::{self, BufWriter, ErrorKind, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use tempfile::NamedTempFile;
 use tollway_protocol::Hash;
 
-use super::owner;
+use super::{closed::new_mode, owner};
 
 const BUFFER_BYTES: usize = 1 << 20;
 const DRAFT_SUFFIX: &str = ".partial";
@@ -34,7 +34,7 @@ impl NewFile {
     pub fn begin(path: &Path, readers: Readers) -> io::Result<Self> {
         let mode = match readers {
             Readers::Owner => 0o600,
-            Readers::Anyone => 0o666,
+            Readers::Anyone => new_mode(0o666),
         };
         let file = tempfile::Builder::new()
             .prefix(&draft_prefix(path))
@@ -110,10 +110,22 @@ pub fn create(path: &Path, readers: Readers, contents: impl AsRef<[u8]>) -> io::
     file.finish()
 }
 
+/// For a file that may have to be made.
+pub fn options() -> OpenOptions {
+    let mut options = File::options();
+    options.write(true).mode(new_mode(0o666));
+    options
+}
+
+/// Writes in place, and syncs nothing. It is for a note that may be lost.
+pub fn write_note(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
+    options().create(true).truncate(true).open(path)?.write_all(contents.as_ref())
+}
+
 /// Opens a file to read and write it in place, and makes it if need be.
 pub fn open_or_create(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    match options.read(true).write(true).clone().create_new(true).open(path) {
+    let mut options = options();
+    match options.read(true).clone().create_new(true).open(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => options.open(path),
         created => created.and_then(|file| owner::hand_over(&file, path).map(|()| file)),
     }
@@ -125,7 +137,7 @@ pub fn create_folder(path: &Path) -> io::Result<()> {
         return Ok(());
     }
     create_folder(folder_of(path))?;
-    match fs::create_dir(path) {
+    match DirBuilder::new().mode(new_mode(0o777)).create(path) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists || !path.is_dir() => Err(error),
         Err(_) => sync_name(path),
         Ok(()) => owner::hand_over_folder(path).and_then(|()| sync_name(path)),

@@ -71,9 +71,10 @@ impl WatchedFolder {
     /// So do its new files, since one of those would hide that the others have gone.
     pub fn create(&self, file: &Path) -> io::Result<File> {
         let mut watched = self.0.lock();
-        let Some(watched) = &mut *watched else { return File::create_new(file) };
+        let create = || super::durable::options().read(true).create_new(true).open(file);
+        let Some(watched) = &mut *watched else { return create() };
         watched.check().map_err(io::Error::other)?;
-        let created = File::create_new(file)?;
+        let created = create()?;
         watched.sample.get_or_insert_with(|| file.into());
         Ok(created)
     }

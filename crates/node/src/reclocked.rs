@@ -292,6 +292,7 @@ impl<R: Storage> Storage for Reclocked<R> {
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
         if let Some(folder) = &self.folder {
             folder.ensure_in_place().await;
+            data_files::prepare(folder.path(), partition).await;
         }
         let mut opened = self.runtime.open_versioned(partition, name, versions.clone()).await;
         if let (Err(Error::BlobCorrupt(..)), Some(folder)) = (&opened, &self.folder)

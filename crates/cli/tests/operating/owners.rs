@@ -104,6 +104,50 @@ async fn no_other_user_can_read_what_is_written_of_a_private_ledger_whatever_the
     }
 }
 
+/// As `setfacl -d -m g:SERVICE:rx` does. Linux then ignores the umask for all that is made in the folder.
+#[cfg(target_os = "linux")]
+fn give_default_acl(folder: &Path) {
+    let entry = |tag: u16, rights: u16, id: u32| tollway_protocol::encode(&(tag, rights, id));
+    let [owner, own_group, mask, others] =
+        [(1, 7), (4, 5), (16, 5), (32, 0)].map(|(tag, rights)| entry(tag, rights, u32::MAX));
+    let list = [2_u32.to_le_bytes().into(), owner, own_group, entry(8, 5, SERVICE), mask, others];
+    let flags = rustix::fs::XattrFlags::empty();
+    rustix::fs::setxattr(folder, "system.posix_acl_default", &list.concat(), flags).unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_default_acl_opens_nothing_that_a_node_a_restore_or_an_export_writes() {
+    let root = tempdir().unwrap();
+    give_default_acl(root.path());
+    // A public node closes no folder that it finds open.
+    let init_arguments = ["--snapshot-interval", "100ms"].map(String::from).into();
+    let setup = Setup { validators: 1, block_interval_ms: 100, init_arguments, ..Setup::default() };
+    let network = LocalNetwork::init(root.path(), &setup, &Funding::uniform(ACCOUNTS, BALANCE));
+    let (root, mut network) = (root.path(), network.unwrap());
+    let written_by_init = walk(&network.data_path(0), &|_| true);
+    let rig = local::tollway().unwrap().with_file_name("tollway-rig");
+    network.set_command(0, rig, &["node", "--segment-heights", "4", "--statements"]);
+    network.start(0).unwrap();
+    let has_sealed = async || {
+        network.probe(0).count("tollway_history_segments").await.is_ok_and(|count| count > 1)
+    };
+    network.until("it has shares", has_sealed).await.unwrap();
+    network.terminate(0).await.unwrap();
+    written_by_init.iter().for_each(|path| drop(fs::remove_file(path)));
+    // The runtime's lock tells nothing.
+    fs::remove_file(network.data_path(0).join(".hold")).unwrap();
+    let own = ["network/node-0/data", "network/node-0/shares", "network/node-0/progress"];
+    assert_closed(root, &own);
+
+    shell(root, "mkdir last");
+    succeed(root, &format!("export-state --dir {NODE} --out last"));
+    succeed(root, &format!("backup backup --dir {NODE}"));
+    shell(root, &format!("cd {NODE}; rm -r data shares; mkdir data shares"));
+    succeed(root, &format!("restore backup --dir {NODE}"));
+    assert_closed(root, &[own[0], own[1], "last", "backup"]);
+}
+
 #[tokio::test]
 async fn a_private_node_closes_the_folders_that_it_finds_open_and_leaves_a_shared_one_shared() {
     let root = tempdir().unwrap();

@@ -114,6 +114,8 @@ impl Index {
     /// Fails for the damage that the database itself would not notice, too.
     pub fn open(folder: &Path) -> Result<Self> {
         check_lists_of_tables(folder)?;
+        // The database would leave the folder's mode to the umask.
+        tollway_host::durable::create_folder(folder)?;
         let database = Database::builder(folder)
             .cache_size(STATEMENT_BUFFER_BYTES / 2)
             .worker_threads(3)
