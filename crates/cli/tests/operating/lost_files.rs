@@ -184,7 +184,8 @@ async fn after_harm_to_any_file_a_first_backup_has_the_open_block_or_fails() {
     bytes.truncate(offset);
     fs::write(file, bytes).unwrap();
     fail(scene.root(), "backup cut --dir network/node-1", "a certified slice of block");
-    assert_eq!(scene.restored_from("cut"), None, "the restored node knows what it lacks");
+    scene.restored_from("cut");
+    assert_eq!(scene.export("").unwrap()["lacks_later_block"], true, "the restored node forgets");
 }
 
 #[tokio::test(flavor = "multi_thread")]
