@@ -51,6 +51,11 @@ pub fn claim(data: &Path, identity: PublicKey) -> Result<()> {
     replace(&path, &label(identity)).with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Whether any node has claimed the folder.
+pub fn has_owner(data: &Path) -> bool {
+    data.join(OWNER).exists() || data.join(OWNER_COPY).exists()
+}
+
 /// Refuses another node's folder, and changes nothing.
 pub fn ensure_not_anothers(data: &Path, identity: PublicKey) -> Result<()> {
     is_labelled(data, identity).map(drop)

@@ -29,7 +29,10 @@ use super::{
     salvage::{self, Doubts},
     store::Store,
 };
-use crate::output::{note, progress};
+use crate::{
+    output::{note, progress},
+    setup::node_folder::KEY_FILE,
+};
 
 /// A file of blocks that is no longer than this may have been copied before its first record was whole.
 const TORN_BYTES_MAX: u64 = 8192;
@@ -80,6 +83,7 @@ pub async fn restore(options: Options) -> Result<Restored> {
     let (mut index, doubts) = salvage::open(&node, &store, &text).await?;
     ensure!(!index.sections.is_empty(), "there is no backup at {}", options.location);
     node.files.ensure_owned_by(node.identity)?;
+    node.files.ensure_volumes_are_the_users(&options.dir.join(KEY_FILE))?;
     ensure!(
         node.files.install_unless_running(&node.examiner)?,
         "restart the node first, to take the last restore"

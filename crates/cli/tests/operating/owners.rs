@@ -208,6 +208,29 @@ async fn what_root_writes_in_a_nodes_folder_is_the_nodes_and_what_it_writes_else
 }
 
 #[tokio::test]
+async fn root_restores_to_a_new_volume_only_once_that_is_the_nodes() {
+    if !is_root() {
+        return eprintln!("not tested, since it needs root");
+    }
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), private_validator(root.path()));
+    give_to_service(root, "network");
+    network.start_as(0, as_service(root, &format!("node --dir {NODE}"))).unwrap();
+    until_ready(&network).await;
+    network.terminate(0).await.unwrap();
+    succeed(root, &format!("backup saved --dir {NODE}"));
+
+    shell(root, &format!("cd {NODE}; rm -r data shares; mkdir data shares"));
+    for volume in ["data", "shares"] {
+        let cure = format!("chown {SERVICE}:{SERVICE} {NODE}/{volume}/");
+        fail(root, &format!("restore saved --dir {NODE}"), &cure);
+        shell(root, &cure);
+    }
+    succeed(root, &format!("restore saved --dir {NODE}"));
+    assert_the_services(&root.join(NODE));
+}
+
+#[tokio::test]
 async fn a_node_that_root_starts_in_a_users_folder_stays_root_with_or_without_its_data() {
     if !is_root() {
         return eprintln!("not tested, since it needs root");

@@ -5,14 +5,19 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use rustix::process::geteuid;
 use tollway_core::history::format::SegmentId;
 use tollway_history::ShareName;
-use tollway_host::durable::{self, NewFile, Readers};
+use tollway_host::{
+    durable::{self, NewFile, Readers},
+    owner::User,
+};
 use tollway_node::UnusedKey;
 use tollway_protocol::PublicKey;
 
@@ -61,6 +66,26 @@ impl NodeFiles {
 
     pub fn ensure_owned_by(&self, node: PublicKey) -> Result<()> {
         data_folder::ensure_not_anothers(&self.data, node)
+    }
+
+    /// A new volume is root's. What root restored there would stay so, and the node's user could not start on it.
+    pub fn ensure_volumes_are_the_users(&self, key_file: &Path) -> Result<()> {
+        let Some(User { uid, gid }) = User::owning(key_file) else { return Ok(()) };
+        let is_roots = |folder: &Path| folder.metadata().is_ok_and(|found| found.uid() == 0);
+        if is_roots(&self.data) && data_folder::has_owner(&self.data) {
+            // It runs as root.
+            return Ok(());
+        }
+        let is_shared = self.shares.metadata().is_ok_and(|found| found.mode() & 0o022 != 0);
+        let volumes = [&self.data].into_iter().chain(Some(&self.shares).filter(|_| !is_shared));
+        for folder in volumes.filter(|_| geteuid().is_root()) {
+            ensure!(
+                !is_roots(folder),
+                "{0} belongs to root, and the node's key to user {uid}. First run: chown {uid}:{gid} {0}/",
+                folder.display()
+            );
+        }
+        Ok(())
     }
 
     pub fn note_key_has_run(&self) -> io::Result<()> {
