@@ -1,20 +1,29 @@
 //! `export-state` counts every block that a node's folders prove, and no other.
 
-use std::{fs, num::NonZeroU8, path::Path, process::Command};
+use std::{
+    fs,
+    num::NonZeroU8,
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use serde_json::Value;
 use tempfile::tempdir;
 use tollway_daemon::Config;
 use tollway_datadir::read_json;
 use tollway_node::Choice;
-use tollway_protocol::{Finality, Height, Version, api::Hex, encode};
+use tollway_protocol::{
+    Finality, Height, Version,
+    api::{self, Hex},
+    encode,
+};
 use tollway_rig::{
     funding::Funding,
     local::{self, LocalNetwork, Setup},
 };
 
 use crate::{
-    program::{ACCOUNTS, BALANCE, fail, succeed},
+    program::{ACCOUNTS, BALANCE, UNKNOWN, eventually, fail, shell, succeed, tollway},
     traffic,
 };
 
@@ -129,6 +138,107 @@ async fn an_export_counts_the_blocks_in_shares_and_includes_them_once_it_has_eno
 
     files().for_each(|file| fs::write(file, "damaged").unwrap());
     fail(root, "export-state --dir network/node-0 --out none", "may prove a later block");
+}
+
+/// `journal/bugs/bug-in-export-cannot-read-shares.md`.
+#[tokio::test]
+#[should_panic(expected = "the payment stays in doubt")]
+async fn known_bug_a_payment_in_an_export_from_shares_is_found_at_the_node_that_made_it() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let (mut network, _) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let pay =
+        format!("pay --dir network --from 1 --to 2 --amount 5 --order fare --placed-at {now}");
+    let paid = Height(succeed(root, &pay)["position"]["height"].as_u64().unwrap());
+    stop_once_sealed(&mut network, paid).await;
+    empty_data(&network);
+    export(root, "last", &format!("--through {paid}"));
+
+    network.start(0).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    let ask = format!("{pay} --in-export last/for-clients.json --timeout 5s");
+    let code = tollway(root, &ask).output().unwrap().status.code();
+    assert_ne!(code, Some(UNKNOWN), "the payment stays in doubt");
+    assert_eq!(code, Some(0));
+}
+
+/// `journal/bugs/bug-choice-just-before-a-handover.md`.
+#[tokio::test]
+#[should_panic(expected = "the chain stands still")]
+async fn known_bug_a_choice_of_the_block_before_a_committees_last_lets_the_chain_go_on() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    let setup = Setup { block_interval_ms: 1000, ..Setup::default() };
+    let mut network =
+        LocalNetwork::init(root, &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
+    network.start_all().unwrap();
+    network.wait_until_committing().await.unwrap();
+    succeed(root, "change --dir network --opening-fee 99");
+    let mut limits = 300_000..300_010;
+    let chosen = loop {
+        let limit = limits.next().expect("no copy ended at that block");
+        if let Some(chosen) = copy_data_before_a_handover(root, &network, limit).await {
+            break chosen;
+        }
+    };
+    network.wait_for(0, |status| status.ordered_height > chosen.height.plus(3)).await.unwrap();
+    (0..4).for_each(|node| network.kill(node));
+    fs::remove_file(root.join("network/epochs.json")).unwrap();
+    for node in 0..4 {
+        network.wipe(node).unwrap();
+        copy(&root.join(format!("copy-{node}")), &network.data_path(node));
+        let (dir, choice) = (network.folder().node_path(node), Some(chosen));
+        Config { choice, ..Config::read(&dir).unwrap() }.write(&dir).unwrap();
+    }
+
+    network.start_all().unwrap();
+    network.wait_for(0, |status| status.ordered_height > chosen.height).await.unwrap();
+    let goes_on = network.wait_for(0, |status| status.ordered_height > chosen.height.plus(5));
+    let outcome = tokio::time::timeout(std::time::Duration::from_secs(30), goes_on).await;
+    outcome.expect("the chain stands still").unwrap();
+}
+
+/// The choice of the block at which the copies end, if that is the one before the committee's last.
+async fn copy_data_before_a_handover(
+    root: &Path,
+    network: &LocalNetwork,
+    limit: u32,
+) -> Option<Choice> {
+    let epochs = async || network.probe(0).json::<api::Epochs>("/v1/epochs").await.unwrap().epochs;
+    let known = epochs().await.len();
+    let change = format!("change --dir network --block-transfers-max {limit} --notice 6s");
+    let mut change = tollway(root, &change).stdout(Stdio::null()).spawn().unwrap();
+    let recorded = async || Some(epochs().await.get(known)?.first_height);
+    let height = eventually("the change is recorded", recorded).await.minus(2);
+    for node in 0..4 {
+        network.wait_for(node, |status| status.ordered_height >= height).await.unwrap();
+    }
+    (0..4).for_each(|node| network.pause(node).unwrap());
+    for node in 0..4 {
+        shell(
+            root,
+            &format!("rm -rf copy-{node}; cp -a {} copy-{node}", network.data_path(node).display()),
+        );
+    }
+    (0..4).for_each(|node| network.resume(node).unwrap());
+    assert!(change.wait().unwrap().success());
+
+    shell(
+        root,
+        "rm -rf network/probe; mkdir network/probe; cp network/node-0/node.toml network/probe",
+    );
+    for node in 0..4 {
+        shell(root, &format!("rm -rf out; ln -sfn ../../copy-{node} network/probe/data"));
+        let output =
+            tollway(root, "export-state --json --dir network/probe --out out").output().unwrap();
+        let said: Value = serde_json::from_slice(&output.stdout).ok()?;
+        if said["committed_height"] != height.0 || said["lacks_later_block"] == true {
+            return None;
+        }
+    }
+    let hash = traffic::client(network.folder(), [0]).nodes()[0].block(height).await.unwrap().hash;
+    Some(Choice { number: NonZeroU8::MIN, height, hash, slice: None, handover_view: None })
 }
 
 #[tokio::test]

@@ -434,6 +434,71 @@ async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
     }
 }
 
+/// `journal/bugs/bug-restore-without-an-index-drops-long-files.md`.
+#[tokio::test]
+#[should_panic(expected = "only the file's first part is restored")]
+async fn known_bug_a_file_of_two_parts_is_restored_without_the_index() {
+    let past = Past::of(1, "forever").await;
+    // Zeros stand for the rest of a long file.
+    let path = past.files("data/blocks").remove(0);
+    let mut sound = fs::read(&path).unwrap();
+    sound.resize(17 << 20, 0);
+    fs::write(&path, &sound).unwrap();
+    back_up(&past);
+    crate::program::shell(past.root(), &format!("rm -r saved/{INDEX} saved/{COPIES}"));
+    past.lose(&["data"]);
+    tollway(past.root(), &format!("restore saved {DIR}")).output().unwrap();
+    let restored = fs::read(&path).unwrap();
+    assert_ne!(restored.len(), 16 << 20, "only the file's first part is restored");
+    assert!(restored == sound);
+}
+
+/// `journal/bugs/bug-lost-blocks-stop-all-pruning.md`.
+#[tokio::test]
+#[should_panic(expected = "nothing above the hole is pruned")]
+async fn known_bug_a_validator_prunes_above_blocks_that_are_gone_for_good() {
+    let mut past = Past::of(0, "forever").await;
+    let rig = tollway_rig::local::tollway().unwrap().with_file_name("tollway-rig");
+    past.network.set_command(0, rig, &["node", "--segment-heights", "16"]);
+    for _ in 0..3 {
+        past.go_on(|_| true).await;
+    }
+    // A start needs the blocks of the last two lifetimes.
+    past.start().await;
+    let top = past.network.wait_for(0, |_| true).await.unwrap().ordered_height;
+    past.network.wait_for(0, |status| status.executed_height > top.plus(1000)).await.unwrap();
+    past.network.terminate(0).await.unwrap();
+    let logs = |past: &Past| {
+        let files = past.files("data/blocks").into_iter();
+        Vec::from_iter(files.filter(|file| file.file_name().unwrap().len() == 24))
+    };
+    fs::remove_file(&logs(&past)[1]).unwrap();
+    past.lose(&["shares"]);
+    past.start().await;
+    let client = traffic::client(past.network.folder(), [0]);
+    let has_gap = async || client.nodes()[0].status().await.ok().filter(|it| !it.gaps.is_empty());
+    let status = crate::program::eventually("it shows the gap", has_gap).await;
+    past.network
+        .wait_for(0, |it| it.ordered_height > status.ordered_height.plus(48))
+        .await
+        .unwrap();
+    past.network.terminate(0).await.unwrap();
+    let mut config = tollway_daemon::Config::read(&past.path("")).unwrap();
+    config.history.first_height = status.earliest_height.unwrap();
+    config.history.retention = "12s".parse().unwrap();
+    config.write(&past.path("")).unwrap();
+
+    past.go_on(|_| true).await;
+    let above = logs(&past).pop().unwrap();
+    past.start().await;
+    // Twice the retention, by the number of blocks and so by their times.
+    let top = past.network.wait_for(0, |_| true).await.unwrap().ordered_height;
+    for goal in (1..=6).map(|step| top.plus(400 * step)) {
+        past.network.wait_for(0, |status| status.executed_height > goal).await.unwrap();
+    }
+    assert!(!above.exists(), "nothing above the hole is pruned");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_joiner_a_leaver_and_one_that_stayed_are_each_restored_alone_after_a_handover() {
     let folder = tempfile::tempdir().unwrap();
