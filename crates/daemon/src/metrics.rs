@@ -49,8 +49,8 @@ impl Collector for ProcessMetrics {
         let build = Info::new([("version", tollway_node::VERSION), ("commit", self.commit)]);
         let (name, help) = ("tollway_build", "The program's release and commit");
         build.encode(encoder.encode_descriptor(name, help, None, build.metric_type())?)?;
-        let backed_up = notes::last_backup(&self.dir).map(|time| (time.0 / 1000) as f64);
-        let help = "When `tollway backup` last exited with 0, if it has";
+        let backed_up = notes::backup_time(&self.dir).map(|time| (time.0 / 1000) as f64);
+        let help = "When `tollway backup` last exited with 0, or 0 if every run has failed";
         encode_or_nan(&mut encoder, "tollway_last_backup_timestamp_seconds", help, backed_up)?;
 
         let (data, shares) = (self.dir.join("data"), self.dir.join(share_folder::FOLDER));

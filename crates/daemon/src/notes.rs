@@ -27,7 +27,7 @@ const STATUS_URL: &str = "status-url";
 /// In that file until the node listens. Its last address may be another node's by now.
 const STARTING: &str = "starting";
 
-/// When `tollway backup` last exited with 0, in milliseconds since 1970.
+/// When `tollway backup` last exited with 0, in milliseconds since 1970. It is 0 if every run has failed.
 const LAST_BACKUP: &str = "last-backup";
 
 fn path(dir: &Path, name: &str) -> PathBuf {
@@ -79,12 +79,28 @@ pub fn last_user(dir: &Path) -> Option<u32> {
 }
 
 pub fn write_last_backup(dir: &Path) -> io::Result<()> {
+    write_backup_time(dir, SystemTime::now().into())
+}
+
+/// So that a backup that has never worked, or not since a wipe, counts as overdue.
+pub fn note_failed_backup(dir: &Path) -> io::Result<()> {
+    if path(dir, LAST_BACKUP).try_exists()? {
+        return Ok(());
+    }
+    write_backup_time(dir, Timestamp(0))
+}
+
+fn write_backup_time(dir: &Path, time: Timestamp) -> io::Result<()> {
     owner::keep_nodes(dir);
     let mut note = NewFile::begin(&path(dir, LAST_BACKUP), Readers::Anyone)?;
-    writeln!(note, "{}", Timestamp::from(SystemTime::now()).0)?;
+    writeln!(note, "{}", time.0)?;
     note.replace()
 }
 
 pub fn last_backup(dir: &Path) -> Option<Timestamp> {
+    backup_time(dir).filter(|time| *time != Timestamp(0))
+}
+
+pub(super) fn backup_time(dir: &Path) -> Option<Timestamp> {
     fs::read_to_string(path(dir, LAST_BACKUP)).ok()?.trim().parse().ok().map(Timestamp)
 }

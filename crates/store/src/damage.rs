@@ -14,7 +14,7 @@ use crate::limits::STORE_REREAD_PAUSE;
 
 pub const PARTITION: &str = "blocks-damaged";
 
-fn name(height: Height) -> [u8; 8] {
+pub fn name(height: Height) -> [u8; 8] {
     height.0.to_be_bytes()
 }
 

@@ -16,7 +16,7 @@
 //! `journal/block-log.md` has the reasons and the measurements.
 
 mod catalogues;
-mod damage;
+pub mod damage;
 pub mod edit;
 mod files;
 mod find;

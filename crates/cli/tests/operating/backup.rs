@@ -143,7 +143,10 @@ async fn a_restored_validator_has_no_old_votes_and_signs_nothing_until_the_other
     assert_eq!(succeed(root, &format!("restore {own}"))["needs_restart"], false);
     for entry in fs::read_dir(network.data_path(0)).unwrap() {
         let name = entry.unwrap().file_name().into_string().unwrap();
-        assert!(["blocks", "epochs", "headers", "open", "snapshots"].contains(&&*name), "{name}");
+        assert!(
+            ["blocks", "epochs", "headers", "last-backup", "open", "snapshots"].contains(&&*name),
+            "{name}"
+        );
     }
     network.start(0).unwrap();
     let status = async || client.nodes()[0].status().await.ok();

@@ -9,6 +9,7 @@ mod headers;
 mod identify;
 mod install;
 mod inventory;
+mod marks;
 mod own_file;
 mod spent;
 #[cfg(test)]

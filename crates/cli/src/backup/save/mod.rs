@@ -15,6 +15,7 @@ use tollway_datadir::{
     backup::{BlockId, Contents, Entry, HeaderFile, Inventory, Loss, Section, TwoChains},
     reach::Point,
 };
+use tollway_host::owner;
 use tollway_protocol::Height;
 
 use self::copy::Copier;
@@ -60,8 +61,14 @@ struct Run {
     stored_index: Bytes,
 }
 
+pub fn save(options: SaveOptions) -> Result<BackedUp> {
+    let dir = options.common.dir.clone();
+    // The run's own error says more than this one would.
+    back_up(options).inspect_err(|_| drop(notes::note_failed_backup(&dir)))
+}
+
 #[tokio::main(flavor = "current_thread")]
-pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) -> Result<BackedUp> {
+async fn back_up(SaveOptions { common: options, no_read_back }: SaveOptions) -> Result<BackedUp> {
     let (node, store) = (Node::open(&options)?, Store::at(&options)?);
     store.ensure_outside(&options.dir)?;
     ensure!(
@@ -93,7 +100,13 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
             break;
         }
     }
+    owner::keep_nodes(&options.dir);
     unread.iter().for_each(|error| note(format_args!("warning: {error:#}")));
+    if (flaw.is_some() || loss.is_some())
+        && let Err(error) = run.mark_damage(&inventory)
+    {
+        note(format_args!("warning: the node cannot be told what is damaged: {error:#}"));
+    }
     match &flaw {
         None => run.forget_spent(&inventory)?,
         Some(flaw) if earlier_tip.is_some() => bail!(
@@ -135,7 +148,7 @@ pub async fn save(SaveOptions { common: options, no_read_back }: SaveOptions) ->
     if let Some(loss) = loss {
         bail!(
             "the backup has all that is sound in the node, but would need peers to restore: {loss}. \
-             Have the node fetch that again, as docs/operate/backup.md says, and back up again. {result}"
+             Restart the node, which then fetches that, and back up again once it has no gaps. {result}"
         );
     }
     if let Err(error) = notes::write_last_backup(&options.dir) {
@@ -309,6 +322,13 @@ impl Run {
         };
         let is_foreign = self.node.files.headers(&self.node.examiner)?.breaks_at(next)?;
         Ok(if is_foreign { None } else { Some(Loss::Block(next)) })
+    }
+
+    /// A node finds damage only by reading, and may never read an old block.
+    fn mark_damage(&self, inventory: &Inventory) -> Result<()> {
+        let files =
+            self.index.files().filter_map(|(_, name, file)| Some((name, file.contents.as_ref()?)));
+        self.node.files.mark_damage(files, inventory)
     }
 
     fn forget_spent(&mut self, inventory: &Inventory) -> Result<()> {

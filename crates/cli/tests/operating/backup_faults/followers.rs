@@ -16,7 +16,7 @@ use tollway_rig::{
 
 use super::INDEX;
 use crate::{
-    program::{BALANCE, eventually, fail, succeed},
+    program::{BALANCE, eventually, fail, running_network, succeed, tollway},
     traffic,
 };
 
@@ -151,6 +151,42 @@ async fn blocks_that_the_validators_have_sealed_leave_a_follower_and_then_its_ba
     assert!(pair.back_up_as_it_is(root.path()));
     pair.network.start(0).unwrap();
     eventually("they leave", async || (!pair.back_up_as_it_is(root.path())).then_some(())).await;
+}
+
+#[tokio::test]
+async fn damage_that_only_a_backup_reads_is_mended_at_the_next_start_and_is_overdue_until_then() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (
+        root.path(),
+        running_network(root.path(), "--followers 1 --snapshot-interval 100ms").await,
+    );
+    network.wait_for(4, |it| it.executed_height > EARLY.plus(10)).await.unwrap();
+    let client = traffic::client(network.folder(), [4]);
+    let has_all = async || client.nodes()[0].status().await.ok().filter(|it| it.gaps.is_empty());
+    eventually("it has every block", has_all).await;
+    let hash = client.nodes()[0].block(EARLY.next()).await.unwrap().hash;
+    // A start reads only from its newest state on.
+    let paid = traffic::send(network.folder(), &client, 100).await.into_keys().last().unwrap();
+    network.wait_for(4, |it| it.executed_height > paid.height.plus(20)).await.unwrap();
+    network.terminate(4).await.unwrap();
+    network.start(4).unwrap();
+    network.wait_for(4, |it| it.executed_height > paid.height.plus(40)).await.unwrap();
+
+    // The records that name that block, which no client asks for.
+    for file in fs::read_dir(network.data_path(4).join("blocks")).unwrap().flatten() {
+        let bytes = fs::read(file.path()).unwrap();
+        let places = bytes.windows(32).enumerate().filter(|(_, window)| *window == hash.0);
+        places.for_each(|(offset, _)| super::past::flip(&file.path(), offset as u64));
+    }
+    let back_up = "backup saved --dir network/node-4";
+    fail(root, back_up, "is damaged or missing");
+    let metrics = network.probe(4).metrics().await.unwrap();
+    assert!(metrics.contains("\ntollway_last_backup_timestamp_seconds 0"));
+
+    network.terminate(4).await.unwrap();
+    network.start(4).unwrap();
+    let succeeds = async || tollway(root, back_up).output().unwrap().status.success();
+    network.until("the backup succeeds", succeeds).await.unwrap();
 }
 
 #[tokio::test]

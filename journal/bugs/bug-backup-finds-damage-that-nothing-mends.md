@@ -1,0 +1,15 @@
+# Damage that only `backup` read was never mended, and raised no alert
+
+Found by the independent tests of backups and of suspected bugs. It broke O9 and O14.
+
+**How it showed.** With a flipped byte in an empty block, `backup` failed for good, and the manual's cure changed nothing. After a wipe, backups could fail for days without `BackupOverdue`.
+
+**Cause.** A node finds damage by reading, and `export`, which the cure ran, skips empty blocks and most of a share. The time of the last backup was in `data/`, and without it the metric was no number.
+
+**Fix.** `backup` leaves the marks by which the node remembers damage itself, so the next start reads those blocks and shares, and fetches them again. A run that fails notes the time 0 if there is none, so the alert fires.
+
+**Cost.** The backup's unit may write in `shares`.
+
+**Still open.** A node reads its old whole blocks only when asked, so one that is never backed up does not notice their rot. A backup that never starts raises no alert.
+
+**Test.** `damage_that_only_a_backup_reads_is_mended_at_the_next_start_and_is_overdue_until_then`.
