@@ -11,13 +11,10 @@ use super::{
 };
 use crate::program::{fail, shell, succeed};
 
+type Harm = fn(&mut Vec<u8>);
+
 /// Has the server acknowledge so many writes to this folder, and keep them damaged.
-fn spoil(
-    server: &std::sync::Arc<Server>,
-    folder: &'static str,
-    mut writes: usize,
-    harm: fn(&mut Vec<u8>),
-) {
+fn spoil(server: &std::sync::Arc<Server>, folder: &'static str, mut writes: usize, harm: Harm) {
     let keeper = server.clone();
     server.hook(move |request| {
         if request.is(Method::PUT, folder) && writes > 0 {
@@ -34,7 +31,7 @@ fn spoil(
 #[tokio::test]
 async fn a_part_that_the_store_keeps_damaged_is_sent_again() {
     let mut past = Past::of(1, "forever").await;
-    let (flip, cut): (fn(&mut Vec<u8>), fn(&mut Vec<u8>)) = (|it| it[9] ^= 1, |it| it.truncate(9));
+    let (flip, cut): (Harm, Harm) = (|it| it[9] ^= 1, |it| it.truncate(9));
     for (harm, option) in [(flip, ""), (cut, ""), (cut, "--no-read-back")] {
         let server = Server::start().await;
         past.return_to(0);
