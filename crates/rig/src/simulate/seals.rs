@@ -14,9 +14,9 @@ use crate::{check::Act, tap::act_of};
 /// A sealer opens every vote but its own.
 const NOBODY: ValidatorIndex = ValidatorIndex(u16::MAX);
 
-/// By committee.
+/// By committee and its validators, since two chains may each have had a handover.
 #[derive(Default)]
-pub struct Seals(BTreeMap<u64, Committee>);
+pub struct Seals(BTreeMap<(u64, Vec<u16>), Committee>);
 
 struct Committee {
     opener: Sealer,
@@ -36,7 +36,8 @@ impl Seals {
         let (Some(voter), Ok((key, sealed))) = (voter, decode::<(Hash, SealedVote)>(bytes)) else {
             return Vec::new();
         };
-        let Committee { opener, machines } = self.0.entry(epoch.committee()).or_insert_with(|| {
+        let committee = (epoch.committee(), epoch.numbers().to_vec());
+        let Committee { opener, machines } = self.0.entry(committee).or_insert_with(|| {
             let opener = Sealer::new(NOBODY, epoch.validators().len(), epoch.quorum(), Hash::ZERO);
             Committee { opener, machines: BTreeMap::new() }
         });
