@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     Outcome,
+    declines::DECLINING_NODES,
     limits::{REVISIT_ONE_IN, VACANCY_PAUSE_PARTS},
 };
 
@@ -339,16 +340,22 @@ impl<T: Ticket> Pending<T> {
             if alike > faults || alike == nodes {
                 self.agreed_refusal = Some(code);
             }
-            // An address may be a balancer, and its liar must not end the search for a second opinion.
-            let is_doubted = self.order.kind == Kind::Submit
-                && code == Code::BadSignature
-                && self.ticket.awaits_decline();
-            return (agreeing.len() == nodes && !is_doubted).then(|| self.unknown());
+            return (agreeing.len() == nodes && !self.is_doubted(nodes)).then(|| self.unknown());
         }
         agreeing.retain(|known| matches!(known, Denial::Absent { validator: Some(number) } if epoch.numbered(*number).is_some()));
         agreeing.sort_unstable();
         agreeing.dedup();
         (agreeing.len() > faults).then_some(Outcome::Expired { last_refusal: self.last_refusal })
+    }
+
+    /// An address may be a balancer, whose liar must not end a payment by calling it foreign.
+    fn is_doubted(&self, nodes: usize) -> bool {
+        // The caller counts the nodes that refuse a submission. Nobody signs the answer to a look-up.
+        let is_counted = self.last_refusal == Some(Code::BadSignature);
+        let is_first_word = nodes == 1 && self.fruitless < DECLINING_NODES;
+        self.order.kind == Kind::Submit
+            && self.ticket.awaits_decline()
+            && (is_counted || is_first_word)
     }
 
     /// The outcome if the submitter gives up now.
