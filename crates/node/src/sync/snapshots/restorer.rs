@@ -141,6 +141,11 @@ impl Restorer {
                 if let Some(offer) = offers.get_mut(&hash) {
                     offer.holders.push(peer);
                     offer.holders.dedup();
+                    if finality.descendants.len() < offer.finality.descendants.len()
+                        && let Some(shorter) = self.verified(finality).await
+                    {
+                        offer.finality = shorter;
+                    }
                 } else if let Some(finality) = self.verified(finality).await {
                     offers.insert(hash, Offer { finality, holders: vec![peer] });
                 }
@@ -182,7 +187,12 @@ impl Restorer {
         holders.iter().filter(|&&peer| peers.is_validator(peer)).count() > peers.epoch().faults()
     }
 
+    /// The proof is saved and shown to peers and clients, so a liar must not pad it with true descendants until
+    /// it fits no message.
     async fn verified(&self, finality: Finality) -> Option<Finality> {
+        if finality.descendants.len() > limits::STORE_DESCENDANTS_MAX {
+            return None;
+        }
         let spec = self.spec.clone();
         let check = move || finality.verify(&spec).is_ok().then_some(finality);
         self.host.compute(Priority::Background, check).await

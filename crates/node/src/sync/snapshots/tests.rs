@@ -1,4 +1,5 @@
 use std::{
+    iter::successors,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
@@ -165,6 +166,38 @@ fn liars_neither_spoil_a_fetch_nor_hold_it_up() {
         let fetched = bed.host.timeout(limits::FETCH_TIMEOUT, bed.fetch(&peers, 0)).await;
         assert_eq!(fetched, Some(Some(20)));
     });
+}
+
+#[test]
+fn a_proof_that_a_liar_has_padded_gives_way_to_a_short_one_and_is_refused_if_it_fits_no_message() {
+    let too_many = limits::STORE_DESCENDANTS_MAX + 1;
+    for (padding, honest, expected) in [(100, Some(3), Some(0)), (too_many, None, None)] {
+        Testbed::run(4, 3, async |bed| {
+            let snapshots = bed.save(&[20]).await;
+            let header = snapshots.newest_finality().unwrap().header;
+            let child = |parent: &Header| {
+                Some(Header { height: parent.height.next(), parent: parent.hash(), ..*parent })
+            };
+            let descendants: Arc<[_]> = successors(child(&header), child).take(padding).collect();
+            let finalization = bed.finality(descendants[padding - 1].clone()).finalization;
+            let (padded, host) = (Finality { header, descendants, finalization }, bed.host.clone());
+            let peers = bed.peers(move |peer, request| {
+                let (snapshots, padded, host) = (snapshots.clone(), padded.clone(), host.clone());
+                async move {
+                    let Request::Snapshot(request) = request else { return None };
+                    if request == SnapshotRequest::Offers && Some(peer.0) != honest {
+                        return Some(Response::Offers(vec![padded]));
+                    }
+                    host.sleep(limits::OFFERS_GRACE / 2).await;
+                    Some(snapshots.serve(request).await)
+                }
+            });
+            let (host, spec) = (bed.host.clone(), bed.spec.clone());
+            let restorer = Restorer { host, spec, genesis_keys: keys() };
+            let fetched = restorer.fetch(&peers, Height(0), |_| ()).await;
+            assert_eq!(fetched.map(|(_, proof)| proof.descendants.len()), expected);
+        });
+    }
 }
 
 /// They are enough to take every request that may be under way.
