@@ -92,3 +92,4 @@ semaphore. Neither was timed. No format changed, and no count is below what rele
 
 - A node that starts on a nearly full disk reads a header for a peer in its one loop, until it has made room.
 - Junk in a lane pays no fee, and account 0 pays its fees to itself.
+- Once failed views have wasted 250,000 transfers of early saves, a validator saves nothing early until it restarts.

@@ -47,6 +47,12 @@ pub fn is_near(view: u64, current: u64, steps: u64) -> bool {
     view.abs_diff(current) <= steps || (term > Term::of(current) && by_terms() <= steps)
 }
 
+/// Whether a block of `view` can go on from one whose header has `parent_view`. Within a term each view follows the
+/// one before, and only the term's first can repeat an older block.
+pub fn can_follow_view(view: u64, parent_view: u64) -> bool {
+    view.checked_sub(parent_view) == Some(1) || view - Term::of(view).first_view() <= 1
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -59,6 +65,12 @@ mod tests {
         for view in [0, 1, 999, 1000, 1001] {
             assert_eq!(TermLength::NODE.next_term_view(view), Term::of(view).next().first_view());
         }
+    }
+
+    #[test]
+    fn only_the_first_two_views_of_a_term_can_skip_views() {
+        let after = Vec::from_iter((1500..3000).filter(|&view| can_follow_view(view, 1499)));
+        assert_eq!(after, [1500, 2001, 2002]);
     }
 
     #[test]

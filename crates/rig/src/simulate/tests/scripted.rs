@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollway_p2p::Channel;
 use tollway_protocol::{Height, Rules, limits::CHANGE_EDITS_MAX};
 
 use super::{calm_network, handovers::with_joiners, scene::Scene};
@@ -98,8 +97,6 @@ fn validators_that_finalized_a_repeat_of_their_last_block_prove_nothing_fresh_wh
         let last = scene.height(a) + 2;
         scene.lose(0, [a, b], [c, JOINER], Traffic::All);
         scene.lose(0, [c, JOINER], [a, b], Traffic::All);
-        // Otherwise they could open the liar's sealed vote.
-        scene.lose(0, [liar], [a, b], Traffic::On(Channel::SealedVotes));
         assert!(scene.within(LIMIT, || scene.height(c) > last + 8).await);
 
         let mut bounds = Vec::new();
