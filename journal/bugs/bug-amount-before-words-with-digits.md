@@ -15,6 +15,7 @@ LibreOffice Calc had rounded 999999998765432109. A batch that was cut between ro
 
 - The list is turned round. Whatever begins with a digit may be the rest of an amount, unless it is a date, a time of day, a UUID or a key. A form that nobody thought of is now refused, where it was paid.
 - A cell knows that its column holds money, so `number` checks it. Two callers opt out by name: an export's balances, which a proof checks, and a test network's funding.
+  A round sum was at first taken as meant. The independent test of this fix then had Calc save 10¹⁸ − 350 as 10¹⁸, so from 16 digits on it too needs brackets.
 - With `--key` or `--sign-with`, a batch needs `--total`. The refusal does not print the file's sum, since copying that would check nothing.
 
 **Cost.** A sound file with an id such as `2027-0001` just after an unquoted amount is refused, with the two ways to mend it. Scripts that pay batches with a real key must add `--total`.

@@ -25,6 +25,9 @@ So a cut names only what a quorum has checked, and the time counts in the speed 
 
 The finder's control, with plain payments, had 0.7 s and 2 evictions. Those are [a bug of their own](../../docs/known-issues.md#honest-leaders).
 
+The independent test of this fix saw no eviction under floods of openings, key changes, splits, holds or taps. Floods of mandates still evicted 4 to 7 leaders in 5 runs of 8, with gaps of up to 1.6 s, where plain payments evicted some in 2 of 12.
+That was on crowded cores, and is not traced. No budget counts the time of `derive` itself.
+
 **Cost.** A node now checks the keys of openings that a block goes on to refuse, which it used to skip. So a liar's unfunded openings cost each node about a signature each, within the bounds on a lane's junk.
 A plain transfer costs one more look at its payee.
 

@@ -51,7 +51,10 @@ impl Cell<'_> {
     ///
     /// Money is also [`Self::unrounded`], unless it is so round that it was most likely meant.
     pub fn number<T: FromStr>(self) -> Result<T> {
-        let is_round = has_only_zeros_after(ROUND_AMOUNT_DIGITS_MAX, self.bytes.trim_ascii());
+        let digits = self.bytes.trim_ascii();
+        // Past the digits that are kept, a sum just short of a round one is saved as the round one.
+        let is_round =
+            digits.len() <= DIGITS_KEPT && has_only_zeros_after(ROUND_AMOUNT_DIGITS_MAX, digits);
         if self.is_money && !is_round { self.unrounded() } else { self.even_if_rounded() }
     }
 

@@ -232,14 +232,14 @@ mod tests {
             let file = format!("key,{column}\n{},{balance}\n", key(10));
             Accounts::parse(file.as_bytes()).map(|accounts| accounts.balances[0].0)
         };
-        for rounded in ["999999998765432000", "1234570000000"] {
+        for rounded in ["999999998765432000", "1234570000000", "1000000000000000000"] {
             let message = format!("{:#}", read("balance", rounded).unwrap_err());
             assert!(message.contains("line 2") && message.contains("rounded"), "{message}");
             assert_eq!(read(EXPORTED_BALANCE, rounded).unwrap().to_string(), rounded);
         }
         assert_eq!(read("balance", "[1234570000000]").unwrap(), 1_234_570_000_000);
         assert_eq!(read("balance", "999999998765432109").unwrap(), 999_999_998_765_432_109);
-        assert_eq!(read("balance", "1000000000000000000").unwrap(), 10_u64.pow(18));
+        assert_eq!(read("balance", "1000000000000").unwrap(), 10_u64.pow(12));
     }
 
     #[test]
