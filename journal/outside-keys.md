@@ -9,7 +9,7 @@ Everything that the client signs goes through `key::sign_each`, whose `Key` is a
 | Question | Chosen | Why not the other |
 |---|---|---|
 | What the signer is given | The framed bytes, for plain Ed25519 | Every HSM and key service can sign those. A namespace beside the message would make each signer copy the framing |
-| Calls at once | One for each key, and the next takes all that has waited | A PKCS #11 session serves one caller, and a command costs a process. 200 concurrent `pay` calls would have been 200 of them |
+| Calls at once | One for each key, and the next takes what has waited, [up to a few seconds' worth](bugs/bug-slow-signer-pays-no-row.md) | A PKCS #11 session serves one caller, and a command costs a process. 200 concurrent `pay` calls would have been 200 of them |
 | A signature that is wrong | Checked by the client, and the order ends as `Unknown` with the cause | Nodes would say `bad_signature`, which the client takes for a replaced key, and `or_cancel` for a decline |
 | A signer that fails | The order ends at once as `Unknown` | Retries would hide a locked HSM for a minute, and may lock a PIN. It cannot be `Refused`, since an earlier call may have paid |
 | Signatures that differ each time | Nothing had to change | The ledger goes by sender, id and expiry. A replica's other signature comes back as the holder of the id, which is `Paid` |

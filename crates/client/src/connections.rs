@@ -134,7 +134,7 @@ impl Route {
     /// Later requests go over new connections. Those under way end on the old ones.
     pub fn reconnect(&self) {
         let mut renewed = self.renewed.lock().unwrap_or_else(PoisonError::into_inner);
-        if renewed.as_ref().is_none_or(|(_, at)| at.elapsed() >= limits::RECONNECT_PAUSE) {
+        if renewed.as_ref().is_none_or(|(_, at)| at.elapsed() >= limits::BALANCER_PAUSE) {
             let pools = Pools::empty(self.pools.needs_tls, self.pools.resolver.clone());
             *renewed = Some((pools, Instant::now()));
         }

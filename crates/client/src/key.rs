@@ -36,8 +36,9 @@ impl Key {
     /// A key that is kept elsewhere, such as in an HSM. `sign` returns a plain Ed25519 signature of each message,
     /// in their order. It need not be deterministic, and every signature is checked before it is used.
     ///
-    /// `sign` has one call under way at a time, and the next takes all the messages that have come meanwhile. A call
-    /// is dropped once nobody waits for it. It must not block, so use `spawn_blocking` for a library that does.
+    /// `sign` has one call under way at a time, and the next takes what has come meanwhile, as far as it can
+    /// sign that in a few seconds. A call is dropped once nobody waits for it.
+    /// It must not block, so use `spawn_blocking` for a library that does.
     pub fn outside<Signing>(
         public: PublicKey,
         sign: impl Fn(Vec<Vec<u8>>) -> Signing + Send + Sync + 'static,
@@ -74,6 +75,22 @@ impl Key {
         }
     }
 
+    /// The same for its clones, and for no other key that exists.
+    pub(crate) fn identity(&self) -> usize {
+        match &self.0 {
+            Kept::Here(secret) => Arc::as_ptr(secret).addr(),
+            Kept::Outside(outside) => Arc::as_ptr(outside).addr(),
+        }
+    }
+
+    /// How many it can sign in a small part of their lifetime.
+    pub(crate) fn messages_in_a_call(&self) -> usize {
+        match &self.0 {
+            Kept::Here(_) => usize::MAX,
+            Kept::Outside(outside) => outside.messages_in_a_call(),
+        }
+    }
+
     /// Signs a transfer, a tap or a token's claim. It waits for as long as the signer takes.
     pub async fn sign<T>(&self, spec: &ChainSpec, value: T) -> Result<Signature, SigningError>
     where
@@ -102,7 +119,7 @@ pub(crate) async fn sign_each<T: Signable + Send + 'static>(
         }
     }
     let ask = |(key, indexes, messages): (Arc<Outside>, Vec<usize>, _)| {
-        let signing = key.sign(namespace.clone(), messages);
+        let signing = key.sign(namespace.clone(), messages, spec.longest_lifetime());
         signing.map(|signed| (indexes, signed))
     };
     let asked = join_all(outside.into_values().map(ask));

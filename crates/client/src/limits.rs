@@ -26,8 +26,8 @@ pub const FULL_LINK_MEMORY: Duration = Duration::from_secs(8);
 /// A client that lists no more addresses than this may be listing balancers.
 pub const BALANCERS_MAX: usize = 3;
 
-/// While every window is full, a balancer that acknowledges nothing gets one row this often.
-pub const PROBE_PAUSE: Duration = Duration::from_secs(1);
+/// How often a balancer that fails is tried anew: over new connections, or with one row while every window is full.
+pub const BALANCER_PAUSE: Duration = Duration::from_secs(1);
 
 /// A node that runs has answered a request by then, if only to say that its body came too slowly.
 pub const STUCK_AFTER: Duration = Duration::from_secs(11);
@@ -173,8 +173,9 @@ pub const PROXY_STREAMS_MIN: usize = 100;
 /// So many times that many requests may be open at one proxy. The rest wait.
 pub const PROXY_CONNECTIONS_MAX: usize = 16;
 
-/// The least time between two changes of the connections to a balancer.
-pub const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
+/// A call to an outside signer takes about one of so many parts of the longest lifetime, so that what it signs
+/// has not expired. Its first call has the rows of a first window.
+pub const SIGNER_CALLS_IN_A_LIFETIME: u32 = 12;
 
 /// For how long requests to one node carry the same token.
 pub const TOKEN_REUSE: Duration = Duration::from_secs(60);

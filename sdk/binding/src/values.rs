@@ -218,7 +218,7 @@ pub fn header(header: &Header) -> Value {
         "view": header.view,
         "parent": header.parent,
         "time_ms": header.time,
-        "transfers": header.transfers,
+        "transfers": header.count(),
         "carried": header.carried,
     })
 }

@@ -87,7 +87,13 @@ async def test_a_key_in_an_hsm_pays_draws_cancels_and_reads(
         curve = session.create_domain_parameters(pkcs11.KeyType.EC_EDWARDS, ed25519, local=True)
         mechanism = pkcs11.Mechanism.EC_EDWARDS_KEY_PAIR_GEN
         curve.generate_keypair(label="gate", store=True, mechanism=mechanism)
-    key = runpy.run_path(str(EXAMPLES / "hsm.py"))["hsm_key"](SOFTHSM, "fares", "gate")
+        curve.generate_keypair(label="other", store=True, mechanism=mechanism)
+    example = runpy.run_path(str(EXAMPLES / "hsm.py"))
+    key = example["hsm_key"](SOFTHSM, "fares", "gate")
+    # A second key shares the login, and both outlive its loss.
+    _, sign_with_other = example["open_key"](SOFTHSM, "fares", "other")
+    example["SESSIONS"][SOFTHSM, "fares"].close()
+    assert len(sign_with_other([b"message"])[0]) == 64
 
     async with Client(private.spec, private.urls, Signer(key)) as client:
         cards = [(key.public, 10_000)]
@@ -109,7 +115,7 @@ async def test_a_key_in_an_hsm_pays_draws_cancels_and_reads(
         assert (await client.balance(gate, declined.position.height)).balance == left
 
     hsm = f"{sys.executable} {EXAMPLES / 'hsm.py'} {SOFTHSM} fares gate"
-    tollway(private, f"pay --from {gate} --to 3 --amount 9", hsm)
+    tollway(private, f"pay --from {gate} --to 3 --amount 9 --order b --placed-at {ago(0)}", hsm)
     found = tollway(private, f"balance {gate} --public-key {key.public.hex()}", hsm)
     assert found["balance"] == str(left - 10)
 
@@ -172,6 +178,32 @@ async def test_a_signer_that_hangs_holds_up_no_deadline_and_no_other_call(privat
         assert all(isinstance(outcome, Paid) for outcome in await fares)
     assert len(batches) < 100, "calls that waited together were signed one by one"
     assert await received(private, 15) == 200
+
+
+AFTER_THE_MAIN_THREAD = """
+import asyncio, sys, threading, time, signer
+from tollway import Folder, OutsideKey
+
+async def pay():
+    folder, now = Folder(sys.argv[1]), round(time.time() * 1000)
+    secret, is_asked = folder.test_key(30), threading.Event()
+    sound = OutsideKey(secret.public, lambda it: signer.sign(bytes.fromhex(secret._seed), it))
+    hung = OutsideKey(secret.public, lambda _: is_asked.set() or threading.Event().wait())
+    async with folder.client() as client:
+        print(type(await client.pay("sound", now, 30, 31, 1, sound)).__name__)
+        while not is_asked.is_set():
+            await client.pay("hung", now, 30, 31, 1, hung, timeout=0.2)
+
+threading.Thread(target=lambda: threading.main_thread().join() or asyncio.run(pay())).start()
+"""
+
+
+def test_a_key_signs_after_the_main_thread_and_one_that_hangs_holds_up_no_exit(
+    private: Folder,
+) -> None:
+    words = [sys.executable, "-c", AFTER_THE_MAIN_THREAD, str(private.path)]
+    said = subprocess.check_output(words, cwd=Path(__file__).parent, text=True, timeout=120)
+    assert said == "Paid\n"
 
 
 async def test_a_signer_may_be_async(private: Folder) -> None:

@@ -92,6 +92,13 @@ async def test_all_nodes_decline_an_order_only_for_a_reason_of_its_own(call: str
     await asyncio.gather(*(ask(code) for code in Code if code not in about_keys))
 
 
+async def test_a_certificate_counts_only_the_transfers_of_its_slice(folder: Folder) -> None:
+    async with folder.client() as client:
+        for number in range(10):
+            paid = await client.pay(str(number), now(), 3, 4, 1, folder.test_key(3))
+            assert isinstance(paid, Paid) and 1 <= paid.certificate.header.transfers <= 10
+
+
 async def test_an_opening_with_no_controller_is_paid_by_every_client(folder: Folder) -> None:
     terms, key, placed_at = Terms.open(SecretKey.generate().public, None), folder.test_key(1), now()
     for _ in range(2):

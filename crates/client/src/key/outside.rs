@@ -1,11 +1,12 @@
-//! The calls to a signer outside the program: one at a time, each with all that has waited, and all checked.
+//! The calls to a signer outside the program: one at a time, each with what has waited, and all checked.
 //!
 //! An HSM's session serves one caller, and a call to a remote signer costs far more than another message in it.
 
 use std::{
+    collections::VecDeque,
     error,
-    mem::take,
     sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use futures::future::{BoxFuture, join_all};
@@ -13,6 +14,7 @@ use tokio::sync::oneshot;
 use tollway_protocol::{PerProcess, PublicKey, Signature};
 
 use super::{SigningError, in_bulk};
+use crate::limits::{FIRST_WINDOW_ROWS_MIN, SIGNER_CALLS_IN_A_LIFETIME};
 
 type Signing = BoxFuture<'static, Result<Vec<Signature>, Box<dyn error::Error + Send + Sync>>>;
 type Sign = Box<dyn Fn(Vec<Vec<u8>>) -> Signing + Send + Sync>;
@@ -30,7 +32,9 @@ pub struct Outside {
 
 #[derive(Default)]
 struct State {
-    waiting: Vec<Request>,
+    waiting: VecDeque<Request>,
+    /// How many messages fit a call, going by the calls so far.
+    pace: usize,
     last_failure: Option<SigningError>,
 }
 
@@ -48,33 +52,60 @@ impl Outside {
         self.state().last_failure.clone()
     }
 
-    pub async fn sign(self: Arc<Self>, namespace: Vec<u8>, messages: Vec<Vec<u8>>) -> Signed {
+    pub fn messages_in_a_call(&self) -> usize {
+        self.state().pace.max(FIRST_WINDOW_ROWS_MIN)
+    }
+
+    pub async fn sign(
+        self: Arc<Self>,
+        namespace: Vec<u8>,
+        messages: Vec<Vec<u8>>,
+        longest_lifetime: Duration,
+    ) -> Signed {
         let (reply, signed) = oneshot::channel();
         let namespace = Arc::<[u8]>::from(namespace);
         let messages = messages.into_iter().map(|bytes| (namespace.clone(), bytes)).collect();
-        self.state().waiting.push(Request { messages, reply });
+        self.state().waiting.push_back(Request { messages, reply });
         // A task of its own, so that a call goes on for the others when one of its callers leaves.
-        tokio::spawn(self.serve());
+        tokio::spawn(self.serve(longest_lifetime / SIGNER_CALLS_IN_A_LIFETIME));
         signed
             .await
             .unwrap_or(Err(SigningError::Failed("it panicked, or its runtime ended".into())))
     }
 
-    async fn serve(self: Arc<Self>) {
+    /// Each request has one such task, so those that a call leaves get their turn.
+    async fn serve(self: Arc<Self>, call_time: Duration) {
         let _turn = self.turn.lock().await;
-        let mut requests = take(&mut self.state().waiting);
-        requests.retain(|request| !request.reply.is_closed());
+        let (mut requests, mut count, room) = (Vec::new(), 0, self.messages_in_a_call());
+        while count < room
+            && let Some(request) = self.state().waiting.pop_front()
+        {
+            if !request.reply.is_closed() {
+                count += request.messages.len();
+                requests.push(request);
+            }
+        }
         if requests.is_empty() {
             return;
         }
         let messages = requests.iter().flat_map(|request| request.messages.clone()).collect();
-        // Its callers may give up and ask why before this task hears that they have.
-        self.state().last_failure = Some(SigningError::TimedOut);
+        // Its callers may give up and ask why before this task hears that they have. The last call's callers
+        // may not have asked yet, so its failure stays.
+        self.state().last_failure.get_or_insert(SigningError::TimedOut);
+        let began_at = Instant::now();
         let signed = tokio::select! {
             signed = self.call(messages) => signed,
-            _ = join_all(requests.iter_mut().map(|request| request.reply.closed())) => return,
+            _ = join_all(requests.iter_mut().map(|request| request.reply.closed())) => {
+                self.state().last_failure = Some(SigningError::TimedOut);
+                return;
+            }
         };
         self.state().last_failure = signed.as_ref().err().cloned();
+        let fitting = (count as f64 * call_time.div_duration_f64(began_at.elapsed())) as usize;
+        // A short call is mostly overhead, so only a slow one lowers the pace.
+        if signed.is_ok() && (fitting > room || fitting < count) {
+            self.state().pace = fitting;
+        }
         let mut signed = signed.map(Vec::into_iter);
         for Request { messages, reply } in requests {
             let own = signed.as_mut().map(|rest| rest.take(messages.len()).collect());

@@ -22,7 +22,7 @@ use super::{
     attempts::{Attempts, Step},
     grants::{self, Finding},
     key_forms::{Form, Heard, KeyForms, News},
-    signing::{Unsigned, sign_and_send},
+    signing::{ToSign, Unsigned, sign_and_send},
 };
 use crate::{
     Client, Key, Outcome, Outcomes, Tag, Update,
@@ -100,7 +100,7 @@ struct Payer {
     updates: Option<updates::Sender<OrderOutcome>>,
     unreported: usize,
     unfinished: usize,
-    to_sign: mpsc::UnboundedSender<Unsigned>,
+    to_sign: ToSign,
     /// That of the latest block which this call has verified.
     block_time: Timestamp,
     dating: Vec<usize>,
@@ -135,8 +135,8 @@ pub async fn run(
         Goal::PayAtGate(_) => Stakes::Gate,
     };
     let intake = intake.with_declines(&client, stakes);
-    let (to_sign, unsigned) = mpsc::unbounded_channel();
     let (failures, not_signed) = mpsc::unbounded_channel();
+    let (to_sign, signing) = sign_and_send(client.spec(), intake, failures, timeout);
     let in_known_form = |(order, key): (Order, Key)| {
         let named = match stakes {
             Stakes::Gate if form_at_gate(client.spec()) == Form::Named => Some(key.public()),
@@ -183,7 +183,7 @@ pub async fn run(
     // Sending may wait for outcomes to be read, so the two run side by side.
     tokio::select! {
         () = payer.run(outcomes, not_signed) => {}
-        () = sign_and_send(client.spec(), unsigned, intake, failures, timeout) => {}
+        () = signing => {}
     }
 }
 
@@ -407,7 +407,7 @@ impl Payer {
 
     fn sign(&mut self, index: usize) {
         for attempt in self.orders[index].attempts.sign() {
-            _ = self.to_sign.send(self.unsigned(index, attempt));
+            self.to_sign.send(self.unsigned(index, attempt));
         }
     }
 
@@ -425,6 +425,7 @@ impl Payer {
         let form = if transfer.to.terms().key.is_some() { NAMES_KEY } else { 0 };
         Unsigned {
             tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),
+            order: index,
             transfer,
             key: key.clone(),
             is_live: *phase == Phase::Live,

@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use crate::limits::{
-    FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, PROBE_PAUSE, STEADY_ROWS_MAX, STUCK_AFTER,
+    BALANCER_PAUSE, FIRST_WINDOW_ROWS_MIN, FIRST_WINDOWS_ROWS, STEADY_ROWS_MAX, STUCK_AFTER,
     WINDOW_MEMORY, WINDOW_PARTS_MAX,
 };
 
@@ -64,7 +64,7 @@ impl Window {
     /// The room for a probe, where no window has any other.
     pub fn probe_room(&self, now: Duration) -> usize {
         let quiet_since = self.probed_at.unwrap_or(self.silent_since);
-        if now >= quiet_since + PROBE_PAUSE { 1 } else { 0 }
+        if now >= quiet_since + BALANCER_PAUSE { 1 } else { 0 }
     }
 
     pub fn is_silent(&self) -> bool {
@@ -107,7 +107,7 @@ impl Window {
         self.is_silent = arrival == Arrival::Lost;
         if arrival == Arrival::Acknowledged {
             let is_quick_probe =
-                self.probed_at.take() == Some(sent_at) && now < sent_at + PROBE_PAUSE / 2;
+                self.probed_at.take() == Some(sent_at) && now < sent_at + BALANCER_PAUSE / 2;
             if is_quick_probe && now > self.filled_at + STUCK_AFTER {
                 self.stuck += std::mem::take(&mut self.unacknowledged);
             }

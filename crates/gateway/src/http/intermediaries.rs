@@ -15,6 +15,7 @@ use axum::{
 use tollway_protocol::{
     Code, Hash,
     access::SHOWN_TRANSFER_HEADER,
+    api::{EPOCH_HEADER, NEWEST_EPOCH_HEADER},
     stream::{NODE_HEADER, QUEUE_HEADER},
 };
 use tower_http::cors::{AllowOrigin, CorsLayer};
@@ -79,11 +80,14 @@ pub(super) fn with_cors(router: Router, browser_origins: &[String]) -> Router {
     }
     let origins = browser_origins.iter().filter_map(|origin| origin.parse().ok());
     let shown_transfer = HeaderName::from_static(SHOWN_TRANSFER_HEADER);
+    let own = [QUEUE_HEADER, EPOCH_HEADER, NEWEST_EPOCH_HEADER];
     let cors = CorsLayer::new()
         .allow_origin(AllowOrigin::list(origins))
         .allow_methods([Method::GET, Method::POST])
         .allow_headers([ACCEPT, AUTHORIZATION, CONTENT_TYPE, shown_transfer])
-        .expose_headers([RETRY_AFTER, HeaderName::from_static(QUEUE_HEADER)])
+        .expose_headers(Vec::from_iter(
+            [RETRY_AFTER].into_iter().chain(own.map(HeaderName::from_static)),
+        ))
         .max_age(PREFLIGHT_LIFETIME);
     router.layer(cors)
 }

@@ -38,6 +38,9 @@ fn only_a_page_of_a_listed_origin_may_call_the_api() {
         let response = preflight.send().await.unwrap().error_for_status().unwrap();
         let headers = response.headers()["access-control-allow-headers"].to_str().unwrap();
         assert!(headers.contains("authorization") && headers.contains("content-type"), "{headers}");
+        let response = served.get("/v1/status").header("origin", LISTED).send().await.unwrap();
+        let shown = response.headers()["access-control-expose-headers"].to_str().unwrap();
+        assert!(shown.contains("tollway-epoch") && shown.contains("newest-epoch"), "{shown}");
     });
 }
 

@@ -4,12 +4,14 @@ import asyncio
 import inspect
 import itertools
 import os
+import threading
 from collections.abc import Awaitable, Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from functools import cached_property
 from pathlib import Path
+from queue import SimpleQueue
 from typing import Any, Self
-from weakref import WeakValueDictionary
+from weakref import WeakValueDictionary, finalize
 
 from ._engine import call
 
@@ -53,6 +55,38 @@ class SecretKey:
         return f"SecretKey(for {self.public.hex()})"
 
 
+_Job = tuple[Callable[[], Any], Future[Any]]
+
+
+class _Thread:
+    """Runs calls in turn, and ends with its owner.
+
+    An executor would refuse calls once the main thread has returned, and hold up the program's exit
+    for a call that hangs.
+    """
+
+    def __init__(self) -> None:
+        self._jobs: SimpleQueue[_Job | None] = SimpleQueue()
+        threading.Thread(target=self._serve, args=[self._jobs], daemon=True).start()
+        finalize(self, self._jobs.put, None).atexit = False
+
+    def submit(self, work: Callable[[], Any]) -> Future[Any]:
+        future: Future[Any] = Future()
+        self._jobs.put((work, future))
+        return future
+
+    @staticmethod
+    def _serve(jobs: SimpleQueue[_Job | None]) -> None:
+        for work, future in iter(jobs.get, None):
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(work())
+                except BaseException as error:
+                    future.set_exception(error)
+            # They would keep the key alive.
+            del work, future
+
+
 class OutsideKey:
     """A key that is kept elsewhere, such as in an HSM. A client takes it in place of a `SecretKey`.
 
@@ -61,7 +95,7 @@ class OutsideKey:
     that it was asked for end as `Unknown`, with that as their `cause`.
 
     A plain function runs on one thread of this key's own, so it may block. An `async` one runs in
-    the caller's loop. Each call takes all the messages that have come during the one before.
+    the caller's loop. Each call takes what has come during the one before, or a few seconds' worth.
     """
 
     _numbers = itertools.count()
@@ -79,15 +113,16 @@ class OutsideKey:
         self._by_number[number] = self
         self._field: object = _OutsideField(self, public_key=self.public.hex(), number=number)
         # A forked process has none of its parent's threads.
-        self._thread_by_process: dict[int, ThreadPoolExecutor] = {}
+        self._thread_by_process: dict[int, _Thread] = {}
 
     async def _signatures(self, messages: list[bytes]) -> list[bytes]:
         def begin() -> list[bytes] | Awaitable[Iterable[bytes]]:
             signed = self._sign(messages)
             return signed if inspect.isawaitable(signed) else list(signed)
 
-        thread = self._thread_by_process.setdefault(os.getpid(), ThreadPoolExecutor(1))
-        signed = await asyncio.get_running_loop().run_in_executor(thread, begin)
+        if os.getpid() not in self._thread_by_process:
+            self._thread_by_process.setdefault(os.getpid(), _Thread())
+        signed = await asyncio.wrap_future(self._thread_by_process[os.getpid()].submit(begin))
         return signed if isinstance(signed, list) else list(await signed)
 
     def __repr__(self) -> str:
