@@ -95,7 +95,8 @@ pub async fn restore(options: Options) -> Result<Restored> {
     let own_headers = files.headers(examiner)?;
     let saved_headers = index.section(Section::Headers).remove(HeaderFile::NAME);
     let mut header_bytes_max = u64::MAX;
-    if index.node == *identity {
+    // A folder that has blocks was not made afresh, so what it says of its key's votes is true.
+    if index.node == *identity && files.names_with_records()?.is_empty() {
         files.note_key_has_run().context("cannot write in the node's `data`")?;
     }
     if (index.node != *identity || doubts.is_owner_unknown) && run.has_other_blocks(&index)? {

@@ -77,6 +77,27 @@ async fn a_joiner_that_is_down_at_its_handover_completes_a_bare_quorum() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restore_into_a_sound_joiner_does_not_keep_it_from_completing_a_quorum() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "--followers 1").await);
+    let marks = network.data_path(4).join(UnusedKey::PARTITION);
+    let mark = async || Some(fs::read_dir(&marks).ok()?.next()?.ok()?.path());
+    let mark = eventually("it notes that it has not voted", mark).await;
+    network.wait_for(4, |status| status.executed_height.0 > 2).await.unwrap();
+    network.terminate(4).await.unwrap();
+    succeed(root, "backup saved --dir network/node-4");
+    succeed(root, "restore saved --dir network/node-4");
+    assert!(mark.exists());
+
+    succeed(root, "change --dir network --add-node 4 --remove 1 --notice 1s --force");
+    succeed(root, "pay --dir network --from 1 --to 2 --amount 99");
+    network.kill(3);
+    network.start(4).unwrap();
+    network.wait_for(4, |status| status.voting).await.unwrap();
+    succeed(root, "pay --dir network --from 1 --to 2 --amount 100");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_validator_that_missed_the_handovers_lets_in_joiners_that_it_does_not_list() {
     let root = tempdir().unwrap();
     let mut network = running_network(root.path(), "--followers 2").await;
