@@ -91,6 +91,13 @@ fn epoch_name(name: &str) -> Option<EpochName> {
     decode(&hex::decode(name).ok()?).ok()
 }
 
+/// A joiner may have a seat in one run of heights, and none in the next.
+pub(super) fn seated_heights(seating: &Seating, node: &PublicKey) -> RangeSet<u64> {
+    let seated = seating.runs().filter(|(_, code)| seating.seat(*code, node).is_some());
+    let heights = seated.map(|(run, _)| run.start().0..run.end().0.saturating_add(1));
+    heights.filter(|run| !run.is_empty()).collect()
+}
+
 impl Inventory {
     /// Of the files that can be read whole. `is_on_chain` has the headers' verdict on the last block of each
     /// share, where there is a header. A validator keeps the shares of a chain that was given up, and those
@@ -232,21 +239,23 @@ impl Inventory {
         let (mut logged, mut pruned) = (&self.committed | &self.stored, self.shared.clone());
         logged.remove(0..self.first_surely_unexpired(release).0);
         logged.into_iter().for_each(|run| pruned.remove(run));
-        let first = Some(self.first_required(release));
         let first_shared = self.shared.first().map(|run| run.start);
         let unlinked = first_gap(&self.headers | &self.committed, first_shared);
-        let missing = first_gap(&whole | &pruned, first).map(Loss::Block);
+        let held = &whole | &pruned;
+        let gap = self.required(release).iter().find_map(|run| held.gaps(run).next());
+        let missing = gap.map(|gap| Loss::Block(Height(gap.start)));
         missing.or(unlinked.map(Loss::Header)).or(self.lost_end(&[]))
     }
 
-    /// The node has to keep every block from this one up, whole or as a share, whatever its files show.
-    fn first_required(&self, release: &Release) -> u64 {
+    /// The blocks that the node has to keep, whole or as shares, whatever its files show.
+    fn required(&self, release: &Release) -> RangeSet<u64> {
         let Release { spec, node, .. } = *release;
         let seating = Seating::of(spec, spec.epoch_at(self.tip()), SEGMENT_HEIGHTS);
-        let runs = Vec::from_iter(seating.runs()).into_iter().rev();
-        let seated = runs.take_while(|(_, code)| seating.seat(*code, &node).is_some()).last();
-        let first_shared = seated.map_or(self.tip(), |(heights, _)| *heights.start());
-        self.first_surely_unexpired(release).min(first_shared).0.max(1)
+        let mut required = seated_heights(&seating, &node);
+        required.insert(self.first_surely_unexpired(release).min(self.tip()).0..u64::MAX);
+        required.remove(0..release.first_height.0.max(1));
+        required.remove(self.tip().next().0..u64::MAX);
+        required
     }
 
     /// No block from this one up has expired, whatever the times of those that the backup lacks.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tollway_core::history::{Code, Expiry, format::Coder};
+use tollway_core::history::{Code, Expiry, Seating, format::Coder};
 use tollway_host::{
     durable::{NewFile, Readers},
     testing::Testbed,
@@ -403,6 +403,18 @@ fn a_file_of_blocks_is_spent_once_it_has_expired_and_the_backup_can_do_without_i
         let spent = inventory.spent(Section::Blocks, &entries(&files), &release);
         assert_eq!(spent, BTreeSet::from_iter(expected.then(|| log_file(spec, 0).0)), "{case}");
     }
+}
+
+#[test]
+fn a_joiner_must_have_the_shares_of_every_run_in_which_it_has_a_seat() {
+    let keys = |numbers: &[u8]| numbers.iter().map(|&number| PublicKey([number; 32])).collect();
+    let seating = Seating::first(keys(&[0, 1, 2, 3, 4]), 10)
+        .after(keys(&[0, 1, 2, 3]), Height(111))
+        .after(keys(&[0, 1, 2, 3, 5]), Height(211));
+    let seated =
+        |number| Vec::from_iter(inventory::seated_heights(&seating, &PublicKey([number; 32])));
+    assert_eq!(seated(5), [1..101, 201..u64::MAX]);
+    assert_eq!(seated(4), []);
 }
 
 /// Pruning removes whole files, so a block's commit may outlast its contents.
