@@ -37,4 +37,4 @@ Test keys lose the guesses and get nothing in their place, but for a `--save` fi
 - Every script that pays with a key and no order stops with exit code 2, having sent nothing.
 - A script that makes new flags for each try still pays twice. The refusal says so.
 - An unaffordable payment was finally refused after 15 s. An order stays open for ten minutes unless it is cancelled, and an empty account needs its payee to pay for that.
-- A retyped `freeze` or `mandate` costs another fee. A retyped `replace-key` by the account itself is refused for its old key, though the first run worked.
+- A retyped `freeze` or `mandate` costs another fee. A retyped `replace-key` by the account itself is refused for its old key, though the first run worked. The message warns of that.

@@ -46,7 +46,15 @@ pub async fn send(terms: (Payee, Amount), options: &Options, output: Output) -> 
         let reader = as_reader(&client, &signed.transfer, options).await;
         finish(&reader, file.clone(), record, timeout, errand).await
     };
-    in_doubt_if_saved(&file, send).await
+    in_doubt_if_saved(&file, send).await.map_err(|error| {
+        match terms.0.terms().action.controlled() {
+            // Whoever has replaced its key, or handed control on, is refused when it does so again.
+            Some(account) if Exit::of(&error) == Exit::Refused => error.context(format!(
+                "this run changed nothing, but an earlier one may have. See `balance {account}`"
+            )),
+            _ => error,
+        }
+    })
 }
 
 /// Signs nothing. With a given key the file may hold real money, so it is only looked up.

@@ -10,9 +10,11 @@ use tollway_rig::{
 };
 
 use crate::{
-    fares::run,
+    fares::{SHORT_LIVES, run},
     paying_twice::{key_file, printed_flags},
-    program::{BALANCE, UNKNOWN, exit_with, network, running_network, shell, succeed, tollway},
+    program::{
+        BALANCE, REFUSED, UNKNOWN, exit_with, network, running_network, shell, succeed, tollway,
+    },
 };
 
 const UNSENT: &str = "--dir network --node http://127.0.0.1:1 --timeout 1ms";
@@ -40,6 +42,16 @@ async fn a_freeze_that_is_typed_again_is_made_again_and_the_first_can_be_resolve
     let height = |done: &Value| done["position"]["height"].as_u64().unwrap();
     assert!(height(&again) > height(&undone), "it was skipped");
     assert_eq!(run(root, "resolve first.json")["position"], first["position"]);
+}
+
+#[tokio::test]
+async fn a_refused_repeat_of_a_change_of_control_says_that_an_earlier_run_may_have_made_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), SHORT_LIVES).await);
+    run(root, "set-controller --account 5 --controller 1");
+    let change = "set-controller --account 5 --by 1 --controller 2";
+    run(root, change);
+    exit_with(root, &format!("{change} --dir network"), REFUSED, "an earlier one may have");
 }
 
 /// `released/with_shares.rs` has the notes that the releases themselves left.
