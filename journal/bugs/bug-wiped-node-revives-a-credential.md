@@ -11,6 +11,6 @@ It adds the time since then by the clock that never jumps, which also covers a l
 
 **Cost.** Before its first block a private node shows its metrics and peers only on the operator's own listener. Two tests of `begin` had read them with a credential. A validator of a new network could be spared that, but one that has lost its whole disk looks the same.
 
-**Its limit.** A node that starts with old blocks, or hears only peers that are behind, knows no later time than theirs until another peer answers.
+**Its limit** was a node that starts with old blocks, which is [a bug of its own](bug-lone-node-revives-a-credential.md).
 
 **Test.** `a_wiped_node_whose_clock_is_set_back_never_serves_an_expired_credential`. Its second half polls during the catch-up, and may miss a short one.

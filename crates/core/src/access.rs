@@ -33,6 +33,8 @@ pub struct Policy {
     pub issuers: BTreeSet<PublicKey>,
     /// The ids of credentials, and the keys of holders and issuers.
     pub revoked: BTreeSet<[u8; 32]>,
+    /// The holders whose credentials serve while the node cannot tell the time. A slow clock can revive those.
+    pub outage_holders: BTreeSet<PublicKey>,
     /// The weight of all callers without a credential, together, if it is not 1.
     pub anonymous_weight: Option<NonZeroU8>,
 }
@@ -118,6 +120,10 @@ impl Policy {
         let name = Hash::of(&[&credential.issuer.0, credential.grant.name.as_bytes()]);
         let anonymous_weight = self.anonymous_weight.map_or(1, NonZeroU8::get);
         Some(Source::named(name, credential.weight(), anonymous_weight))
+    }
+
+    pub fn serves_in_outages(&self, bearer: &Bearer) -> bool {
+        bearer.claim.credential.is_some() && self.outage_holders.contains(&bearer.key())
     }
 
     pub fn admit(&self, bearer: &Bearer, now: Timestamp) -> Result<(), Denial> {

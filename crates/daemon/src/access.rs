@@ -27,6 +27,8 @@ pub struct Access {
     pub private: Option<bool>,
     /// Besides the node's own key.
     pub issuers: Vec<PublicKey>,
+    /// Whose credentials serve before the node has seen a new block, though it cannot tell if they have expired.
+    pub outage_holders: Vec<PublicKey>,
     /// The weight of all callers without a credential, together. It is 1 unless it is set.
     pub anonymous_weight: Option<std::num::NonZeroU8>,
     /// If there are none, those at which `api.listen` is reached directly.
@@ -133,6 +135,7 @@ pub(super) fn load_policy(
         latest.set(Arc::new(Policy {
             origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
             issuers: config.access.issuers.into_iter().chain([me]).collect(),
+            outage_holders: config.access.outage_holders.into_iter().collect(),
             revoked: latest.get().revoked.clone(),
             anonymous_weight: config.access.anonymous_weight,
         }));
@@ -159,6 +162,9 @@ impl fmt::Display for Access {
             private =
                 self.private.map_or("# private = true".into(), |it| format!("private = {it}")),
             issuers = list(&self.issuers),
+            // Release 0.4.0 refuses the setting, and a node may be rolled back to that.
+            unless_set = if self.outage_holders.is_empty() { "# " } else { "" },
+            outage_holders = list(&self.outage_holders),
             origins = list(&self.origins),
             browser_origins = list(&self.browser_origins),
         )

@@ -8,6 +8,7 @@
 mod accounts;
 mod activity;
 mod blocks;
+mod chain_time;
 mod events;
 mod history;
 pub mod http;
@@ -38,16 +39,18 @@ use tollway_protocol::{
     TransferId, api,
 };
 
-pub use self::{events::Events, quota::Holder, rejection::Rejection, signers::Asker};
 use self::{
-    history::History, intake::Intake, lookup::Lookup, mempool::MempoolHandle,
-    read_limiter::ReadLimiter, rejection::Rejections,
+    chain_time::ChainTime, history::History, intake::Intake, lookup::Lookup,
+    mempool::MempoolHandle, read_limiter::ReadLimiter, rejection::Rejections,
 };
+pub use self::{events::Events, quota::Holder, rejection::Rejection, signers::Asker};
 
 #[derive(Clone)]
 pub struct Gateway {
     pub node: Arc<Node>,
     privacy: Privacy,
+    /// Only a private gateway learns it.
+    time: ChainTime,
     history: Arc<History>,
     lookup: Arc<Lookup>,
     limiter: ReadLimiter,
@@ -66,6 +69,10 @@ impl Gateway {
     pub fn start_with(node: Node, privacy: Privacy) -> Self {
         let (host, node) = (node.host.clone(), Arc::new(node));
         let history = Arc::new(History::new(node.clone()));
+        let time = ChainTime::default();
+        if privacy == Privacy::Private {
+            time.learn(node.clone());
+        }
         let limiter = ReadLimiter::new(host.clone());
         let rejections = Rejections::new(node.clone());
         let lookup = Lookup::new(history.clone(), limiter.clone(), rejections.clone());
@@ -74,6 +81,7 @@ impl Gateway {
         Self {
             node,
             privacy,
+            time,
             history,
             lookup,
             limiter,

@@ -214,6 +214,47 @@ async fn a_clock_that_is_set_back_revives_no_credential_and_no_token_even_after_
 }
 
 #[tokio::test]
+async fn a_node_that_starts_alone_serves_only_the_credentials_that_are_allowed_for_outages() {
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), running_network(root.path(), "--private").await);
+    let (node, folder) = (network.folder().api(0).to_owned(), network.folder().node_path(0));
+    network.wait_for(0, |status| status.executed_height > Height(5)).await.unwrap();
+    (0..4).for_each(|node| network.kill(node));
+    let [(expired, _), (allowed, holder)] =
+        [("expired", "1s"), ("allowed", "1h")].map(|(name, life)| {
+            let issue = format!("credential issue --dir network --name {name} --scope ledger");
+            let issued = succeed(root, &format!("{issue} --for {life} --out {name}.json"));
+            let token =
+                format!("token --dir network --node {node} --for 30min --credential {name}.json");
+            (succeed(root, &token), issued["holder"].clone())
+        });
+
+    fs::write(root.join("wrong"), "").unwrap();
+    let mut command = network.command(0);
+    command.env("LD_PRELOAD", preload(root, "wrong_clock")).env("WRONG_CLOCK", root.join("wrong"));
+    command.env("WRONG_CLOCK_SECONDS", "-600");
+    network.start_as(0, command).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let status_for = async |token: &serde_json::Value| {
+        let request = http.get(format!("{node}/v1/blocks/1/transfers"));
+        request.bearer_auth(token["token"].as_str().unwrap()).send().await.unwrap().status()
+    };
+    assert_eq!([status_for(&expired).await, status_for(&allowed).await], [503, 503]);
+
+    let mut config = Config::read(&folder).unwrap();
+    config.access.outage_holders.push(serde_json::from_value(holder).unwrap());
+    config.write(&folder).unwrap();
+    eventually("it serves that one", async || (status_for(&allowed).await == 200).then_some(()))
+        .await;
+    assert_eq!(status_for(&expired).await, 503);
+
+    (1..4).for_each(|node| network.start(node).unwrap());
+    eventually("it knows the time", async || (status_for(&expired).await == 401).then_some(()))
+        .await;
+}
+
+#[tokio::test]
 async fn a_wiped_node_whose_clock_is_set_back_never_serves_an_expired_credential() {
     let root = tempdir().unwrap();
     let (root, mut network) = (root.path(), running_network(root.path(), "--private").await);

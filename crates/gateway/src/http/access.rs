@@ -14,30 +14,31 @@ use tollway_core::{
 use tollway_host::Watch;
 use tollway_node::Node;
 use tollway_protocol::{
-    AccountId, Code, Hash, SignedTransfer, Timestamp,
+    AccountId, Code, Hash, SignedTransfer,
     access::{SHOWN_TRANSFER_HEADER, Scope, Token},
     decode,
 };
 
 use super::{Api, problem::malformed};
-use crate::{Gateway, Rejection, limits::VERIFIED_TOKENS_MAX};
+use crate::{ChainTime, Gateway, Rejection, limits::VERIFIED_TOKENS_MAX};
 
 const NO_TOKEN: &str = "this network is private: send a token that is signed by the account's key, \
     or by the holder of a credential";
 
-const NO_TIME: &str =
-    "this node knows of no block yet, so it cannot tell whether a token has expired";
+const NO_TIME: &str = "this node has seen no new block since it began, so it cannot tell whether a token has \
+    expired. In an outage it serves only the credentials of `access.outage_holders`";
 
 /// Checks a token's signatures once, and the operator's policy at every use.
 pub(super) struct Tokens {
     policy: Watch<Arc<Policy>>,
+    pub time: ChainTime,
     /// By the hash of the token's text.
     verified: Cache<Hash, Arc<Bearer>>,
 }
 
 impl Tokens {
-    pub fn new(policy: Watch<Arc<Policy>>) -> Self {
-        Self { policy, verified: Cache::new(VERIFIED_TOKENS_MAX) }
+    pub fn new(policy: Watch<Arc<Policy>>, time: ChainTime) -> Self {
+        Self { policy, time, verified: Cache::new(VERIFIED_TOKENS_MAX) }
     }
 
     pub fn is_own_origin(&self, origin: &str) -> bool {
@@ -64,14 +65,9 @@ impl Tokens {
                 bearer
             }
         };
-        self.policy.get().admit(&bearer, latest_time(node)).map_err(unauthorized)?;
+        self.policy.get().admit(&bearer, self.time.latest(node)).map_err(unauthorized)?;
         Ok(bearer)
     }
-}
-
-/// The later of the clock and the chain, so that a clock which is set back revives nothing.
-fn latest_time(node: &Node) -> Timestamp {
-    node.proven_time().unwrap_or_default().max(node.host.now())
 }
 
 fn bearer_text(headers: &HeaderMap) -> Option<&[u8]> {
@@ -87,7 +83,7 @@ fn unauthorized(why: impl ToString) -> Rejection {
 pub(super) enum Reader {
     /// The node is public.
     Anyone,
-    Bearer(Arc<Bearer>),
+    Bearer(Arc<Bearer>, ChainTime),
 }
 
 impl FromRequestParts<Api> for Reader {
@@ -97,14 +93,17 @@ impl FromRequestParts<Api> for Reader {
         match api.gateway.privacy {
             Privacy::Public => Ok(Self::Anyone),
             Privacy::Private => {
-                // Asked first, so that the token is judged by any time that this finds.
-                let knows_time = api.gateway.node.proven_time().is_some();
-                let bearer = api.tokens.admit(&api.gateway.node, &parts.headers)?;
-                if !knows_time {
+                let (node, Tokens { time, policy, .. }) = (&*api.gateway.node, &*api.tokens);
+                let bearer = api.tokens.admit(node, &parts.headers)?;
+                let is_excused =
+                    node.proven_time().is_some() && policy.get().serves_in_outages(&bearer);
+                if !is_excused && !time.is_known(node).await {
                     let rejection = Rejection::because(Code::NotReady, NO_TIME);
                     return Err(api.gateway.rejections.retry(rejection));
                 }
-                Ok(Self::Bearer(bearer))
+                // The time may have been learned only now.
+                bearer.ensure_unexpired(time.latest(node)).map_err(unauthorized)?;
+                Ok(Self::Bearer(bearer, time.clone()))
             }
         }
     }
@@ -113,7 +112,7 @@ impl FromRequestParts<Api> for Reader {
 impl Reader {
     pub fn require(&self, scope: Scope) -> Result<(), Rejection> {
         match self {
-            Self::Bearer(bearer) if !bearer.has_scope(scope) => {
+            Self::Bearer(bearer, _) if !bearer.has_scope(scope) => {
                 let detail = format!("this needs a credential with the scope `{scope}`");
                 Err(Rejection::because(Code::Forbidden, detail))
             }
@@ -139,8 +138,8 @@ impl Reader {
         };
         require_all().await?;
         let answer = read.await;
-        if let Self::Bearer(bearer) = self {
-            bearer.ensure_unexpired(latest_time(&gateway.node)).map_err(unauthorized)?;
+        if let Self::Bearer(bearer, time) = self {
+            bearer.ensure_unexpired(time.latest(&gateway.node)).map_err(unauthorized)?;
         }
         require_all().await?;
         answer
@@ -148,7 +147,7 @@ impl Reader {
 
     /// An account that the node does not know is `unknown_account`. Every header shows how many exist.
     pub async fn may_read(&self, gateway: &Gateway, account: AccountId) -> Result<bool, Rejection> {
-        let Self::Bearer(bearer) = self else { return Ok(true) };
+        let Self::Bearer(bearer, _) = self else { return Ok(true) };
         Ok(bearer.covers(account) || gateway.is_open_to(account, bearer).await?)
     }
 

@@ -30,7 +30,8 @@ pub struct Server {
 
 impl Server {
     pub fn new(gateway: Gateway, resources: Resources) -> Self {
-        let (quotas, tokens) = (Quotas::new(resources), Tokens::new(Watch::default()));
+        let (quotas, time) = (Quotas::new(resources), gateway.time.clone());
+        let tokens = Tokens::new(Watch::default(), time);
         let api = Api {
             gateway: gateway.into(),
             quotas: quotas.into(),
@@ -42,7 +43,8 @@ impl Server {
 
     /// Without one, a private gateway accepts no token.
     pub fn with_policy(self, policy: Watch<Arc<Policy>>) -> Self {
-        Self { api: Api { tokens: Tokens::new(policy).into(), ..self.api }, ..self }
+        let tokens = Tokens::new(policy, self.api.tokens.time.clone()).into();
+        Self { api: Api { tokens, ..self.api }, ..self }
     }
 
     pub fn with_browser_origins(self, browser_origins: Vec<String>) -> Self {

@@ -96,7 +96,7 @@ pub(super) async fn certificates(
     let posted = Posted::read::<LookUpQuery>(request, &api).await?;
     let reply = posted.reply(&api, &api.quotas.looked_up_transfers)?;
     let asker = match reader {
-        Ok(Reader::Bearer(bearer)) if !bearer.has_scope(Scope::Ledger) => {
+        Ok(Reader::Bearer(bearer, _)) if !bearer.has_scope(Scope::Ledger) => {
             Asker { privacy: Privacy::Private, bearer: Some(bearer) }
         }
         Ok(_) => Privacy::Public.into(),

@@ -55,7 +55,7 @@ async fn the_pages_on_monitoring_backup_and_disasters_work_on_a_real_network() {
     network.shell.fill_in("127.0.0.1:9990", network.metrics_address(0));
     network.shell.fill_in("/mnt/backups/node", "backup");
     let shell = network.shell.clone();
-    shell.run(&command_of("docs/use/access.md", "tollway credential issue"));
+    let books = shell.run(&command_of("docs/use/access.md", "tollway credential issue"));
     let paid =
         shell.run(&by_order("tollway pay --from 1 --to 2 --amount 7 --key 1.key --save fare.json"));
     let height: u64 = word_after(&paid, "block").parse().unwrap();
@@ -83,6 +83,10 @@ async fn the_pages_on_monitoring_backup_and_disasters_work_on_a_real_network() {
     let exported = page.run(&shell, "tollway export-state");
     let last = page.take(&shell, "tollway export-state");
     shell.run(&last.replace("1234", word_after(&exported, "no block above")));
+    let mut config = tollway_daemon::Config::read(&shell.path("node")).unwrap();
+    let holder = word_after(&books, "  holder ").into();
+    config.access.outage_holders.push(serde_json::from_value(holder).unwrap());
+    config.write(&shell.path("node")).unwrap();
     let _alone = network.spawn(0);
     eventually("the old node answers", async || probe.status().await.ok()).await;
     page.finish(&shell);
