@@ -133,6 +133,22 @@ async fn a_node_that_has_missed_a_change_gives_no_verdict_on_the_next() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_node_takes_a_handover_with_a_notice_of_k_blocks() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let client = traffic::client(network.folder(), [0]);
+    let (spec, seed) = (client.spec(), network.folder().seed().unwrap());
+    let (ended, expiry) = (spec.newest_epoch(), tollway_protocol::Timestamp(u64::MAX));
+    let edits = vec![tollway_protocol::Edit::Leave(ended.validators()[3].identity)];
+    let change = tollway_protocol::Change::ending(ended, spec.k() as u32, expiry, edits);
+    let told = client.nodes()[0].submit_change(&seed.approve(spec, ended, change)).await;
+    assert!(
+        matches!(&told, Err(it) if it.to_string().contains("a notice of 4 blocks")),
+        "{told:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_validator_that_has_left_and_is_gone_does_not_hold_back_a_new_version() {
     let root = tempdir().unwrap();
     let mut network = running_network(root.path(), "--protocol-version 2").await;
