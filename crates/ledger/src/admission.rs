@@ -34,6 +34,8 @@ pub(crate) struct Facts {
     pub accounts: u32,
     /// The latest expiry of any earlier transfer with this sender and id.
     pub id_taken_until: Option<Timestamp>,
+    /// Whether it makes a hold that could get the name of one which came from an earlier network.
+    pub is_name_taken: bool,
     pub signer: Party,
     pub subject: Option<Box<Subject>>,
 }
@@ -121,6 +123,7 @@ pub(crate) fn decide(
     facts.signer.may_sign()?;
     if let Some(action) = transfer.action() {
         decide_action(time, transfer, action, facts)?;
+        require(!facts.is_name_taken, Code::ControlPending)?;
     }
     facts.signer.can_pay(debit).map(|()| debit)
 }

@@ -75,8 +75,8 @@ impl Profile {
         self.holds.iter().map(|hold| hold.amount).fold(Amount::ZERO, Amount::saturating_add)
     }
 
-    /// A hold from genesis keeps its position on the earlier network, so a later one may have that too. If
-    /// their payee is the same as well, the older is captured first.
+    /// A hold from genesis keeps its position on the earlier network, so a later one may have that too. Below
+    /// version 7 their payee may be the same as well, and the older is then captured first.
     pub(crate) fn place_of_hold(&self, position: Position, payee: AccountId) -> Option<usize> {
         self.holds.iter().position(|hold| (hold.position, hold.payee) == (position, payee))
     }

@@ -6,8 +6,8 @@ use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
-    AccountId, Amount, Claim, Code, Height, PublicKey, Rules, Signatory, SignedTransfer, Timestamp,
-    Transfer, Version,
+    AccountId, Amount, Claim, Code, Height, HoldId, Position, PublicKey, Rules, Signatory,
+    SignedTransfer, Timestamp, Transfer, Version,
 };
 
 use self::draws::Draws;
@@ -317,13 +317,28 @@ impl Reserve {
                 self.rules.version >= Version::IN_ORDER && self.is_overruled(transfer);
             Box::new(subject)
         });
+        let payer = subject.as_ref().map(|subject| &subject.profile).or(profile.as_ref());
+        let is_name_taken = payer.is_some_and(|payer| self.is_name_taken(transfer, payer));
         Facts {
+            is_name_taken,
             debit: transfer.debit_if_key_is_sound(&self.rules),
             accounts: self.base.accounts(),
             id_taken_until: committed.map(|ordered| ordered.expires_at),
             signer: self.party(transfer.signatory(), balance, profile.as_ref()),
             subject,
         }
+    }
+
+    /// Heights begin again with a new genesis. A hold's index is not known yet, so any in this block may be its.
+    fn is_name_taken(&self, transfer: &Transfer, payer: &Profile) -> bool {
+        let Some(new) = HoldId::of(transfer, Position { height: self.height, index: 0 }) else {
+            return false;
+        };
+        self.rules.version >= Version::IN_ORDER
+            && payer
+                .holds
+                .iter()
+                .any(|old| (old.position.height, old.payee) == (self.height, new.payee))
     }
 
     #[inline]
@@ -393,12 +408,11 @@ impl Reserve {
         self.slices().any(|slice| slice.shard(account).has(claim))
     }
 
-    /// Whether a leader has to leave these transfers for a later block.
-    pub fn holds_back(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
-        let admits_overruled =
-            self.rules.version < Version::IN_ORDER && self.slices().any(Summary::has_claims);
-        (admits_overruled && transfers.iter().any(|signed| self.is_overruled(&signed.transfer)))
-            || self.may_withhold_verdict(time, transfers)
+    /// Whether the rule would admit one of `transfers` that is overruled.
+    pub fn admits_overruled(&self, transfers: &[SignedTransfer]) -> bool {
+        self.rules.version < Version::IN_ORDER
+            && self.slices().any(Summary::has_claims)
+            && transfers.iter().any(|signed| self.is_overruled(&signed.transfer))
     }
 
     fn slices(&self) -> impl Iterator<Item = &Summary> {
@@ -406,7 +420,7 @@ impl Reserve {
     }
 
     /// Whether a block that was given up could keep a verdict on one of `transfers` from being reached.
-    fn may_withhold_verdict(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
+    pub fn may_withhold_verdict(&self, time: Timestamp, transfers: &[SignedTransfer]) -> bool {
         let mut expiries = transfers.iter().map(|signed| signed.transfer.expires_at);
         self.may_have_lost_id(time) && expiries.any(|at| at >= time && self.may_have_lost_id(at))
     }

@@ -48,7 +48,8 @@ impl Version {
     /// A block may be committed in [slices](crate::Slice).
     pub const SLICES: Self = Self(6);
 
-    /// No slice holds a change that its block would execute before one of an earlier slice.
+    /// No slice holds a change that its block would execute before one of an earlier slice. No hold gets
+    /// the name of one that is open.
     pub const IN_ORDER: Self = Self(7);
 
     /// The last that this program has. New networks begin with it.

@@ -77,6 +77,9 @@ fn holds_freezes_and_what_a_mandate_has_used_count_from_the_first_block() {
 fn a_new_hold_in_the_position_of_a_carried_one_takes_nothing_from_it() {
     for payee in [SHOP, GATE] {
         let mut next = next_network(&chain_after(&[hold(GATE, 300, 60_000)]));
+        if payee == GATE {
+            next.rules.version = Version::SLICES;
+        }
         next.push(&[hold(payee, 200, 60_000)]);
         let mut captures = [capture(GATE, 300), capture(payee, 200)];
         if payee == SHOP {
@@ -85,6 +88,20 @@ fn a_new_hold_in_the_position_of_a_carried_one_takes_nothing_from_it() {
         captures.into_iter().for_each(|capture| next.push(&[capture]));
         assert_eq!(next.tip().profile(CARD), Ok(Profile::default()));
         assert_eq!(next.tip().balance(CARD), Some(Amount(498)));
+    }
+}
+
+#[test]
+fn a_hold_that_could_get_the_name_of_a_carried_one_waits_for_the_next_block() {
+    let mandate = Mandate::new(GATE, Amount(500), Duration::from_secs(3600));
+    let grant = by(CARD, Action::Mandate { account: CARD, mandate }, 0);
+    let drawn = Action::Draw { payer: CARD, legs: Default::default(), lasts_ms: 60_000 };
+    for new in [hold(GATE, 50, 60_000), by(GATE, drawn, 50)] {
+        let mut next = next_network(&chain_after(&[hold(GATE, 300, 60_000), grant]));
+        assert_eq!(next.propose(&[new]), [(0, Code::ControlPending)]);
+        next.push(&[new]);
+        next.push(&[capture(GATE, 40)]);
+        assert_eq!(next.propose(&[capture(GATE, 40)]), [(0, Code::UnknownHold)]);
     }
 }
 

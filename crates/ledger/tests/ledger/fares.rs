@@ -43,6 +43,16 @@ fn settled(first: &[Transfer]) -> Chain {
     chain
 }
 
+/// `journal/bugs/bug-later-taps-strand-an-earlier-one.md`
+#[test]
+#[should_panic(expected = "the tap is stranded")]
+fn known_bug_a_tap_can_be_collected_whatever_its_card_signs_afterwards() {
+    let mut chain = Chain::new(1, &[100; 4]);
+    chain.rules.version = Version::NEWEST;
+    [128, 256].into_iter().for_each(|counter| chain.push(&[tap(counter)]));
+    assert_eq!(chain.propose(&[tap(1)]), [], "the tap is stranded");
+}
+
 #[test]
 fn a_hold_that_is_captured_in_its_last_moment_is_not_also_freed() {
     let (mut chain, after) = (settled(&[hold(90, 10)]), Timestamp(NOW.0 + 11));

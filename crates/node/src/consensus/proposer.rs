@@ -1,6 +1,6 @@
 //! Takes a leader's turn: waits for the block's time, sends a cut, and proposes what it derives from it.
 
-use std::{sync::Arc, time::SystemTime};
+use std::{cell::Cell, sync::Arc, time::SystemTime};
 
 use commonware_macros::select;
 use tollway_core::{
@@ -24,6 +24,13 @@ pub struct Proposer {
     pub oversight: Oversight,
     /// `None` on a follower, which is never asked to propose.
     pub me: Option<ValidatorIndex>,
+}
+
+/// How far a cut goes along each lane.
+struct Choice {
+    reaches: Vec<Reach>,
+    /// Whether a lane stops at a change that has to wait for the next block.
+    awaits_close: bool,
 }
 
 impl Proposer {
@@ -129,9 +136,10 @@ impl Proposer {
 
             let (planned, salt) = (schedule()?, Salt(host.random()));
             passed = planned.next(passed, standing.now())?;
-            let reaches =
+            let Choice { reaches, awaits_close } =
                 self.choose(&reserve, &stem, (planned.time, Some(passed)), budget(), salt);
-            if reaches.iter().any(|reach| reach.batches > 0) {
+            // Voters would replace a leader that cut no slice while a batch waits, so it then cuts an empty one.
+            if awaits_close || reaches.iter().any(|reach| reach.batches > 0) {
                 let cut = turn.cut(planned.time, *reserve.base().summary(), salt, reaches);
                 return Some(Cut { kind: CutKind::Slice(passed), ..cut });
             }
@@ -152,7 +160,7 @@ impl Proposer {
         // An overdue block is made smaller, in case its size is why views are failing.
         let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
         let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
-        let mut reaches = self.choose(&reserve, &stem, (time, None), budget, salt);
+        let mut reaches = self.choose(&reserve, &stem, (time, None), budget, salt).reaches;
         if turn.adds_nothing(standing.now()) {
             reaches.fill(Reach::default());
         }
@@ -177,8 +185,13 @@ impl Proposer {
         (time, slice): (Timestamp, Option<u8>),
         budget: Budget,
         salt: Salt,
-    ) -> Vec<Reach> {
-        let is_held_back = |batch: &Batch| reserve.holds_back(time, batch.transfers());
+    ) -> Choice {
+        let awaits_close = Cell::new(false);
+        let is_held_back = |batch: &Batch| {
+            let is_overruled = reserve.admits_overruled(batch.transfers());
+            awaits_close.set(awaits_close.get() || is_overruled);
+            is_overruled || reserve.may_withhold_verdict(time, batch.transfers())
+        };
         let lanes = &self.voter.lanes;
         lanes.update(|lanes, now| {
             let reaches = lanes.choose_before(is_held_back, stem, slice, budget, salt, now);
@@ -189,7 +202,7 @@ impl Proposer {
                 budget = budget.shared,
                 lanes = ?lanes.depths(stem, &reaches),
             );
-            reaches
+            Choice { reaches, awaits_close: awaits_close.get() }
         })
     }
 
@@ -203,7 +216,7 @@ impl Proposer {
     ) -> Vec<Reach> {
         let Voter { host, spec, lanes, deriver, metrics, .. } = &self.voter;
         let (salt, time, started) = (cut.salt, cut.time, host.clock());
-        let choose = |budget| self.choose(reserve, stem, (time, None), budget, salt);
+        let choose = |budget| self.choose(reserve, stem, (time, None), budget, salt).reaches;
         let longest = choose(budget.beside_junk(u64::MAX));
         if !Extension::is_worthwhile(&cut.reaches, &longest, spec.sitting().faults()) {
             return cut.reaches;
