@@ -120,7 +120,9 @@ async fn export(node: &Node, Options { out, from, through, .. }: &Options) -> Re
     let (last_height, latest) = match through {
         Some(height) => {
             let ordered = with_retries(|| node.status()).await?.ordered_height;
-            ensure!(*height <= ordered.0, "the node has only ordered up to block {ordered}");
+            // The node waits for the close of a block that is open.
+            let is_ordered = *height <= ordered.0 || node.block(Height(*height)).await.is_ok();
+            ensure!(is_ordered, "the node has only ordered up to block {ordered}");
             ensure!(from <= height, "--through is below --from");
             (Height(*height), None)
         }

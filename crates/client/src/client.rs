@@ -338,8 +338,12 @@ impl Client {
         let (intake, mut outcomes) = self.open(kind, timeout);
         let intake = intake.with_declines(self, Stakes::Signed);
         let (sender, updates) = Updates::channel(transfers.len());
+        let close = (kind == Kind::Submit).then(|| self.close_before(&transfers)).flatten();
         tokio::spawn(async move {
-            let send = async move { intake.send((0..).zip(transfers)).await };
+            let send = async move {
+                futures::future::OptionFuture::from(close).await;
+                intake.send((0..).zip(transfers)).await
+            };
             let receive = async {
                 let mut declined = HashSet::new();
                 while let Some(report) = outcomes.next_report().await {
@@ -363,6 +367,20 @@ impl Client {
             }
         });
         updates
+    }
+
+    /// At version 6 a liar can put an account's own change in the block of its controller's earlier one, which
+    /// then undoes it. So it waits a little for any open block to close.
+    fn close_before(
+        &self,
+        transfers: &[SignedTransfer],
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        let rules = self.spec.newest_epoch().rules();
+        let is_at_risk = rules.slices() > 1
+            && rules.version < tollway_protocol::Version::IN_ORDER
+            && transfers.iter().any(|signed| signed.transfer.yields_to_controller());
+        let (client, limit) = (is_at_risk.then(|| self.clone())?, 4 * rules.block_interval());
+        Some(async move { _ = client.latest_block(limit).await })
     }
 
     /// A way into the delivery that all calls share, for one call that begins now.

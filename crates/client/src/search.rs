@@ -176,6 +176,11 @@ async fn proved_transfers(
     };
     let payments = Vec::from_iter(transfers.into_iter().zip(outcomes).filter_map(certified));
     let expected = (0..block.count()).map(|index| (hash, Position { height, index }));
+    if block.is_slice() && payments.iter().any(|payment| place(payment).0 != hash) {
+        let detail =
+            Some(format!("{} cannot tell: it has another part of block {height}", node.url()));
+        return Err(Error::Refused(Problem { detail, ..Problem::new(Code::NotFound, 0) }.into()));
+    }
     if !payments.iter().map(place).eq(expected) {
         return Err(Error::Contradiction("it does not prove all of a block"));
     }

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use tollway_client::{Client, Signer};
+use tollway_client::{Client, Node, Signer};
 use tollway_daemon::durations;
 use tollway_protocol::{AccountId, Amount, Code, Height, Mandate, Timestamp, Transfer, api};
 
@@ -88,8 +88,17 @@ pub struct Shown(api::MandateReport);
 
 pub async fn show(payer: AccountId, payee: AccountId, options: &Options) -> Result<Shown> {
     let client = options.connection.client_as(&options.key)?;
-    let report = client.mandate(payer, payee, *options.connection.timeout).await;
-    report.map(Shown).map_err(explain)
+    let timeout = *options.connection.timeout;
+    // Otherwise `left` would take in transfers that the cap and `used` do not.
+    let latest = client.latest_block(timeout).await.map_err(explain)?;
+    let query = api::MandateQuery { min_height: Some(latest.height) };
+    let read = |node: Node| async move {
+        match node.mandate([payer, payee], query).await {
+            Err(error) if error.code() != Some(Code::UnknownAccount) => Err(error),
+            answer => Ok(answer),
+        }
+    };
+    client.ask_any(timeout, read).await.flatten().map(Shown).map_err(explain)
 }
 
 impl fmt::Display for Shown {

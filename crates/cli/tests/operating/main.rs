@@ -30,6 +30,7 @@ mod genesis_alone;
 mod history;
 mod init;
 mod joiners;
+mod just_certified;
 mod last_blocks;
 mod last_resort;
 mod launch;

@@ -92,10 +92,10 @@ pub(super) async fn transfers(
     page(api, holder, make).await
 }
 
-/// The transfers so far of a block that is open at this node
+/// A block's transfers so far
 ///
-/// They are those of its newest final slice, in their binary encoding. `not_found` means that the node has no
-/// slice of that block, or has the whole of it. On a private network they need the scope `ledger`.
+/// They are those of its newest final slice, or all once it is whole, in their binary encoding. `not_found`
+/// means that the block had no certificate when the request began. On a private network they need the scope `ledger`.
 #[utoipa::path(
     get, path = "/v1/blocks/{height}/slice", params(("height" = u64, Path)),
     security((), ("token" = [])),
@@ -110,9 +110,16 @@ pub(super) async fn slice(
 ) -> Result<Response, Rejection> {
     reader.require(Scope::Ledger)?;
     let open = api.gateway.node.open_slice().get().and_then(|open| open.slice);
-    let lacking = || Rejection::because(Code::NotFound, format!("block {height} is not open here"));
-    let slice = open.filter(|slice| slice.height() == height).ok_or_else(lacking)?;
-    let body = binary(Some(Proposed::Slice(slice)), api.take(&api.quotas.downloads, &holder, 1)?);
+    let slice = open.filter(|slice| slice.height() == height);
+    if slice.is_none() {
+        api.gateway.await_commit(height).await?;
+    }
+    let permit = api.take(&api.quotas.downloads, &holder, 1)?;
+    let so_far = match slice {
+        Some(slice) => Some(Proposed::Slice(slice)),
+        None => api.gateway.block_contents(height).await?.map(Proposed::Whole),
+    };
+    let body = binary(so_far, permit);
     Ok(([(CONTENT_TYPE, stream::CONTENT_TYPE)], body).into_response())
 }
 

@@ -13,6 +13,7 @@ mod keys;
 mod long_json;
 #[cfg(target_os = "linux")]
 mod memory;
+mod open_block;
 mod payments;
 mod privacy;
 mod reads;

@@ -100,6 +100,38 @@ fn a_gateway_carries_one_presentation_of_a_tap_and_one_capture_of_a_hold() {
 }
 
 #[test]
+fn only_the_chain_ends_a_tap_or_a_hold_however_wrong_the_clock_is() {
+    for (wrong_by_ms, blocks_later, expected) in [
+        (25_000, 0, vec![]),
+        (-25_000, 0, vec![]),
+        (-25_000, 20, vec![(0, Code::TapExpired), (1, Code::UnknownHold)]),
+    ] {
+        let mut network = Network::with_fares();
+        let hold = Action::Hold { to: AccountId(DEPOT), lasts_ms: 8000 };
+        network.offer(0, TILL, &[network.with_terms(BANK, 1, hold, 900)]);
+        let held = network.run();
+        (0..4 + blocks_later).for_each(|_| _ = network.run());
+
+        let tap = Tap {
+            card: AccountId(CARD),
+            to: AccountId(DEPOT),
+            amount: Amount(5),
+            counter: 1,
+            valid_until: Timestamp(held.header().time.0 + 8000),
+            key: None,
+            reference: Default::default(),
+        };
+        let tap = tap.sign(&network.node.spec, &network.node.key).present();
+        let hold = Position { height: held.height(), index: 0 };
+        let capture = Action::Capture { payer: AccountId(BANK), hold, legs: Default::default() };
+        let rows = [network.with_terms(DEPOT, 1, tap, 5), network.with_terms(DEPOT, 2, capture, 5)];
+        let rows = rows.map(|signed| network.expiring(signed, 80));
+        network.now.0 = network.now.0.saturating_add_signed(wrong_by_ms);
+        assert_eq!(network.offer(0, TILL, &rows), expected, "{wrong_by_ms} ms");
+    }
+}
+
+#[test]
 fn a_cards_holder_who_spends_ahead_of_a_tap_throttles_only_that_cards_taps_at_that_collector() {
     let mut network = Network::with_fares();
     assert_eq!(network.offer(0, TILL, &[network.tap((DEPOT, 1), CARD, 1, 60)]), []);

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod blame;
+mod certified;
 mod clocks;
 mod confirmations;
 mod epochs;
