@@ -16,14 +16,17 @@ const PAY: &str = "pay --from 3 --to 4 --amount 7 --reference trip";
 #[tokio::test(flavor = "multi_thread")]
 async fn every_command_that_reads_takes_in_a_transfer_whose_block_is_open() {
     let folder = tempdir().unwrap();
-    let init_arguments = ["--followers", "1", "--k", "1"].map(String::from).into();
+    let init_arguments = ["--followers", "1"].map(String::from).into();
     let setup =
-        Setup { validators: 1, block_interval_ms: 1000, init_arguments, ..Setup::default() };
+        Setup { validators: 1, k: 1, block_interval_ms: 1000, init_arguments, ..Setup::default() };
     let (root, funding) = (folder.path(), Funding::uniform(ACCOUNTS, BALANCE));
     let mut network = LocalNetwork::init(root, &setup, &funding).unwrap();
     network.start_all().unwrap();
     network.wait_until_committing().await.unwrap();
-    let run = |command: &str| succeed(root, &format!("{command} --dir network"));
+    let run = |command: &str| match command.starts_with("export") {
+        true => succeed(root, &format!("{command} --node {}", network.folder().api(1))),
+        false => succeed(root, &format!("{command} --dir network")),
+    };
 
     let show = format!("{MANDATE} --show");
     for (write, read, pointer) in [

@@ -220,6 +220,13 @@ async fn a_node_that_starts_alone_serves_only_the_credentials_that_are_allowed_f
     let (node, folder) = (network.folder().api(0).to_owned(), network.folder().node_path(0));
     network.wait_for(0, |status| status.executed_height > Height(5)).await.unwrap();
     (0..4).for_each(|node| network.kill(node));
+
+    fs::write(root.join("wrong"), "").unwrap();
+    let mut command = network.command(0);
+    command.env("LD_PRELOAD", preload(root, "wrong_clock")).env("WRONG_CLOCK", root.join("wrong"));
+    command.env("WRONG_CLOCK_SECONDS", "-600");
+    network.start_as(0, command).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
     let [(expired, _), (allowed, holder)] =
         [("expired", "1s"), ("allowed", "1h")].map(|(name, life)| {
             let issue = format!("credential issue --dir network --name {name} --scope ledger");
@@ -228,13 +235,6 @@ async fn a_node_that_starts_alone_serves_only_the_credentials_that_are_allowed_f
                 format!("token --dir network --node {node} --for 30min --credential {name}.json");
             (succeed(root, &token), issued["holder"].clone())
         });
-
-    fs::write(root.join("wrong"), "").unwrap();
-    let mut command = network.command(0);
-    command.env("LD_PRELOAD", preload(root, "wrong_clock")).env("WRONG_CLOCK", root.join("wrong"));
-    command.env("WRONG_CLOCK_SECONDS", "-600");
-    network.start_as(0, command).unwrap();
-    network.wait_for(0, |_| true).await.unwrap();
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let status_for = async |token: &serde_json::Value| {
         let request = http.get(format!("{node}/v1/blocks/1/transfers"));

@@ -46,8 +46,10 @@ impl Scene {
     }
 
     async fn await_blocks(&self, node: usize, blocks: u64) {
-        let height = self.height(node) + blocks;
-        assert!(self.within(PATIENCE, || self.height(node) >= height).await);
+        let tip = self.gateway(node).node.tip.clone();
+        let whole = || tip.get().expect("it is current").whole.height;
+        let height = whole().plus(blocks);
+        assert!(self.within(PATIENCE, || whole() >= height).await);
     }
 
     /// Returns once every gateway writes its lane.
