@@ -28,7 +28,7 @@ channels have a rate of their own. On each channel a peer can have 1,024 message
 | Certificates, Repairs | 4 KiB | n bits | A pairing, in the engine or in `overhear`. A false one disconnects or mutes its sender | Only true ones |
 | Entered | 8 B | Fixed | Fixed, on `hear_entered` | One number for each validator |
 | SealedVotes | 4 KiB | Same | 2n hashes, on `open_votes` | The latest of each validator |
-| Cuts: `Saved` | 244 B | Fixed | A hash, on `cuts` | One header for each validator and view, within 4 steps |
+| Cuts: `Saved` | 278 B | Fixed | A hash, on `cuts` | One header for each validator and view, within 4 steps |
 | Cuts: `Cut` | 99 KiB | 1,024 reaches, 128 edits (25 kB), 1,024 approvals | A hash of its change, on `cuts`. One cut at a time is derived, on `derive` | The first from each view's leader, for 128 views behind and 16 steps ahead. That is under 300 cuts and 40 MB, for all peers together |
 | Frames | 150 KiB | 1,024 claims and vouches. The batch and the endorsements: same | A pass over the lanes, and 64 endorsements, on `lane_frames`. Signatures are checked on other threads, lanes taking turns | Three windows of its lane, or four while catching up. 64 endorsements |
 | Gaps: `Request` | 43 B | Fixed | Copies of batches, within the asker's share of the link, on `lane_gaps` | Nothing |
@@ -61,10 +61,10 @@ the figure here, and at least 16 KiB. Opening a page of the block log adds 2 MiB
 | `Finalizations` | The same | 4 MiB, in 512 parts |
 | `Snapshot::Offers` | | 4 MiB, in 5 proofs |
 | `WriteSet` | | What was asked for, and 16 KiB |
-| `Compare` | 512 KiB, for a pairing | 1 MiB |
+| `Compare` | 512 KiB, for a pairing | 1.25 MiB |
 | `Record` | 4 KiB for each approval, and 8 for each edit | 16 KiB |
 | `Change` | | 106 KiB |
-| `Boundary` | | 1.1 MiB |
+| `Boundary` | | 1.34 MiB |
 | `FirstBlock`, `Holdings`, `ManifestHash`, `Choice`, `Handover`, `OneChain` | | 16 KiB |
 
 ## What the table showed, besides the two bugs
@@ -73,8 +73,8 @@ the figure here, and at least 16 KiB. Opening a page of the block log adds 2 MiB
 - After a handover, a false proof in `Compare` cannot be told from an honest node's on a second chain, so its sender stays
   connected. Each cost a pairing on the threads that check batches, for 16 KiB.
 - A frame's claims decoded to 8 bytes for each byte.
-- The limit on an answer had only decided who pays, so it did not have to be exact. That of `Boundary` was too low for an
-  honest proof with many descendants, and was raised before long answers were dropped.
+- The limit on an answer had only decided who pays, so it did not have to be exact. Those of `Boundary` and `Compare` were too
+  low for an honest proof with the most descendants. I first believed a comment that any proof fits a client's frame, and it does not.
 
 ## Options
 

@@ -19,6 +19,9 @@ use tollway_protocol::{
 
 use crate::limits::{self, FETCH_BATCHES_MAX, OFFERS_MAX};
 
+/// The longest proof that the block log gives is a little longer than a client's frame.
+const PROOF_BYTES_MAX: usize = FRAME_BYTES_MAX * 5 / 4;
+
 /// A request or its response, with the number that pairs them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Numbered<T> {
@@ -149,10 +152,9 @@ impl Request {
             | Self::Finalizations { .. }
             | Self::Snapshot(SnapshotRequest::Chunk { .. }) => limits::MESSAGE_BYTES_MAX,
             Self::WriteSet { length, .. } => limits::ROUTINE_ANSWER_BYTES_MAX + *length as usize,
-            // Any proof that a node gives fits in a client's frame.
-            Self::Snapshot(SnapshotRequest::Offers) => OFFERS_MAX * FRAME_BYTES_MAX,
-            Self::Compare(_) => FRAME_BYTES_MAX,
-            Self::Boundary(_) => FRAME_BYTES_MAX + CHANGE_BYTES_MAX,
+            Self::Snapshot(SnapshotRequest::Offers) => OFFERS_MAX * PROOF_BYTES_MAX,
+            Self::Compare(_) => PROOF_BYTES_MAX,
+            Self::Boundary(_) => PROOF_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::Change(_) | Self::Cut(_) => limits::ROUTINE_ANSWER_BYTES_MAX + CHANGE_BYTES_MAX,
             Self::VoteReport
             | Self::EnteredView

@@ -298,3 +298,19 @@ fn a_node_that_skips_its_open_block_halts_for_a_header_that_cannot_close_it_and_
         assert!(conflicts.is_halted());
     });
 }
+
+/// An answer that is longer than its request allows is dropped.
+#[test]
+fn the_longest_proof_that_the_block_log_gives_is_taken_as_an_answer() {
+    Testbed::run(4, 3, async |bed| {
+        let headers = bed.headers(limits::STORE_DESCENDANTS_MAX + 1, 0);
+        let last = bed.finality(headers.last().unwrap().clone());
+        let (header, descendants) = (headers[1].clone(), headers[2..].into());
+        let answer = Response::Compared(Finality { header, descendants, ..last.clone() }.into());
+        let peers = bed.peers(move |_, _| ready(Some(answer.clone())));
+        for request in [Request::Compare(last.into()), Request::Boundary(1)] {
+            let answer = peers.ask(PeerId(1), request, limits::FETCH_TIMEOUT).await;
+            assert!(matches!(answer, Some(Response::Compared(_))));
+        }
+    });
+}
