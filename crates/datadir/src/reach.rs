@@ -63,12 +63,13 @@ impl Reach {
 }
 
 /// What shows that a node's block log has lost its end: the slice in `data/open`, and the mark at the start of
-/// the file of headers, which stays if that file has lost its end too. The node may be running.
+/// the file of headers, if that file has lost its end too. The node may be running.
 pub fn claims_beside_the_log(data: &Path, spec: &ChainSpec) -> Vec<Point> {
     let open = data.join(Section::Open.name()).join(hex::encode(OpenSlice::NAME));
     let slice = fs::read(open).ok().and_then(|file| slice_in(&file, spec));
     let headers = HeaderFile::open(&data.join(Section::Headers.name()), Slots::of(spec));
-    let mark = headers.ok().and_then(|headers| headers.mark());
+    // Within the file the headers speak for themselves, and show which blocks a power cut alone has taken.
+    let mark = headers.ok().and_then(|file| file.mark().filter(|&mark| !file.reaches(mark)));
     slice.into_iter().chain(mark.map(Point::whole)).collect()
 }
 
