@@ -63,7 +63,7 @@ pub struct Options {
     #[arg(long, value_name = "KEY_FILE", requires = "cancels")]
     pub as_payee: Option<Option<PathBuf>>,
     /// For a network that has ended: pay nothing, and ask whether the order is in the export from which
-    /// the new genesis was made, given that export's proof.json.
+    /// the new genesis was made, given that export's for-clients.json.
     #[arg(long, value_name = "PROOF", requires = "order")]
     pub in_export: Option<PathBuf>,
     /// Where to keep the payment and its certificate. If the file exists, no other payment is made

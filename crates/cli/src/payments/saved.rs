@@ -44,7 +44,7 @@ pub struct ResolveOptions {
     /// A file that `pay` or `open` saved.
     file: PathBuf,
     /// For a network that has ended: ask whether it is in the export from which the new genesis was
-    /// made, given that export's proof.json. One of the old network's nodes is enough.
+    /// made, given that export's for-clients.json. One of the old network's nodes is enough.
     #[arg(long, value_name = "PROOF")]
     in_export: Option<PathBuf>,
     #[command(flatten)]
