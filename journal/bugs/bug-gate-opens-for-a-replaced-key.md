@@ -10,4 +10,4 @@
 
 **Cost.** A gate's plain payment now has terms.
 
-**Tests.** `a_replaced_key_is_declined_and_its_heir_pays_with_no_read`, `a_forged_order_stays_declined_when_its_retries_and_its_cancel_end_as_unknown`.
+**Tests.** `a_replaced_key_is_declined_with_no_read_and_its_heir_pays`, `a_forged_order_stays_declined_when_its_retries_and_its_cancel_end_as_unknown`.

@@ -30,24 +30,22 @@ fn now() -> Timestamp {
     SystemTime::now().into()
 }
 
-/// One address for all nodes, which deals submissions in turn and never answers a read.
-async fn balancer_without_reads(network: &LocalNetwork) -> String {
-    let (nodes, dealt) = (network.folder().apis(), Arc::new(AtomicUsize::new(0)));
+/// One address for all nodes, which deals requests in turn, and counts the reads.
+async fn balancer(network: &LocalNetwork, reads: Arc<AtomicUsize>) -> String {
+    let (nodes, dealt) = (network.folder().apis(), AtomicUsize::new(0));
     gateway::serve(move |asked| {
         let node = nodes[dealt.fetch_add(1, Relaxed) % nodes.len()].clone();
-        async move {
-            if !["/v1/transfers?", "/v1/epochs"].iter().any(|path| asked.path.starts_with(path)) {
-                std::future::pending::<()>().await;
-            }
-            asked.pass_to(&node).await
+        if !asked.path.starts_with("/v1/transfers?") {
+            reads.fetch_add(1, Relaxed);
         }
+        async move { asked.pass_to(&node).await }
     })
     .await
 }
 
-/// A gate has no time to read, so here no read is answered, and the deadline is shorter than one takes to fail.
+/// A gate has no time to read.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_replaced_key_is_declined_and_its_heir_pays_with_no_read() {
+async fn a_replaced_key_is_declined_with_no_read_and_its_heir_pays() {
     for privacy in ["", "--private"] {
         let root = tempdir().unwrap();
         let (network, heir) = (running_network(root.path(), privacy).await, SecretKey::generate());
@@ -56,8 +54,9 @@ async fn a_replaced_key_is_declined_and_its_heir_pays_with_no_read() {
         for node in 0..4 {
             network.wait_for(node, |status| status.executed_height.0 > height + 5).await.unwrap();
         }
-        let spec = Arc::new(network.folder().spec().unwrap());
-        let client = Client::new(spec.clone(), [balancer_without_reads(&network).await]).unwrap();
+        let (spec, reads) =
+            (Arc::new(network.folder().spec().unwrap()), Arc::<AtomicUsize>::default());
+        let client = Client::new(spec.clone(), [balancer(&network, reads.clone()).await]).unwrap();
         let [stolen, gate] =
             [RIDER, GATE].map(|it| network.folder().seed().unwrap().account_key(it));
         let (amount, valid_until) = (Amount(5), now().plus(Duration::from_secs(3600)));
@@ -67,10 +66,13 @@ async fn a_replaced_key_is_declined_and_its_heir_pays_with_no_read() {
         let tapped = Order::new("tap", now(), GATE, tap.sign(&spec, &stolen).present(), amount);
         let fare = |id| Order::new(id, now(), RIDER, Payee::Account(GATE), amount).unwrap();
 
-        let deadline = Duration::from_secs(9);
         for (order, key) in [(tapped.unwrap(), &gate), (fare("stolen"), &stolen)] {
-            let answer = client.pay_within(&order, key, None, deadline).await;
-            assert_eq!(answer, Update::Declined(Code::WrongKey), "{privacy}");
+            let answer = client.pay_within(&order, key, None, TIMEOUT).await;
+            assert_eq!(
+                (answer, reads.load(Relaxed)),
+                (Update::Declined(Code::WrongKey), 0),
+                "{privacy}"
+            );
         }
         let answer =
             client.pay_within(&tapped.unwrap(), &gate, Some(Canceller::Payer), TIMEOUT).await;
