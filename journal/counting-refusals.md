@@ -26,7 +26,7 @@ Independent tests had one liar end 16 to 18 of 60 sound captures, and 7 to 14 of
 | At a gate, try the key unnamed first | A blocked card would take three round trips, and not two |
 
 **Nodes of 0.4.0** sign nothing. So up to protocol version 6 an address's unsigned refusals count as one node's, unless a validator has signed there.
-Until the version is raised, a liar that signs nothing and stands behind two listed addresses still counts twice. From version 7 only signatures count.
+Until the version is raised, a liar that signs nothing and stands behind two listed addresses still counts twice (`known_bug_below_version_7_a_liar_that_signs_nothing_counts_once_under_two_names`). From version 7 only signatures count.
 
 **What it costs.**
 
@@ -34,5 +34,4 @@ Until the version is raised, a liar that signs nothing and stands behind two lis
 - Every decline takes a second request. One that no second node confirms takes nine more, and is then passed on as provisional away from a gate.
 - A gate's payment always names its key, so it has terms: it is 30 to 40 bytes longer, and a statement shows it as `pay`.
 
-**What remains.** Once f + 1 have declined, `grants::examine` still reads the account from one node. A liar can so cut short the wait for a top-up that is certified
-and does not count yet. The order was truly unfunded when it was declined.
+**The wait for a top-up** was also cut short on one node's account. That now takes f + 1 listed addresses, so through one address a cancel always waits its k blocks.

@@ -3,8 +3,9 @@
 //! A top-up, an opening, an unfreeze, a new key, controller, mandate or period and the end of a hold count only k blocks later. A
 //! cancel is for good, so it must not follow from a refusal that comes in between.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
+use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tollway_protocol::{
     AccountId, Amount, Code, Debit, Ground, Header, Height, Transfer, api, limits::HOLDS_MAX,
@@ -25,7 +26,7 @@ pub fn may_lift(code: Code) -> bool {
     matches!(code.ground(), Ground::Account | Ground::Key)
 }
 
-/// Takes k blocks, unless the accounts can be read, and show the same reason after the latest block.
+/// Takes k blocks, unless f + 1 of the listed nodes show the same reason in the accounts after the latest block.
 pub async fn examine(
     client: Client,
     (transfer, key): (Transfer, Key),
@@ -33,20 +34,26 @@ pub async fn examine(
     reads: Arc<Semaphore>,
 ) -> Finding {
     let height = block_where(&client, |_| true).await.height;
-    let accounts = Accounts { client: &client, key, height };
+    let (key, transfer, faults) = (&key, &transfer, client.spec().faults());
+    let ask = move |node| async move { Accounts { node, key, height }.show(code, transfer).await };
     let stands = async {
-        loop {
+        // One address may be one liar, however often it is asked.
+        while client.nodes().len() > faults {
             let turn = reads.acquire().await;
-            if accounts.show(code, &transfer).await? {
-                return Ok::<_, Error>(());
+            let answers = client.ask_several(ask).filter_map(|answer| ready(answer.ok()));
+            if answers.take_while(|&is_shown| ready(is_shown)).take(faults + 1).count().await
+                > faults
+            {
+                return Some(());
             }
             drop(turn);
             // What took the money or the last hold may have been pending, and show only a block later.
             tokio::time::sleep(client.spec().newest_epoch().rules().block_interval()).await;
         }
+        None
     };
     tokio::select! {
-        Ok(()) = stands => Finding::Stands,
+        Some(()) = stands => Finding::Stands,
         _ = block_where(&client, |block| block.carried.height >= height) => Finding::TryAgain,
     }
 }
@@ -87,11 +94,11 @@ async fn block_where(client: &Client, is_wanted: impl Fn(&Header) -> bool) -> He
     }
 }
 
-/// The accounts after block `height` or a later one. They are one node's word, on a decline that an honest node has given.
+/// The accounts after block `height` or a later one. They are one node's word.
 struct Accounts<'a> {
-    client: &'a Client,
+    node: Node,
     /// The payer's, with which a till that has no credential reads a private network.
-    key: Key,
+    key: &'a Key,
     height: Height,
 }
 
@@ -146,23 +153,13 @@ impl Accounts<'_> {
     }
 
     /// `None` if an account that it names does not exist.
-    async fn ask<T, Answer>(
+    async fn ask<T, Answer: Future<Output = Result<T, Error>>>(
         &self,
-        question: impl Fn(Node) -> Answer + Copy + Send + Sync + 'static,
-    ) -> Result<Option<T>, Error>
-    where
-        T: Send + 'static,
-        Answer: Future<Output = Result<T, Error>> + Send,
-    {
-        let read = |node: Node| {
-            let key = self.key.clone();
-            async move {
-                match node.or_as_owner(key, question).await {
-                    Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),
-                    found => found.map(Some),
-                }
-            }
-        };
-        self.client.ask_any(READ_TIMEOUT, read).await
+        question: impl Fn(Node) -> Answer,
+    ) -> Result<Option<T>, Error> {
+        match self.node.clone().or_as_owner(self.key.clone(), question).await {
+            Err(error) if error.code() == Some(Code::UnknownAccount) => Ok(None),
+            found => found.map(Some),
+        }
     }
 }

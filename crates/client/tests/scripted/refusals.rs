@@ -218,6 +218,28 @@ async fn two_liars_among_seven_cancel_no_order_away_from_a_gate_and_three_nodes_
     assert_eq!(answer, Answer::Cancelled);
 }
 
+/// The client lists two nodes. Both truly decline, and only the liar says that no money is on its way.
+#[tokio::test]
+async fn one_liars_account_does_not_cut_short_the_wait_for_a_top_up() {
+    for _ in 0..16 {
+        let stage = Stage::new(&[Script::Honest; 4]).await;
+        stage.world().unfunded.insert(RIDER);
+        stage.world().emptying.insert(0);
+        stage.world().topped_up.insert(RIDER);
+        let answer = answer(Call::PayOrCancel, &stage.client_of(0..2), fare(&stage), PLENTY).await;
+        assert_eq!((answer, has_seen_cancel(&stage)), (Answer::Paid, false));
+    }
+}
+
+/// Nodes of 0.4.0 look the same. From protocol version 7 only signatures count.
+#[tokio::test]
+#[should_panic(expected = "Declined")]
+async fn known_bug_below_version_7_a_liar_that_signs_nothing_counts_once_under_two_names() {
+    let stage = Stage::new(&[Script::Decline(Code::Frozen); 4]).await;
+    stage.world().unsigning.insert(0);
+    assert_undecided(&stage, Call::Gate, &stage.client_with_aliases(&[0, 0])).await;
+}
+
 #[tokio::test]
 async fn a_client_of_one_node_hears_its_decline_and_cancels_on_a_proved_balance() {
     let code = Code::InsufficientReserve;

@@ -78,6 +78,10 @@ pub struct World {
     pub unfunded: HashSet<AccountId>,
     /// These sign no refusals, as nodes of 0.4.0 do not.
     pub unsigning: HashSet<usize>,
+    /// These senders are funded once a client asks for the latest block.
+    pub topped_up: HashSet<AccountId>,
+    /// These say that every account is empty.
+    pub emptying: HashSet<usize>,
     /// Every row submitted: through which node.
     pub submitted: Vec<(usize, SignedTransfer)>,
     /// Every read of a balance, with its node.
@@ -107,6 +111,8 @@ impl Stage {
             scripts: scripts.to_vec(),
             unfunded: HashSet::new(),
             unsigning: HashSet::new(),
+            topped_up: HashSet::new(),
+            emptying: HashSet::new(),
             submitted: vec![],
             reads: vec![],
             free_links: vec![],
@@ -361,6 +367,8 @@ async fn freshness(
     Query(api::FreshnessQuery { nonce, .. }): Query<api::FreshnessQuery>,
 ) -> Response {
     let script = stage.world().scripts[node];
+    let topped_up = stage.world().topped_up.clone();
+    stage.world().unfunded.retain(|sender| !topped_up.contains(sender));
     let (nonce, height) = match script {
         Script::Paused => std::future::pending().await,
         Script::Refuse(code, _) => return problem(code),
@@ -379,6 +387,22 @@ async fn account(
 ) -> Response {
     let script = stage.world().scripts[node];
     stage.world().reads.push((node, account));
+    if stage.world().emptying.contains(&node) {
+        let (key, height) = (SEED.account_key(account).public(), Height(u64::MAX));
+        let (balance, spendable, proof, profile) = Default::default();
+        let settled = false;
+        return Json(api::Account {
+            account,
+            key,
+            balance,
+            height,
+            settled,
+            spendable,
+            proof,
+            profile,
+        })
+        .into_response();
+    }
     match script {
         Script::Paused => std::future::pending().await,
         Script::Refuse(code, _) => problem(code),
