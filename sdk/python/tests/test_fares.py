@@ -185,7 +185,7 @@ def test_the_command_tells_a_terminal_at_once_that_a_capture_is_declined(
         with open(screen) as lines:
             first = next(line for line in lines if "unknown_hold" in line)
             command.kill()
-    assert first.startswith("A node declines it")
+    assert first.startswith("It is declined (unknown_hold")
 
 
 async def test_an_operator_draws_from_keyless_riders_within_their_caps(folder: Folder) -> None:
