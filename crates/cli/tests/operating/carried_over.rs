@@ -51,6 +51,25 @@ async fn end_a_network(root: &Path) -> (String, Vec<Value>) {
     (hold.as_str().unwrap().to_owned(), profiles)
 }
 
+/// `journal/bugs/bug-new-genesis-loses-uncollected-taps.md`
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the tap is lost")]
+async fn known_bug_a_tap_that_was_not_collected_outlasts_a_new_genesis() {
+    let folder = tempdir().unwrap();
+    let root = folder.path();
+    end_a_network(root).await;
+    run(root, "tap --from 8 --to 9 --amount 70 --counter 121 --out tap.json");
+    let ports = Ports::claim(4).unwrap();
+    let (_, _nodes, apis) = found(root, "last/accounts.csv", &ports);
+    let on_new = format!("--genesis new/genesis.json --node {}", apis[0]);
+    succeed(root, &by_order(&format!("pay --from 2 --to 1 --amount 1 --key 2.key {on_new}")));
+    let collect = by_order(&format!("collect tap.json --key 9.key {on_new}"));
+    let collected = tollway(root, &collect).output().unwrap();
+    let why = String::from_utf8_lossy(&collected.stderr);
+    assert!(!why.contains("network") && !why.contains("signature"), "the tap is lost: {why}");
+    assert!(collected.status.success(), "{why}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks()
 {
