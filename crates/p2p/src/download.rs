@@ -124,7 +124,7 @@ impl Peers {
 
     /// A peer that is down is asked all the same, and if it answers late, it is waited for next time.
     async fn ask_unless_down(&self, peer: PeerId, request: Request) -> Option<Bytes> {
-        let (host, sent_at, was_down) = (&self.0.host, self.0.host.now(), self.is_down(peer));
+        let (host, sent_at, was_down) = (&self.0.host, self.now(), self.is_down(peer));
         let mut answer = std::pin::pin!(self.exchange(peer, request, limits::UNANSWERED_MEMORY));
         let patience = if was_down { limits::DOWN_PEER_WAIT } else { limits::FETCH_TIMEOUT };
         if let Some(answer) = host.timeout(patience, &mut answer).await {

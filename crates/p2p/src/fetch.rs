@@ -36,7 +36,7 @@ impl Peers {
     pub fn shuffled(&self) -> Vec<PeerId> {
         let mut others: Vec<_> = self.others().collect();
         let (host, conduct) = (&self.0.host, self.0.conduct.lock());
-        let now = host.now();
+        let now = self.now();
         others.sort_by_cached_key(|&peer| {
             let stalled_at = conduct[peer.index()].stalled_at;
             let stalls = stalled_at.is_some_and(|at| now.since(at) < limits::STALLER_MEMORY);
@@ -95,7 +95,7 @@ impl Peers {
                 answer = waiting.next() => answer?,
                 _ = host.sleep(limits::PROPOSAL_HEDGE_DELAY * steps) => {
                     if let Some(peer) = next {
-                        self.0.conduct.lock()[peer.index()].stalled_at = Some(host.now());
+                        self.0.conduct.lock()[peer.index()].stalled_at = Some(self.now());
                     }
                     continue;
                 },

@@ -111,7 +111,7 @@ impl Peers {
             let received = received.clone();
             let record = move |(peer, bytes): &(PeerId, Bytes)| {
                 received.inc_by(bytes.len() as u64);
-                last_heard_ms[peer.index()].store(host.now().0, Relaxed);
+                last_heard_ms[peer.index()].store(Timestamp::from(host.clock()).0, Relaxed);
             };
             let inbox = inbox.inspect(record).boxed();
             if channel.is_for_one_committee() {
@@ -214,12 +214,26 @@ impl Peers {
         self.0.directory.peers().into_iter().filter(move |&peer| peer != me)
     }
 
-    pub fn last_heard(&self, peer: PeerId) -> Timestamp {
+    /// By the clock that never jumps, as every time in this crate is.
+    fn now(&self) -> Timestamp {
+        self.0.host.clock().into()
+    }
+
+    fn last_heard(&self, peer: PeerId) -> Timestamp {
         Timestamp(self.0.last_heard_ms[peer.index()].load(Relaxed))
     }
 
+    /// How long ago the peer last said anything. `None` if it has not since this node started.
+    pub fn silence(&self, peer: PeerId) -> Option<Duration> {
+        if peer == self.me() {
+            return Some(Duration::ZERO);
+        }
+        let heard = self.last_heard(peer);
+        (heard.0 > 0).then(|| self.now().since(heard))
+    }
+
     pub fn is_silent(&self, peer: PeerId) -> bool {
-        peer != self.me() && self.0.host.now().since(self.last_heard(peer)) > limits::PEER_SILENCE
+        peer != self.me() && self.now().since(self.last_heard(peer)) > limits::PEER_SILENCE
     }
 
     /// # Panics
@@ -280,7 +294,7 @@ impl Peers {
         // The caller may stop waiting at any point.
         scopeguard::defer!(self.0.unanswered.lock().stop_waiting((peer, number)));
         self.send(To::One(peer), Channel::Requests, encode(&Numbered { number, body: request }));
-        let sent_at = self.0.host.now();
+        let sent_at = self.now();
         let Some(bytes) = self.0.host.timeout(limit, response).await else {
             self.note_missed(peer, sent_at);
             return None;

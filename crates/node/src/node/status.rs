@@ -26,20 +26,17 @@ impl Node {
         let open = self.open_slice().get().map(|open| open.finality.header);
         let open = open.filter(|header| header.height == proved.next());
         let now = self.host.now();
-        let describe = |(validator, peer): (ValidatorIndex, _)| {
-            let heard = if peer == peers.me() { now } else { peers.last_heard(peer) };
-            api::Peer {
-                validator: number(validator),
-                newest_protocol_version: if peer == peers.me() {
-                    Some(Version::NEWEST)
-                } else {
-                    peers.directory().newest_version(peer)
-                },
-                silent_ms: (heard.0 > 0).then(|| now.since(heard).as_millis() as u64),
-                executed_height: executed
-                    .filter(|_| peer == peers.me())
-                    .or(lanes.read(|machine, _| machine.executed_by(validator))),
-            }
+        let describe = |(validator, peer): (ValidatorIndex, _)| api::Peer {
+            validator: number(validator),
+            newest_protocol_version: if peer == peers.me() {
+                Some(Version::NEWEST)
+            } else {
+                peers.directory().newest_version(peer)
+            },
+            silent_ms: peers.silence(peer).map(|silence| silence.as_millis() as u64),
+            executed_height: executed
+                .filter(|_| peer == peers.me())
+                .or(lanes.read(|machine, _| machine.executed_by(validator))),
         };
         let gaps = self.retention.gaps().into_iter().take(limits::GAPS_SHOWN_MAX);
         let (view, report) = (lanes.view().get(), oversight.report.get());
