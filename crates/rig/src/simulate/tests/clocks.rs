@@ -74,3 +74,28 @@ fn known_bug_payments_wait_for_the_clocks_to_reach_a_block_that_was_dated_ahead(
         assert!(has_paid, "payments go on once the clocks are right");
     });
 }
+
+/// Only consensus doubts a step of the clock. Gateways judge expiries by the wall clock.
+#[test]
+#[should_panic(expected = "a fare is paid while the clocks are fast")]
+fn known_bug_payments_go_on_during_a_moment_of_fast_clocks() {
+    Scene::play(calm_network(0, Rules::default()), async |scene| {
+        assert!(scene.pays_within(Duration::from_secs(20), 0).await);
+        set_clocks(scene, HOUR_MS);
+        let has_paid = scene.pays_within(Duration::from_secs(5), 0).await;
+        assert!(has_paid, "a fare is paid while the clocks are fast");
+    });
+}
+
+/// Only a step forward is doubted.
+#[test]
+#[should_panic(expected = "blocks are made while the clocks are slow")]
+fn known_bug_blocks_go_on_during_a_moment_of_slow_clocks() {
+    Scene::play(calm_network(0, Rules::default()), async |scene| {
+        assert!(scene.pays_within(Duration::from_secs(20), 0).await);
+        set_clocks(scene, -HOUR_MS);
+        let goal = scene.height(0) + 3;
+        let has_gone_on = scene.within(Duration::from_secs(7), || scene.height(0) >= goal).await;
+        assert!(has_gone_on, "blocks are made while the clocks are slow");
+    });
+}
