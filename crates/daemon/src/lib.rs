@@ -211,9 +211,8 @@ fn run_until_stopped(
                 host.spawn("begin", beginning.run(node.clone(), refusals.clone()));
             }
             host.spawn("forecast_disks", metrics::forecast_disks(node.clone(), dir.clone()));
-            let links = Watch::default();
-            host.spawn("watch_links", metrics::watch_links(node.clone(), links.clone()));
-            host.collect(metrics::NetworkMetrics(node.clone(), refusals, links));
+            host.spawn("watch_links", metrics::watch_links(node.clone()));
+            host.collect(metrics::NetworkMetrics(node.clone(), refusals));
             let keeps_statements = config.history.statements || options.statements;
             let statements = keeps_statements.then(|| data.join("statements"));
             let gateway = Gateway::start_with(node.clone(), config.privacy());

@@ -13,7 +13,7 @@ use prometheus_client::{
 };
 use rustix::time::{ClockId, clock_gettime};
 use tokio::task::spawn_blocking;
-use tollway_core::{history::DiskForecast, sync::links::BrokenLinks};
+use tollway_core::history::DiskForecast;
 use tollway_datadir::{
     backup::{NodeFiles, Section},
     share_folder,
@@ -114,27 +114,28 @@ pub async fn forecast_disks(node: Node, dir: PathBuf) {
     }
 }
 
-/// Keeps `links` up to date, for `tollway_validators_voting`.
-pub async fn watch_links(node: Node, links: Watch<BrokenLinks>) {
+pub async fn watch_links(node: Node) {
     loop {
-        links.set(node.broken_links().await);
+        node.check_links().await;
         node.host.sleep(limits::COMPARISON_INTERVAL).await;
     }
 }
 
 /// What alert rules need to know of the network, so that they hold for any network.
-pub struct NetworkMetrics(pub Node, pub Refusals, pub Watch<BrokenLinks>);
+pub struct NetworkMetrics(pub Node, pub Refusals);
 
 impl Collector for NetworkMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Self(node, refusals, links) = self;
+        let Self(node, refusals) = self;
         let status = node.status();
         encode_epochs(&mut encoder, node, status.ordered_height.next())?;
         let silences = status.peers.into_iter().filter_map(|peer| peer.silent_ms);
         let silence_max = limits::PEER_SILENCE + 2 * node.epoch().rules().block_interval();
         let heard = silences.filter(|&ms| Duration::from_millis(ms) < silence_max).count();
-        let (spec, is_validator) = (&node.spec, node.validator().is_some().into());
-        let voting = node.validators_voting_together(&links.get());
+        let (spec, is_validator) = (&node.spec, status.validator.is_some().into());
+        let quorum = node.epoch().quorum();
+        // Fewer while a recorded handover leaves less to spare, so that its lead over the quorum may stop.
+        let voting = quorum.saturating_add_signed(node.spare_voters());
         let losses = node.history.thresholds().losses();
         let segments = node.history.shelves.segments();
         let lowest = node.store.lowest(Height(1)).unwrap_or_default().0 as usize;
@@ -146,7 +147,7 @@ impl Collector for NetworkMetrics {
             ("tollway_validators", "Validators in genesis", node.epoch().validators().len()),
             ("tollway_validators_heard", "Validators heard from lately, this one included", heard),
             ("tollway_validators_voting", "Validators that vote and reach one another", voting),
-            ("tollway_quorum", "Validators that it takes to commit", node.epoch().quorum()),
+            ("tollway_quorum", "Validators that it takes to commit", quorum),
             ("tollway_k", "How far execution may trail ordering", spec.k() as usize),
             ("tollway_peers_refusing", "Listed peers that refuse the handshake", refusals.count()),
             ("tollway_history_missing_blocks", "Blocks that the node must keep and lacks", missing),

@@ -138,6 +138,9 @@ impl fmt::Display for Summary {
             match self.spare_validators {
                 Some(spare @ 1..) => format!("{spare} more validator(s)"),
                 Some(0) => "no validator: restart none".into(),
+                Some(_) if self.voting && self.coming_change.is_some() => {
+                    "none: this node sees no quorum for the coming change".into()
+                }
                 // Without a quorum those that run stop saying that they vote, so the count would mislead.
                 Some(_) => "none: this node sees no quorum voting".into(),
                 None => "not known".into(),
@@ -168,7 +171,7 @@ pub fn list(items: &[impl ToString]) -> String {
 fn may_wipe(spare_disks: Option<i32>, spare_validators: Option<i64>) -> &'static str {
     match (spare_disks, spare_validators) {
         (Some(1..), Some(1..)) => "one validator at a time",
-        (Some(..=0), _) => "no validator: history could be lost",
+        (Some(..0), _) | (Some(0), Some(1..) | None) => "no validator: history could be lost",
         (_, Some(..=0)) => "no validator: the chain could stop",
         _ => "not known: wipe none",
     }

@@ -42,6 +42,20 @@ pub fn validators_after(sitting: &[PublicKey], edits: &[Edit]) -> Vec<PublicKey>
     validators
 }
 
+/// How many more validators may stop with a quorum left in each of these committees, of which there must be one.
+pub fn spare_voters(
+    committees: impl IntoIterator<Item = Vec<PublicKey>>,
+    is_able: impl Fn(&PublicKey) -> bool,
+    links: &BrokenLinks,
+) -> isize {
+    let spare_in = |committee: Vec<PublicKey>| {
+        let quorum = Thresholds::among(committee.len()).quorum();
+        let able = Vec::from_iter(committee.into_iter().filter(&is_able));
+        (able.len() - links.left_out(able).len()) as isize - quorum as isize
+    };
+    committees.into_iter().map(spare_in).min().expect("a committee sits")
+}
+
 /// Those for want of whom the chain would stop, during the change's notice or after it. Empty if it goes on.
 pub fn missing_voters(
     sitting: &[PublicKey],
@@ -76,6 +90,23 @@ pub fn missing_voters(
 #[cfg(test)]
 mod tests {
     use super::{Absence::*, *};
+
+    #[test]
+    fn the_committee_that_can_spare_fewest_decides() {
+        let keys = |numbers: std::ops::Range<u8>| numbers.map(|it| PublicKey([it; 32])).collect();
+        for (committees, able, spare) in [
+            (vec![0..4, 0..4], 4, 1),
+            (vec![0..4, 0..3], 4, 0),
+            (vec![0..3, 0..4], 4, 0),
+            (vec![0..7, 0..6], 7, 1),
+            (vec![0..4, 1..5], 5, 1),
+            (vec![0..4, 1..5], 4, 0),
+            (vec![0..4, 0..7], 4, -1),
+        ] {
+            let (all, links) = (committees.iter().cloned().map(keys), BrokenLinks::default());
+            assert_eq!(spare_voters(all, |it| it.0[0] < able, &links), spare, "{committees:?}");
+        }
+    }
 
     #[test]
     fn a_change_needs_a_quorum_that_is_voting_and_stays_where_it_is() {

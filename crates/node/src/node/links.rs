@@ -1,9 +1,11 @@
 //! Asks other nodes which validators they do not reach. A node sees only its own links.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
-use tollway_core::sync::links::BrokenLinks;
+use tollway_core::sync::{links::BrokenLinks, voters::spare_voters};
 use tollway_p2p::{PeerId, Request, Response};
-use tollway_protocol::PublicKey;
+use tollway_protocol::{Epoch, PublicKey};
 
 use super::{Node, Seat};
 use crate::limits::COMPARISON_INTERVAL;
@@ -27,9 +29,9 @@ impl Seat {
 }
 
 impl Node {
-    /// Those between validators.
-    pub async fn broken_links(&self) -> BrokenLinks {
-        self.ask_for_reports(self.peers.validators().collect()).await.broken_links
+    /// Finds the broken links between validators, for [`Self::spare_voters`].
+    pub async fn check_links(&self) {
+        self.links.set(self.ask_for_reports(self.peers.validators().collect()).await.broken_links);
     }
 
     /// A link between validators is found if either end tells of it, and a follower tells of its own to them.
@@ -60,13 +62,19 @@ impl Node {
         Reports { broken_links: broken.into_iter().collect(), slow_clocks, cannot_note_votes }
     }
 
-    /// How many of [those that are voting](Self::validators_voting) all reach one another.
-    pub fn validators_voting_together(&self, links: &BrokenLinks) -> usize {
-        let seat = self.seat();
-        let voting = seat.epoch().validators().iter().zip(seat.freshness.voting());
-        let voters = Vec::from_iter(
-            voting.filter(|&(_, is_voting)| is_voting).map(|(validator, _)| validator.identity),
-        );
-        voters.len() - links.left_out(voters).len()
+    /// How many more validators may stop with the chain going on, now and after each recorded handover.
+    /// A joiner counts if it answered the last poll.
+    pub fn spare_voters(&self) -> isize {
+        let (seat, claims) = (self.seat(), self.history.poll.claims.get());
+        let (sitting, voting) = (seat.epoch(), seat.freshness.voting());
+        let is_able = |identity: &PublicKey| match sitting.index_of(identity) {
+            Some(place) => voting[usize::from(place.0)],
+            None => claims.0.contains_key(identity),
+        };
+        let later = self.spec.committees().filter(|it| it.committee() > sitting.committee());
+        let identities =
+            |epoch: &Arc<Epoch>| epoch.validators().iter().map(|it| it.identity).collect();
+        let committees = later.chain([sitting]).map(identities);
+        self.links.read(|links| spare_voters(committees, is_able, links))
     }
 }

@@ -188,6 +188,7 @@ pub async fn start(context: impl Runtime, host: Host, link: Link, mut setup: Set
         may_begin: Watch::new(setup.may_begin),
         join: Watch::default(),
         is_behind: Watch::default(),
+        links: Watch::default(),
     };
 
     let interval = setup.snapshot_interval.max(1);

@@ -59,7 +59,7 @@ impl Node {
             adopted_blocks: self.executor.adopted_blocks(),
             earliest_height: self.retention.earliest(),
             gaps: gaps.map(Into::into).collect(),
-            spare: self.history.poll.spare(),
+            spare: self.spare_disks(),
             disk_days: self.history.disk_days.get(),
             voting: condition.is_voting(),
             activity: self.describe(condition.activity()),
@@ -75,6 +75,13 @@ impl Node {
             evictions: report.endings.iter().map(describe_ending).collect(),
             peers: (0..).map(ValidatorIndex).zip(peers.validators()).map(describe).collect(),
         }
+    }
+
+    /// A wiped validator votes again only once a quorum has gone on without it. So no disk is spare unless a
+    /// voter is, however well the history is held.
+    fn spare_disks(&self) -> Option<i32> {
+        let spare = self.history.poll.spare()?;
+        Some(if self.spare_voters() > 0 { spare } else { spare.min(0) })
     }
 
     /// What its status would say now.

@@ -34,7 +34,8 @@ pub struct Status {
     /// The blocks that it has to keep and is still fetching: the lowest 16 runs of them.
     pub gaps: Vec<Gap>,
     /// How many more validators may lose their disks with no history lost, even if f others lie. It is
-    /// from a poll of the last few seconds, and null without one. Wipe a validator only if it is 1 or more.
+    /// from a poll of the last few seconds, and null without one. It is at most 0 unless the chain can
+    /// spare a validator. Wipe a validator only if it is 1 or more.
     pub spare: Option<i32>,
     /// The days until the disk of `data` or `shares` is full, at the rate of the last day. Null if neither is
     /// filling, for ten minutes after a start, and on a private network without the scope `metrics`.
