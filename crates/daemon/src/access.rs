@@ -8,14 +8,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::Deserialize;
 use tollway_core::access::{Policy, Privacy};
-use tollway_host::Watch;
-use tollway_protocol::PublicKey;
+use tollway_host::{Host, Watch};
+use tollway_node::Setup;
+use tollway_protocol::{ChainSpec, PublicKey};
 use url::Url;
 
 use super::{
     Address, Config,
+    limits::RELOAD_POLL,
+    peer_list,
     reloads::Reloads,
     revoked::{self, REVOKED_FILE},
 };
@@ -92,19 +96,14 @@ impl Config {
         self
     }
 
-    pub(super) fn origins(&self, me: PublicKey) -> Result<Vec<Origin>> {
+    pub(super) fn origins(&self, spec: &ChainSpec, me: PublicKey) -> Result<Vec<Origin>> {
         if !self.access.origins.is_empty() {
             return Ok(self.access.origins.clone());
         }
         let (ip, port) = (self.api.listen.ip(), self.api.listen.port());
         let mut addresses = Vec::new();
         if ip.is_unspecified() {
-            let validators =
-                self.validators.iter().map(|peer| (peer.identity, Some(&peer.address)));
-            let followers =
-                self.followers.iter().map(|peer| (peer.identity, peer.address.as_ref()));
-            let own = validators.chain(followers).find(|(identity, _)| *identity == me);
-            if let Some((_, Some(address))) = own {
+            for address in peer_list::own_addresses(self, spec, me) {
                 addresses.push(Address::new(&address.host(), port)?);
             }
             addresses.push(SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into());
@@ -120,34 +119,81 @@ impl Config {
     }
 }
 
-/// The policy of the node in `dir`, which follows each of its two files whatever is wrong with the other.
-/// `running` is what the node was started with, and `me` is its own key.
-pub(super) fn load_policy(
-    dir: &Path,
-    running: &Config,
+/// A node's policy, which follows each of its two files whatever is wrong with the other, and the node's
+/// own address on the chain.
+#[derive(Clone)]
+pub(super) struct Policies {
+    pub latest: Watch<Arc<Policy>>,
+    /// What the node was started with, and the last good `[access]`.
+    config: Arc<Mutex<Config>>,
+    spec: Arc<ChainSpec>,
     me: PublicKey,
-    reloads: &mut Reloads,
-) -> Result<Watch<Arc<Policy>>> {
-    let policy = Watch::<Arc<Policy>>::default();
-    let (latest, folder, running) = (policy.clone(), dir.to_owned(), running.clone());
-    reloads.apply("access", Config::path(dir), move || {
-        let config = running.with_latest_access(&folder)?;
-        latest.set(Arc::new(Policy {
-            origins: config.origins(me)?.into_iter().map(|origin| origin.0).collect(),
-            issuers: config.access.issuers.into_iter().chain([me]).collect(),
-            outage_holders: config.access.outage_holders.into_iter().collect(),
-            revoked: latest.get().revoked.clone(),
-            anonymous_weight: config.access.anonymous_weight,
-        }));
+}
+
+impl Policies {
+    pub fn load(
+        dir: &Path,
+        running: &Config,
+        setup: &Setup,
+        reloads: &mut Reloads,
+    ) -> Result<Self> {
+        let policies = Self {
+            latest: Watch::default(),
+            config: Arc::new(Mutex::new(running.clone())),
+            spec: setup.spec.clone(),
+            me: setup.secret.identity.public(),
+        };
+        let (this, folder, running) = (policies.clone(), dir.to_owned(), running.clone());
+        reloads.apply("access", Config::path(dir), move || {
+            let config = running.with_latest_access(&folder)?;
+            *this.config.lock() = config;
+            this.renew()
+        })?;
+        let (latest, folder) = (policies.latest.clone(), dir.to_owned());
+        reloads.apply(REVOKED_FILE, dir.join(REVOKED_FILE), move || {
+            revoked::take_up(&folder, |revoked| {
+                latest.update(|old| *old = Arc::new(Policy { revoked, ..Policy::clone(old) }));
+            })
+        })?;
+        Ok(policies)
+    }
+
+    fn renew(&self) -> Result<()> {
+        // Held to the end, so that older settings never replace newer ones.
+        let config = self.config.lock();
+        let origins = config.origins(&self.spec, self.me)?;
+        self.latest.update(|policy| {
+            *policy = Arc::new(Policy {
+                origins: origins.into_iter().map(|origin| origin.0).collect(),
+                issuers: config.access.issuers.iter().copied().chain([self.me]).collect(),
+                outage_holders: config.access.outage_holders.iter().copied().collect(),
+                revoked: policy.revoked.clone(),
+                anonymous_weight: config.access.anonymous_weight,
+            });
+        });
         Ok(())
-    })?;
-    let (latest, folder) = (policy.clone(), dir.to_owned());
-    reloads.apply(REVOKED_FILE, dir.join(REVOKED_FILE), move || {
-        revoked::take_up(&folder, |revoked| {
-            latest.set(Arc::new(Policy { revoked, ..Policy::clone(&latest.get()) }));
-        })
-    })?;
-    Ok(policy)
+    }
+
+    /// Takes up the epochs that the node knows now, and each later one.
+    pub fn follow_epochs(&self, host: &Host) {
+        let (this, clock) = (self.clone(), host.clone());
+        let take_up = move || {
+            let known = this.spec.newest_epoch().mark();
+            if let Err(error) = this.renew() {
+                tracing::warn!("cannot use this node's address: list `access.origins`. {error:#}");
+            }
+            known
+        };
+        let (spec, mut known) = (self.spec.clone(), take_up());
+        host.spawn("origins", async move {
+            loop {
+                clock.sleep(RELOAD_POLL).await;
+                if spec.newest_epoch().mark() != known {
+                    known = take_up();
+                }
+            }
+        });
+    }
 }
 
 /// The table in `node.toml`, with a comment on every setting.

@@ -249,7 +249,8 @@ impl Config {
         for &Follower { identity, .. } in &self.followers {
             ensure!(!in_genesis(identity), "`followers` has {identity}, which is a validator");
             ensure!(!identity.is_weak(), "`followers` has {identity}, which is not a usable key");
-            ensure!(listed.insert(identity), "`followers` has {identity} twice");
+            // `join` lists the node itself, and its operator may add the entry that all others get.
+            ensure!(listed.insert(identity) || identity == me, "`followers` has {identity} twice");
         }
         ensure!(
             self.followers.len() <= limits::FOLLOWERS_MAX,

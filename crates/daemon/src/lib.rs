@@ -135,7 +135,7 @@ fn run_until_stopped(
     data_folder::ensure_not_anothers(&data, identity)?;
     notes::write_starting(dir);
     // Under the lock, which is how `credential revoke` knows whether to wait for this node.
-    let policy = access::load_policy(dir, &config, identity, &mut reloads)?;
+    let policies = access::Policies::load(dir, &config, &setup, &mut reloads)?;
     let failing_reloads = reloads.start()?;
     if config.privacy() == Privacy::Private {
         own_folders::close(dir, &config);
@@ -187,8 +187,10 @@ fn run_until_stopped(
         let serve = async {
             setup.epochs = SavedEpochs::load(context.child("epochs"), &host, &setup.spec, Some(&checkpoint), setup.choice).await;
             if setup.spec.newest_epoch().index_of(&identity).is_some() {
+                own_folders::ensure_fit_for_validator(dir, &progress)?;
                 progress.ensure_writable()?;
             }
+            policies.follow_epochs(&host);
             let last_addresses = last_addresses::LastAddresses::keep_in(&data, &host);
             let refusals = refusals::Refusals::default();
             let sockets = sockets::Sockets::new(peers, last_addresses, refusals.dials.clone())?;
@@ -219,7 +221,7 @@ fn run_until_stopped(
             let server = http::Server::new(gateway.clone(), resources);
             let server = server.with_tls(tls).with_proxies(config.api.proxies.clone());
             let browser_origins = config.access.browser_origins.iter().map(Origin::to_string);
-            let server = server.with_policy(policy).with_browser_origins(browser_origins.collect());
+            let server = server.with_policy(policies.latest.clone()).with_browser_origins(browser_origins.collect());
             let router = with_statements(server.router(), gateway.clone(), statements, &config.history);
             let router = wrap_router(router, &node);
             let connections = resources.connections();

@@ -203,6 +203,21 @@ pub(super) fn addresses(
     addresses
 }
 
+/// Those under which clients may know this node: what node.toml and its card name, until it moves.
+pub(super) fn own_addresses(config: &Config, spec: &ChainSpec, me: PublicKey) -> Vec<Address> {
+    let mut own = Vec::from_iter(configured_addresses(config).remove(&me));
+    for edit in spec.boundaries().flat_map(|boundary| &boundary.signed.change.edits) {
+        match edit {
+            Edit::Join(joiner) if joiner.keys.identity == me => own.extend(joiner.address.parse()),
+            Edit::Address { identity, address } if *identity == me => {
+                own = Vec::from_iter(address.parse());
+            }
+            _ => {}
+        }
+    }
+    own
+}
+
 /// Of two validators that joined together exactly one dials, and each dials about half of the others.
 ///
 /// A node that is dialing a peer turns that peer's own call away, so two that both dial can keep

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::{Deserialize, Serialize};
 use tollway_daemon::{
-    Address, BeginOutcome, Config, KeyHistory, Peer, consent_to_begin, progress::Progress,
+    Address, BeginOutcome, Config, Follower, KeyHistory, Peer, consent_to_begin, progress::Progress,
 };
 use tollway_datadir::{Folder, data_folder, read_json, secret_file};
 use tollway_host::{durable::Readers, owner};
@@ -231,6 +231,8 @@ pub fn join(options: &JoinOptions) -> Result<Agreement> {
     );
     if listed.is_none() {
         config.history = config.history.for_follower();
+        // Its own entry tells it for which host to accept tokens.
+        config.followers.push(Follower { identity: keys.identity, address: Some(address.clone()) });
         eprintln!(
             "This node is a follower. Every other node must list it, and it must list the other \
              followers:\n[[followers]]\nidentity = \"{}\"\naddress = \"{}\"",
