@@ -1,16 +1,25 @@
 //! The checks that a node makes as it starts, for a command that only looks. None of them changes anything.
 
-use std::{net::SocketAddr, path::Path};
+use std::{fs, net::SocketAddr, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use tollway_core::history::SEGMENT_HEIGHTS;
 use tollway_datadir::{
-    EPOCHS_FILE, Folder, add_saved_epochs, backup::Examiner, data_folder, migrate, share_folder,
+    EPOCHS_FILE, Folder, add_saved_epochs,
+    backup::{Examiner, NodeFiles, Section},
+    data_folder, migrate, share_folder,
 };
 use tollway_gateway::http::Tls;
 use tollway_host::os;
-use tollway_protocol::{ChainSpec, PublicKey};
+use tollway_protocol::{ChainSpec, Header, PublicKey};
 
-use super::{Address, Config, begin::is_locked, peer_list, progress::Progress, revoked};
+use super::{
+    Address, Config,
+    begin::is_locked,
+    own_folders, peer_list,
+    progress::{self, Progress},
+    revoked,
+};
 
 /// A node whose settings, key and network go together.
 pub struct Checked<'a> {
@@ -19,6 +28,8 @@ pub struct Checked<'a> {
     pub identity: PublicKey,
     /// With the epochs that the node has saved.
     pub spec: ChainSpec,
+    /// Of the newest block that it has committed, if that can be read.
+    pub last_header: Option<Header>,
 }
 
 pub fn is_running(dir: &Path) -> Result<bool> {
@@ -28,8 +39,12 @@ pub fn is_running(dir: &Path) -> Result<bool> {
 impl<'a> Checked<'a> {
     pub fn new(dir: &'a Path, config: &'a Config) -> Result<Self> {
         let identity = super::load(dir, config)?.secret.identity.public();
-        config.origins(identity)?;
-        Ok(Self { dir, config, identity, spec: Examiner::of(dir, &config.network)?.spec })
+        let examiner = Examiner::of(dir, &config.network)?;
+        let headers = NodeFiles::of(dir).headers(&examiner);
+        let last_header = headers.and_then(|file| file.last()).unwrap_or_default();
+        let spec = examiner.spec;
+        config.origins(&spec, identity)?;
+        Ok(Self { dir, config, identity, spec, last_header })
     }
 
     pub fn is_validator(&self) -> bool {
@@ -48,9 +63,8 @@ impl<'a> Checked<'a> {
     }
 
     pub fn check_own_folders(&self) -> Result<()> {
-        let progress = Progress::of(self.dir, &self.spec, self.identity);
-        for name in ["data", share_folder::FOLDER, super::progress::FOLDER] {
-            super::own_folders::ensure_in_reach(&self.dir.join(name))?;
+        for name in ["data", share_folder::FOLDER, progress::FOLDER] {
+            own_folders::ensure_in_reach(&self.dir.join(name))?;
         }
         let data = self.dir.join("data");
         data_folder::ensure_not_anothers(&data, self.identity)?;
@@ -61,14 +75,40 @@ impl<'a> Checked<'a> {
                 data.display()
             );
         }
-        ensure!(!(self.is_validator() && progress.is_read_only()), progress.cannot_write());
         Ok(())
     }
 
-    /// Whether it has voted, and `data` is gone or empty. A start would count as a wipe.
-    pub fn has_lost_data(&self) -> bool {
-        Progress::of(self.dir, &self.spec, self.identity).last_vote().is_some()
-            && !self.dir.join("data/blocks").exists()
+    pub fn check_fit_for_validator(&self) -> Result<()> {
+        own_folders::ensure_fit_for_validator(self.dir, &self.progress())
+    }
+
+    /// The folders that lack what the others show that they had, as a mount point does without its volume.
+    /// Nothing shows that of a follower's `data`, so it is named whenever it is empty.
+    pub fn emptied_folders(&self) -> Vec<&'static str> {
+        let (data, files) = (self.dir.join("data"), NodeFiles::of(self.dir));
+        let has_note = self.progress().path().exists();
+        let has_shares = !is_empty(&files.folder(Section::Shares));
+        if !files.folder(Section::Blocks).exists() {
+            let is_lost = has_note || has_shares || (is_empty(&data) && !self.is_validator());
+            return if is_lost { vec!["data"] } else { Vec::new() };
+        }
+        let Some(last) = &self.last_header else { return Vec::new() };
+        let sits_at = |height| self.spec.epoch_at(height).index_of(&self.identity).is_some();
+        let has_sat_for = |blocks| {
+            last.height.0 > blocks && sits_at(last.height) && sits_at(last.height.minus(blocks))
+        };
+        let mut emptied = Vec::new();
+        if !has_note && has_sat_for(0) {
+            emptied.push(progress::FOLDER);
+        }
+        if !has_shares && has_sat_for(SEGMENT_HEIGHTS) {
+            emptied.push(share_folder::FOLDER);
+        }
+        emptied
+    }
+
+    fn progress(&self) -> Progress {
+        Progress::of(self.dir, &self.spec, self.identity)
     }
 
     /// When the API's certificate expires, in seconds since 1970. `None` if it has none.
@@ -98,4 +138,10 @@ impl<'a> Checked<'a> {
             .map(|(&number, it)| (number, it.identity, addresses.remove(&it.identity)))
             .collect()
     }
+}
+
+/// The top of a new volume has a folder of root's.
+fn is_empty(folder: &Path) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.all(|entry| entry.file_name() == "lost+found")
 }

@@ -203,7 +203,7 @@ fn run_until_stopped(
             host.spawn("progress", progress.clone().keep(node.clone(), last_vote.clone()));
             // Only now have the block log and the vote journal been found to be this node's.
             data_folder::claim(&data, identity)?;
-            folders.watch(&node)?;
+            folders.watch(dir, &node)?;
             let voter = node.clone();
             host.spawn("lost_votes", async move {
                 voter.seat.until(|seat| seat.validator.is_some()).await;

@@ -1,11 +1,25 @@
 //! The folders that a running node writes to. It stops once any of them is not what it was.
 
-use std::{ffi::OsStr, fs::File, path::Path, sync::Arc, time::Duration};
+use std::{
+    ffi::OsStr,
+    fs::File,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::geteuid;
+use rustix::{
+    fs::{Access, access},
+    process::geteuid,
+};
 use tokio::task::spawn_blocking;
-use tollway_datadir::{Folder, OLD_DATA, backup::Section, share_folder};
+use tollway_datadir::{
+    Folder, OLD_DATA,
+    backup::{NodeFiles, Section},
+    share_folder,
+};
 use tollway_host::{
     closed,
     in_place::{DataFolder, Place},
@@ -43,6 +57,31 @@ pub fn ensure_in_reach(folder: &Path) -> Result<()> {
     Ok(())
 }
 
+/// What a validator needs of its folders beyond what a follower does. A start, `doctor` and `change submit`
+/// all go by this. It makes nothing.
+pub(super) fn ensure_fit_for_validator(dir: &Path, progress: &Progress) -> Result<()> {
+    progress.ensure_in_reach()?;
+    ensure!(!progress.is_read_only(), progress.cannot_write());
+    let shares = NodeFiles::of(dir).folder(Section::Shares);
+    ensure_in_reach(&shares)?;
+    ensure!(
+        !(shares.is_file()
+            || is_forbidden(&shares, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK)),
+        "a validator keeps its shares of the history in {}, and this one cannot write there. Make that a \
+         folder that it may write, or a link to one. Under systemd, add it to ReadWritePaths",
+        shares.display()
+    );
+    Ok(())
+}
+
+pub(super) fn is_forbidden(path: &Path, wanted: Access) -> bool {
+    access(path, wanted).is_err_and(|error| is_refusal(&error.into()))
+}
+
+pub(super) fn is_refusal(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
+}
+
 /// For a private node, whose folders may be from a release that left them open, or from a copy.
 pub fn close(dir: &Path, config: &Config) {
     let own = ["data", share_folder::FOLDER, OLD_DATA].map(|name| dir.join(name));
@@ -63,7 +102,7 @@ impl OwnFolders {
 
     /// A node that commits finds a loss with its next write. This finds it while the chain stands still too, and
     /// in the folders that no commit writes to.
-    pub fn watch(&self, node: &Node) -> Result<()> {
+    pub fn watch(&self, dir: &Path, node: &Node) -> Result<()> {
         let mut folders = vec![self.shares.clone(), self.progress.folder.clone()];
         for path in [self.data.path().into(), self.data.path().join(Section::Blocks.name())] {
             let folder = WatchedFolder::default();
@@ -78,7 +117,7 @@ impl OwnFolders {
         let pause = node.epoch().rules().block_interval() / 2;
         node.host.spawn(
             "watch_progress",
-            report_if_read_only(node.clone(), self.progress.clone(), pause),
+            report_if_unfit(node.clone(), dir.into(), self.progress.clone(), pause),
         );
         node.host.spawn("watch_folders", async move {
             loop {
@@ -95,18 +134,16 @@ impl OwnFolders {
 }
 
 /// So that `change submit` does not make a validator of a follower that would then stop.
-async fn report_if_read_only(node: Node, progress: Progress, pause: Duration) {
+async fn report_if_unfit(node: Node, dir: PathBuf, progress: Progress, pause: Duration) {
     let reported = node.host.cannot_note_votes();
     while node.validator().is_none() {
-        let progress = progress.clone();
-        let is_read_only =
-            spawn_blocking(move || progress.is_read_only()).await.unwrap_or_default();
-        if is_read_only && !reported.get() {
-            tracing::info!(
-                "this follower cannot write in `progress`, so it could not be a validator"
-            );
+        let (dir, progress) = (dir.clone(), progress.clone());
+        let check = spawn_blocking(move || ensure_fit_for_validator(&dir, &progress).err());
+        let flaw = check.await.unwrap_or_default();
+        if let Some(flaw) = flaw.as_ref().filter(|_| !reported.get()) {
+            tracing::info!("this follower could not be a validator: {flaw}");
         }
-        reported.replace(is_read_only);
+        reported.replace(flaw.is_some());
         node.host.sleep(pause).await;
     }
     reported.replace(false);

@@ -96,11 +96,12 @@ impl Progress {
         )
     }
 
-    /// Whether a follower would be refused by [`Self::ensure_writable`] if it became a validator. It makes nothing.
+    /// Whether [`Self::ensure_writable`] would fail. It makes nothing.
     pub(super) fn is_read_only(&self) -> bool {
         let folder = durable::folder_of(&self.path);
         let nearest = if folder.exists() { folder } else { durable::folder_of(folder) };
-        access(nearest, Access::WRITE_OK).is_err_and(|error| is_forbidden(&error.into()))
+        own_folders::is_forbidden(nearest, Access::WRITE_OK)
+            && access(&self.path, Access::WRITE_OK).is_err()
     }
 
     fn prepare_folder(&self) -> io::Result<()> {
@@ -163,7 +164,9 @@ impl Progress {
         };
         match note() {
             // A validator that has left need not be able to write there any more.
-            Err(error) if is_forbidden(&error) && self.unnoted(last_vote).is_none() => Ok(()),
+            Err(error) if own_folders::is_refusal(&error) && self.unnoted(last_vote).is_none() => {
+                Ok(())
+            }
             noted => noted.with_context(|| format!("could not write {}", self.path.display())),
         }
     }
@@ -246,10 +249,6 @@ pub(super) async fn report_loss(node: Node) {
 /// Votes in the blank terms are safe to repeat, and do not show that a chain has begun.
 fn is_worth_noting(vote: &Signed) -> bool {
     vote.view > BLANK_TERMS * TermLength::NODE.0
-}
-
-fn is_forbidden(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
 }
 
 /// If the volume hangs, the validator says so and stops voting for blocks, as it does for that of `data`.

@@ -1,7 +1,6 @@
 //! `tollway doctor`. Where an alert watches the same thing, this has that alert's threshold.
 
 use std::{
-    fs,
     io::{self, ErrorKind},
     path::Path,
     time::{Duration, SystemTime},
@@ -30,8 +29,8 @@ const CERTIFICATE_NOTICE: Duration = Duration::from_hours(14 * 24);
 const BACKUP_AGE_MAX: Duration = Duration::from_hours(2 * 24);
 const BLOCK_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// A network file system dates files by its own clock.
-const FILE_DATE_SLACK: Duration = Duration::from_secs(60);
+/// A block is dated by its leader's clock.
+const BLOCK_DATE_SLACK: Duration = Duration::from_secs(60);
 
 pub fn doctor(Options { dir }: &Options, output: Output) -> Result<()> {
     let mut report = Report::default();
@@ -114,11 +113,20 @@ fn check_files(node: &Checked, report: &mut Report) {
     require_readable(report, "settings", node.check_revoked(), advice);
     report.pass("settings", "node.toml, the key and the network's folder go together");
     report.require("folders", node.check_own_folders(), "");
-    if node.has_lost_data() {
+    match node.check_fit_for_validator() {
+        Ok(()) => {}
+        Err(flaw) if node.is_validator() => report.fault("folders", flaw),
+        Err(flaw) => report.warn("folders", format_args!("it could not be a validator: {flaw}")),
+    }
+    // A running node stops for such a loss, and may still be filling a folder that it found empty.
+    let emptied = if report.is_running() { Vec::new() } else { node.emptied_folders() };
+    for name in emptied {
         report.warn(
             "folders",
-            "this validator has voted, and its `data` is missing or empty. Mount it or put it back, \
-             or the next start counts as a wipe",
+            format_args!(
+                "`{name}` is missing or empty. If the node has used it, mount it or put it back, or the \
+                 next start counts as a wipe"
+            ),
         );
     }
     report.pass("folders", "in reach, and this node's");
@@ -163,11 +171,9 @@ fn check_tls(node: &Checked, report: &mut Report) {
 fn check_clock(node: &Checked, live: Option<&Live>, report: &mut Report) {
     const ADVICE: &str = "Set it, and run NTP";
     let metric = |name| Duration::from_millis(live.and_then(|it| it.metric(name)).unwrap_or(0));
-    let blocks = fs::read_dir(node.dir.join("data/blocks")).into_iter().flatten().flatten();
-    let written = blocks.filter_map(|file| file.metadata().ok()?.modified().ok()).max();
-    let file_lead = written.and_then(|time| time.duration_since(SystemTime::now()).ok());
+    let lead = node.last_header.as_ref().map(|last| last.time.since(SystemTime::now().into()));
     let behind = metric("tollway_clock_behind_ms")
-        .max(file_lead.filter(|&lead| lead > FILE_DATE_SLACK).unwrap_or_default());
+        .max(lead.filter(|&lead| lead > BLOCK_DATE_SLACK).unwrap_or_default());
     let block_age = metric("tollway_gateway_block_age_ms");
     if !behind.is_zero() {
         let behind = HumanDuration(behind);

@@ -162,3 +162,25 @@ async fn a_follower_that_cannot_write_its_progress_runs_and_stops_before_its_fir
         assert!(file.len() <= 4096, "the journal has more than the runtime's header");
     }
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_write_its_shares_is_no_joiner_and_does_not_start_as_a_validator() {
+    const JOINER: usize = 4;
+    let root = tempdir().unwrap();
+    let (root, mut network) = (root.path(), network(root.path(), "--followers 1"));
+    shell(root, "ln -s ../../volume network/node-4/shares; mkdir -m 500 network/node-0/shares");
+    give_to_service(root, "network");
+    start_as_service(root, &mut network, 0);
+    stops_for(&mut network, 0, "keeps its shares of the history in").await;
+    shell(root, "chmod 700 network/node-0/shares");
+
+    start_as_service(root, &mut network, JOINER);
+    network.start_all().unwrap();
+    network.wait_for(JOINER, |status| status.executed_height > Height(3)).await.unwrap();
+    let add = "change --dir network --add-node 4";
+    fail(root, add, "cannot write in its `progress` or `shares`");
+    shell(root, "mkdir -m 500 volume");
+    fail(root, add, "cannot write in its `progress` or `shares`");
+    let doctor = tollway(root, "doctor --dir network/node-4").output().unwrap();
+    assert!(String::from_utf8(doctor.stdout).unwrap().contains("could not be a validator"));
+}

@@ -15,7 +15,7 @@ use rangemap::RangeSet;
 use tollway_core::sync::Choice;
 use tollway_history::lineage::slot;
 use tollway_host::{data_files, durable};
-use tollway_protocol::{ChainSpec, Height};
+use tollway_protocol::{ChainSpec, Header, Height};
 
 use super::{BlockId, Contents, HEADER_BYTES, own_file::read_sectors};
 
@@ -239,6 +239,17 @@ impl HeaderFile {
     /// Whether this is the file's block at its height. `None` if that slot is empty or damaged.
     pub fn has(&self, block: BlockId) -> Result<Option<bool>> {
         Ok(block.is_in(&self.read(&self.slots.at(block.height))?))
+    }
+
+    /// The highest sound header among its last slots.
+    pub fn last(&self) -> Result<Option<Header>> {
+        let end = self.slots.count(self.length);
+        for height in (end.saturating_sub(WINDOW_SLOTS).max(1)..end).rev().map(Height) {
+            if let Some((header, _)) = slot::decode(&self.read(&self.slots.at(height))?, height) {
+                return Ok(Some(header));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether its headers at this height and the one below are of two chains.

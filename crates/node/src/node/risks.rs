@@ -134,7 +134,9 @@ impl Node {
             let is_joining = |it: &&PublicKey| after.contains(it) && !sitting.contains(it);
             if let Some(joiner) = call.cannot_note_votes.iter().find(is_joining) {
                 let name = self.name(joiner);
-                return Some(format!("{name} would stop, since it cannot write in its `progress`"));
+                return Some(format!(
+                    "{name} would stop, since it cannot write in its `progress` or `shares`"
+                ));
             }
             let missing = missing_voters(sitting, &edits, &call.answers, &call.links);
             if missing.is_empty() {
