@@ -62,15 +62,24 @@ fn replace_status_url(dir: &Path, text: &str) {
     }
 }
 
-/// For a node that is running. Without its note, this goes by the settings.
-pub fn status_url(dir: &Path) -> anyhow::Result<String> {
+/// Where a running node answers.
+pub enum StatusUrl {
+    Own(String),
+    /// The usual port of a private node, which another node of this machine may have taken first.
+    Guessed(String),
+}
+
+/// Without the node's note, this goes by its settings.
+pub fn status_url(dir: &Path) -> anyhow::Result<StatusUrl> {
     if let Some(url) = fs::read_to_string(path(dir, STATUS_URL)).ok().filter(|it| !it.is_empty()) {
         anyhow::ensure!(url != STARTING, "it does not listen yet");
-        return Ok(url);
+        return Ok(StatusUrl::Own(url));
     }
     let config = Config::read(dir)?;
-    let usual = (config.privacy() == Privacy::Private).then_some(MONITORING_ADDRESS);
-    Ok(url(&config, config.metrics.or(usual)))
+    if config.metrics.is_none() && config.privacy() == Privacy::Private {
+        return Ok(StatusUrl::Guessed(url(&config, Some(MONITORING_ADDRESS))));
+    }
+    Ok(StatusUrl::Own(url(&config, config.metrics)))
 }
 
 /// The user that last started the node.

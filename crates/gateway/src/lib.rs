@@ -196,7 +196,8 @@ impl Gateway {
         query: api::AttestationQuery,
     ) -> Result<api::AttestedAccount, Rejection> {
         let elsewhere = || Rejection::because(Code::NotFound, "only validators attest balances");
-        let validator = self.node.validator().ok_or_else(elsewhere)?;
+        self.node.standing_number().ok_or_else(elsewhere)?;
+        let validator = self.hinted(self.node.validator().ok_or(Code::NotReady))?;
         let query = api::AccountQuery { min_height: query.min_height, proof: false };
         let (answer, tip) = self.account_at_tip(account, query).await?;
         let attestation = self.hinted(accounts::attest(&self.node, validator, &tip, account))?;

@@ -36,7 +36,7 @@ pub async fn ensure_no_risk(client: &Client, signed: &SignedChange, ended: &Epoc
         ),
         None => Err(anyhow!(
             "the change is not submitted: only {safe} of the {enough} nodes that it takes say what it \
-             would put at risk. The others are down or behind"
+             would put at risk. The others are down or behind, or are followers"
         )
         .context(Exit::Unknown)),
     }

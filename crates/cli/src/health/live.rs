@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use backon::{ConstantBuilder, Retryable};
-use tollway_daemon::notes;
+use tollway_daemon::{
+    Config,
+    checkup::Checked,
+    notes::{self, StatusUrl},
+};
 use tollway_protocol::api::Status;
 
 /// A node locks its folder a moment before it listens, and then answers once it has opened its files.
@@ -23,19 +27,39 @@ impl Live {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
         let client = client.tls_danger_accept_invalid_certs(true).build()?;
         let ask = async || {
-            let url = notes::status_url(dir)?;
+            let found = notes::status_url(dir)?;
+            let (StatusUrl::Own(url) | StatusUrl::Guessed(url)) = &found;
             let get = async |path| {
                 client.get(format!("{url}{path}")).send().await?.error_for_status()?.text().await
             };
             let status = serde_json::from_str(&get("/v1/status").await?)?;
-            anyhow::Ok(Self { status, metrics: parse(&get("/metrics").await?) })
+            let metrics = parse(&get("/metrics").await?);
+            anyhow::Ok((Self { status, metrics }, found))
         };
         let pauses = ConstantBuilder::new().with_delay(ANSWER_TIME / 50).with_max_times(25);
         let answer = tokio::time::timeout(ANSWER_TIME, ask.retry(pauses)).await;
-        answer.unwrap_or_else(|late| Err(late.into())).context(
+        let (live, found) = answer.unwrap_or_else(|late| Err(late.into())).context(
             "the node is running, but does not answer. It may still be starting. If this lasts, read \
              its log, and restart it",
-        )
+        )?;
+        if let StatusUrl::Guessed(url) = found {
+            ensure!(
+                live.is_of_validator_in(dir)?,
+                "cannot tell where this node answers, and the one at {url} may be another. It notes \
+                 its address at its next start"
+            );
+        }
+        Ok(live)
+    }
+
+    /// Nothing in a status tells one follower from another.
+    fn is_of_validator_in(&self, dir: &Path) -> Result<bool> {
+        let config = Config::read(dir)?;
+        let node = Checked::new(dir, &config)?;
+        let is_own = |&(number, identity, _): &_| {
+            identity == node.identity && Some(number) == self.status.validator
+        };
+        Ok(self.status.network == node.spec.id() && node.validators().iter().any(is_own))
     }
 
     /// `None` if the node has no value for it.

@@ -26,10 +26,11 @@ pub struct Summary {
     ordered_height: Height,
     executed_height: Height,
     /// How far its execution trails what f + 1 validators say of theirs, or else its own last block.
-    blocks_behind: u64,
+    /// Null if it does not hear so many.
+    blocks_behind: Option<u64>,
     /// How many more validators may stop with the chain going on. It is this node's view.
     spare_validators: Option<i64>,
-    /// How many more may lose their disks with no history lost.
+    /// How many more may lose their disks with no history lost. At most 0 unless a validator may stop.
     spare_disks: Option<i32>,
     pub silent_validators: Vec<u16>,
     pub gaps: Vec<Gap>,
@@ -65,11 +66,14 @@ impl Summary {
         let mut heights = Vec::from_iter(status.peers.iter().filter_map(|it| it.executed_height));
         heights.sort_unstable_by(|one, other| other.cmp(one));
         // Up to f of them may lie.
-        let vouched = heights.get(status.peers.len().saturating_sub(1) / 3).copied();
+        let faults = status.peers.len().saturating_sub(1) / 3;
+        let vouched = heights.get(faults).copied();
         let top = vouched.unwrap_or_default().max(status.ordered_height);
         let silence_max_ms = live.metric("tollway_peer_silence_max_ms").unwrap_or(SILENCE_MS);
         let silent =
             status.peers.iter().filter(|it| it.silent_ms.is_none_or(|ms| ms >= silence_max_ms));
+        let silent_validators = Vec::from_iter(silent.map(|peer| peer.validator));
+        let hears_enough = status.peers.len() - silent_validators.len() > faults;
         let voters = live.metric("tollway_validators_voting").zip(live.metric("tollway_quorum"));
         Self {
             network: status.network,
@@ -79,10 +83,10 @@ impl Summary {
             voting: status.voting,
             ordered_height: status.ordered_height,
             executed_height: status.executed_height,
-            blocks_behind: top.above(status.executed_height),
+            blocks_behind: hears_enough.then(|| top.above(status.executed_height)),
             spare_validators: voters.map(|(voting, quorum)| voting as i64 - quorum as i64),
             spare_disks: status.spare,
-            silent_validators: silent.map(|peer| peer.validator).collect(),
+            silent_validators,
             disk_days: status.disk_days,
             epoch: live.metric("tollway_epoch"),
             coming_change: ComingChange::of(live),
@@ -132,7 +136,8 @@ impl fmt::Display for Summary {
         row("program", format!("{version} ({commit}), at protocol version {protocol_version}"))?;
         row("voting", format!("{} ({activity})", if self.voting { "yes" } else { "no" }))?;
         let (ordered, executed) = (self.ordered_height, self.executed_height);
-        row("blocks", format!("{ordered} ordered, {executed} executed, {blocks_behind} behind"))?;
+        let behind = blocks_behind.map_or("not known how far".into(), |blocks| blocks.to_string());
+        row("blocks", format!("{ordered} ordered, {executed} executed, {behind} behind"))?;
         row(
             "may stop",
             match self.spare_validators {

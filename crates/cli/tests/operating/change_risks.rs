@@ -14,7 +14,7 @@ use tollway_protocol::{Code, api::NewChange};
 use tollway_rig::local::LocalNetwork;
 
 use crate::{
-    program::{REFUSED, exit_with, fail, running_network, succeed},
+    program::{REFUSED, UNKNOWN, exit_with, fail, network, running_network, succeed},
     traffic,
 };
 
@@ -191,4 +191,24 @@ async fn a_joiner_with_a_slow_clock_is_refused_while_a_validator_is_down() {
     .await;
     network.kill(3);
     fail(root.path(), "change --dir network --add-node 4", "is too slow for it to vote");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_never_calls_a_raise_of_the_version_safe() {
+    let folder = tempdir().unwrap();
+    let mut network = network(folder.path(), "--followers 2 --protocol-version 2");
+    let root = folder.path();
+    (0..5).for_each(|node| network.start(node).unwrap());
+    let knows_all = async || {
+        let status = network.probe(4).full_status().await.ok()?;
+        let are_known = status.peers.iter().all(|peer| peer.newest_protocol_version.is_some());
+        (status.activity == "following" && are_known).then_some(())
+    };
+    crate::program::eventually("it knows the validators' versions", knows_all).await;
+    appoint_operators(root);
+    approve(root, "raise.json", "--protocol-version 3", "N.key");
+    let [validator, follower] = [0, 4].map(|node| network.folder().api(node));
+    let submit = "change submit raise.json --genesis network/genesis.json --node";
+    exit_with(root, &format!("{submit} {follower}"), UNKNOWN, "or are followers");
+    fail(root, &format!("{submit} {validator}"), "is not known to have protocol version 3");
 }

@@ -1,10 +1,14 @@
 //! `tollway status` and `tollway doctor`, on networks that are sound and that are broken in ordinary ways.
 
-use std::{fs, net::TcpListener, path::Path, process::Command};
+use std::{fs, net::TcpListener, os::unix::fs::FileExt, path::Path, process::Command};
 
 use serde_json::{Value, json};
 use tempfile::tempdir;
-use tollway_rig::local::Process;
+use tollway_core::history::SEGMENT_HEIGHTS;
+use tollway_daemon::Config;
+use tollway_datadir::backup::{Examiner, HeaderFile, NodeFiles};
+use tollway_protocol::{Header, Height, encode};
+use tollway_rig::local::{LocalNetwork, Process};
 
 use crate::{
     manual::real_network::{FOLLOWER, RealNetwork},
@@ -244,8 +248,7 @@ async fn the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup
 }
 
 #[tokio::test]
-#[should_panic(expected = "though it hears nobody")]
-async fn known_bug_the_status_of_a_follower_that_hears_nobody_does_not_say_how_far_behind_it_is() {
+async fn the_status_of_a_follower_that_hears_nobody_does_not_say_how_far_behind_it_is() {
     let folder = tempdir().unwrap();
     let (root, mut network) =
         (folder.path(), running_network(folder.path(), "--followers 1").await);
@@ -253,4 +256,109 @@ async fn known_bug_the_status_of_a_follower_that_hears_nobody_does_not_say_how_f
     let is_alone = |status: &Value| status["silent_validators"] == json!([0, 1, 2, 3]);
     let behind = &status_once(root, "network/node-4", is_alone).await["blocks_behind"];
     assert!(behind.is_null(), "it says {behind}, though it hears nobody");
+}
+
+#[tokio::test]
+async fn no_stop_or_wipe_is_allowed_that_the_next_committee_or_one_of_three_could_not_spare() {
+    let folder = tempdir().unwrap();
+    let (root, dir) = (folder.path(), "network/node-0");
+    let network = running_network(root, "").await;
+    succeed(root, "change --dir network --fee 0");
+    status_once(root, dir, |it| it["spare_validators"] == 1 && it["spare_disks"] == 1).await;
+    let change = tollway(root, "change --dir network --remove 3 --notice 1h --force");
+    let _waiting = Process::spawn(change, &root.join("change.log")).unwrap();
+    let is_polled = |it: &Value| it["spare_disks"].is_i64() && it["voting"] == true;
+    status_once(root, dir, |it| it["coming_change"]["first_height"].as_u64() > Some(30_000)).await;
+    let status = status_once(root, dir, is_polled).await;
+    assert!(status["spare_validators"].as_i64() < Some(1), "{status}");
+    assert!(status["spare_disks"].as_i64() < Some(1), "{status}");
+    drop(network);
+
+    let folder = tempdir().unwrap();
+    let (root, _network) = (folder.path(), running_network(folder.path(), "").await);
+    succeed(root, "change --dir network --remove 3 --notice 1s --force");
+    let status = status_once(root, dir, |it| is_polled(it) && it["epoch"] == 2).await;
+    assert!(status["spare_disks"].as_i64() < Some(1), "{status}");
+}
+
+#[tokio::test]
+async fn a_dead_validator_is_called_silent_after_the_clock_was_set_back() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) = (folder.path(), network(folder.path(), ""));
+    let mut fast = network.command(0);
+    fast.env("LD_PRELOAD", preload(root, "wrong_clock"));
+    fast.env("WRONG_CLOCK", root.join("wrong")).env("WRONG_CLOCK_SECONDS", "3600");
+    fs::write(root.join("wrong"), "").unwrap();
+    network.start_as(0, fast).unwrap();
+    network.start(3).unwrap();
+    let silence = async |network: &LocalNetwork| {
+        network.probe(0).full_status().await.ok()?.peers[3].silent_ms
+    };
+    eventually("it hears the other", async || silence(&network).await).await;
+    network.kill(3);
+    eventually("it hears no more", async || silence(&network).await.filter(|&ms| ms > 500)).await;
+    fs::remove_file(root.join("wrong")).unwrap();
+    let after = eventually("it answers", async || silence(&network).await).await;
+    assert!(after > 500, "it says that it heard a dead validator {after} ms ago");
+}
+
+#[tokio::test]
+async fn each_folder_that_looks_like_a_bare_mount_point_is_named_and_a_files_date_is_no_blocks() {
+    let folder = tempdir().unwrap();
+    let (root, mut network) =
+        (folder.path(), running_network(folder.path(), "--followers 1").await);
+    for node in [0, 4] {
+        network.wait_for(node, |status| status.executed_height.0 > 3).await.unwrap();
+    }
+    let has_noted = async || fs::read_dir(root.join("network/node-0/progress")).ok()?.next();
+    eventually("a vote is noted", has_noted).await.unwrap();
+    for node in [0, 4] {
+        network.terminate(node).await.unwrap();
+        let dir = format!("network/node-{node}");
+        shell(root, &format!("touch -d tomorrow {dir}/data/blocks/*"));
+        assert_eq!(findings(root, &dir, "fault"), "");
+        assert!(!findings(root, &dir, "warning").contains("missing or empty"));
+    }
+    for (dir, name) in [("network/node-0", "progress"), ("network/node-4", "data")] {
+        shell(root, &format!("mv {dir}/{name} {name}; mkdir -p {dir}/{name}/lost+found"));
+        assert!(findings(root, dir, "warning").contains(&format!("`{name}` is missing or empty")));
+    }
+
+    // A header stands in for the thousand blocks that it takes to seal a segment.
+    let dir = network.folder().node_path(0);
+    let examiner = Examiner::of(&dir, &Config::read(&dir).unwrap().network).unwrap();
+    let last = NodeFiles::of(&dir).headers(&examiner).unwrap().last().unwrap().unwrap();
+    let late = Header { height: Height(2 * SEGMENT_HEIGHTS), ..last };
+    let file =
+        fs::File::options().write(true).open(dir.join("data/headers").join(HeaderFile::NAME));
+    let (file, place) = (file.unwrap(), examiner.slots().at(late.height));
+    file.set_len(place.end).unwrap();
+    file.write_all_at(&encode(&(&late, late.hash())), place.start).unwrap();
+    assert!(findings(root, "network/node-0", "warning").contains("`shares` is missing or empty"));
+}
+
+#[tokio::test]
+async fn the_status_of_a_node_that_has_not_noted_its_address_is_never_another_nodes() {
+    let folder = tempdir().unwrap();
+    let (root, _network) = (folder.path(), running_network(folder.path(), "--private").await);
+    // At most one of them has the usual port.
+    for node in 0..2 {
+        fs::remove_file(root.join(format!("network/node-{node}/data/status-url"))).unwrap();
+        let mut status = tollway(root, &format!("status --json --dir network/node-{node}"));
+        let output = status.output().unwrap();
+        if output.status.success() {
+            assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["validator"], node);
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "another program has its address")]
+async fn known_bug_doctor_tells_a_validator_from_another_program_at_its_address() {
+    let folder = tempdir().unwrap();
+    let (root, network) = (folder.path(), network(folder.path(), ""));
+    let _squatter =
+        TcpListener::bind(Config::read(&network.folder().node_path(1)).unwrap().listen).unwrap();
+    let warnings = findings(root, "network/node-0", "warning");
+    assert!(warnings.contains("validator 1"), "it passes, though another program has its address");
 }

@@ -212,3 +212,19 @@ async fn only_a_joiner_that_the_operators_approved_is_let_in_by_showing_changes(
     .await;
     assert!(is_turned_away(address, stranger, &forged).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_is_wiped_after_a_handover_does_not_call_itself_a_follower() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "").await;
+    succeed(root.path(), "change --dir network --block-transfers-max 450000 --notice 1s");
+    succeed(root.path(), "pay --dir network --from 1 --to 2 --amount 1");
+    succeed(root.path(), "change list --dir network");
+    (0..4).for_each(|node| network.kill(node));
+    network.erase(3).unwrap();
+    network.start(3).unwrap();
+    let status = eventually("it answers", async || network.probe(3).full_status().await.ok()).await;
+    assert_eq!((status.validator, status.voting), (Some(3), false));
+    let url = format!("{}/v1/accounts/1/attestation", network.folder().api(3));
+    assert_eq!(reqwest::get(url).await.unwrap().status(), 503);
+}

@@ -9,7 +9,7 @@ use tollway_protocol::PublicKey;
 pub enum Verdict {
     Safe,
     Risk(String),
-    /// This node is behind or cut off, so its word should not count either way.
+    /// This node is behind, is cut off or cannot see enough, so its word should not count either way.
     CannotTell,
 }
 

@@ -50,11 +50,17 @@ impl Node {
         let turn = inquiries.checking.lock().await;
         let checked = self.host.compute(Priority::Background, check).await;
         drop(turn);
-        let risk = match checked {
-            Ok(change) => self.risk_of(&change, &before, committee, inquiries).await,
-            Err(error) => Some(error.to_string()),
+        let change = match checked {
+            Ok(change) => change,
+            Err(error) => return Verdict::Risk(error.to_string()),
         };
-        risk.map_or(Verdict::Safe, Verdict::Risk)
+        let raises_version = change.edits.iter().any(|edit| matches!(edit, Edit::Version(_)));
+        match self.risk_of(&change, &before, committee, inquiries).await {
+            Some(risk) => Verdict::Risk(risk),
+            // Every follower calls the validators, but need not reach or even list another follower.
+            None if raises_version && self.validator().is_none() => Verdict::CannotTell,
+            None => Verdict::Safe,
+        }
     }
 
     /// `before` and `committee` are of the epoch that the change ends.
@@ -110,7 +116,6 @@ impl Node {
         let has_left = |peer| {
             self.spec.committees().any(|it| it.index_of(&directory.identity_of(peer)).is_some())
         };
-        // Every follower calls the validators, but it may have no way to reach another follower.
         let lacks = |&peer: &_| match directory.newest_version(peer) {
             Some(newest) => newest < version,
             None => self.validator().is_some() && !has_left(peer),

@@ -50,7 +50,7 @@ impl Node {
             network: self.spec.id(),
             version: crate::VERSION.to_owned(),
             protocol_version: self.spec.version_at(ordered.next()),
-            validator: seat.validator,
+            validator: self.standing_number(),
             ordered_height: proved,
             open_slice: open
                 .and_then(|it| Some(api::OpenSlice { number: it.slice()?, hash: it.hash() })),
