@@ -17,7 +17,7 @@ The independent test with a lying node found three more ways through the code th
 **Cause.** Files guessed whether two runs were one payment, which cannot be known.
 
 **Fix and cost.** [Real money needs an order](../orders-for-real-money.md), and the guesses are deleted. A run with no order never takes an earlier run's transfer for its own, so its hold or freeze is always new, and it asks no node about the earlier one.
-A repeated `set-controller` or `replace-key` can still be refused because the first worked. The refusal says that an earlier run may have made the change.
+A repeated `set-controller` or `replace-key` can still be refused because the first worked. [That exits with 4](bug-retyped-new-key-is-called-refused.md).
 
 **Tests.** `a_key_file_moves_money_only_by_order_and_then_once`, `a_signing_command_moves_money_only_by_order_and_then_once`,
 `the_printed_flags_pay_once_though_runs_are_killed_or_stall_and_their_files_are_moved`, `a_hold_that_is_typed_again_with_a_test_key_holds_money`,

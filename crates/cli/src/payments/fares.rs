@@ -166,7 +166,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             common.terms(from, Action::Hold { to, lasts_ms }, amount)
         }
         Command::Capture { hold, amount, legs, common } => {
-            let (legs, total) = total(legs)?;
+            let (legs, total) = total(legs, &common.options)?;
             common.terms(hold.payee, hold.capture_for(legs), amount.unwrap_or(total))
         }
         Command::Freeze(control) => control.terms(|account| Action::Freeze { account }),
@@ -189,7 +189,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             Control { account, by, common }.terms(|account| Action::Mandate { account, mandate })
         }
         Command::Draw { from: payer, to, amount, legs, lasts_ms, common } => {
-            let ((legs, total), lasts_ms) = (total(legs)?, lasts_ms.unwrap_or(0));
+            let ((legs, total), lasts_ms) = (total(legs, &common.options)?, lasts_ms.unwrap_or(0));
             common.terms(to, Action::Draw { payer, legs, lasts_ms }, amount.unwrap_or(total))
         }
         Command::Cancel(options) => return output.print_done(&cancel::run(options).await?),
@@ -230,9 +230,11 @@ pub fn leg(text: &str) -> Result<Leg> {
     Ok(Leg { to: to.parse()?, amount: amount.parse()? })
 }
 
-pub fn total(legs: Vec<Leg>) -> Result<(Legs, Amount)> {
-    let legs = Legs::new(legs).context(Exit::Refused)?;
-    Ok((legs, legs.total().ok_or(Code::Overflow).context(Exit::Refused)?))
+pub fn total(legs: Vec<Leg>, options: &Options) -> Result<(Legs, Amount)> {
+    // The order may have been paid on other terms, and exit code 3 would deny that.
+    let exit = if options.cancel { Exit::Usage } else { Exit::Refused };
+    let legs = Legs::new(legs).context(exit)?;
+    Ok((legs, legs.total().ok_or(Code::Overflow).context(exit)?))
 }
 
 fn hold_milliseconds(text: &str) -> Result<u32> {

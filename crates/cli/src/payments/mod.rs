@@ -3,6 +3,7 @@
 mod batch;
 mod batch_file;
 mod cancel;
+mod control;
 pub mod describe;
 mod fares;
 mod look;
@@ -17,6 +18,7 @@ pub mod saved;
 mod single;
 mod tap;
 mod unfinished;
+mod used_names;
 
 use std::{fmt, path::PathBuf};
 
@@ -118,7 +120,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let from = from.context("give --from")?;
             let (action, amount) = match to.zip(amount) {
                 Some((to, amount)) => (Action::Pay { to }, amount),
-                None => fares::total(legs).map(|(legs, total)| (Action::Split { legs }, total))?,
+                None => fares::total(legs, &options)
+                    .map(|(legs, total)| (Action::Split { legs }, total))?,
             };
             pay::pay(reference.on(action), amount, options.signed_by(from), output).await
         }

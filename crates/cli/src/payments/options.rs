@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{ArgGroup, Args};
 use tokio::sync::OnceCell;
 use tollway_client::{Client, Key};
-use tollway_protocol::{AccountId, Timestamp, TransferId};
+use tollway_protocol::{AccountId, Action, ChainSpec, Timestamp, TransferId};
 
 use super::resume::ResumeCode;
 use crate::{
@@ -85,6 +85,20 @@ impl Options {
     pub async fn key(&self, client: &Client) -> Result<Key> {
         let find = || self.key.of(self.signer, client, &self.connection);
         self.found_key.get_or_try_init(find).await.cloned()
+    }
+
+    /// The same, if it takes no node.
+    pub fn offline_key(&self, spec: &ChainSpec) -> Option<Key> {
+        let key = self.key.offline(self.signer, &self.connection.trust, spec).ok()?;
+        // A signing command has to be given this run's own timeout.
+        if key.secret().is_some() {
+            _ = self.found_key.set(key.clone());
+        }
+        Some(key)
+    }
+
+    pub fn moves_real_money(&self, action: Action) -> bool {
+        self.key.is_given() && action.controlled().is_none()
     }
 
     pub fn default_file(&self, id: TransferId) -> PathBuf {

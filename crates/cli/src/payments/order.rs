@@ -104,7 +104,7 @@ pub async fn cancel(order: &Order, options: &Options) -> Result<Unpaid> {
         }
         OrderOutcome::Expired { .. } => Ok(Unpaid { cancel: None }),
         // The order may have been paid on other terms, and exit code 3 would deny that.
-        OrderOutcome::Refused(code) => Err(code.into()),
+        OrderOutcome::Refused(code) => Err(anyhow!(code).context(Exit::Usage)),
         OrderOutcome::Unknown { last_refusal } => {
             let why = match blame(&key) {
                 why if why.is_empty() => why_unknown(&client, last_refusal).await,

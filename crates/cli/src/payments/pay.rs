@@ -8,34 +8,42 @@ use anyhow::{Result, anyhow};
 use tollway_protocol::{Amount, Order, Payee, Timestamp, TransferId};
 
 use super::{
+    control,
     describe::Described,
     options::Options,
     order, resume,
     saved::{in_doubt, in_doubt_if_saved},
-    single, unfinished,
+    single, unfinished, used_names,
 };
 use crate::{exit::Exit, output::Output};
 
 pub async fn pay(to: Payee, amount: Amount, options: Options, output: Output) -> Result<()> {
     options.connection.trust.keep_owner();
-    let paid = if let (Some(order_id), Some(placed_at)) = (&options.order, options.placed_at) {
-        let order = Order::new(order_id, placed_at, options.signer, to, amount)?;
-        if options.cancel {
-            return output.print_done(&order::cancel(&order, &options).await?);
-        }
-        order::pay(&order, &options, output).await?
-    } else if let Some(code) = options.resume {
-        resume::look_up((to, amount), code, &options).await.map_err(in_doubt)?
-    } else if let Some(file) = options.save.as_ref().filter(|it| it.try_exists().unwrap_or(true)) {
-        in_doubt_if_saved(file, single::finish_saved((to, amount), file, &options)).await?
+    let (terms, action) = ((to, amount), to.terms().action);
+    let saved = options.save.as_ref().filter(|file| file.try_exists().unwrap_or(true));
+    let order = options.order.as_ref().zip(options.placed_at);
+    let order = order.map(|(id, at)| Order::new(id, at, options.signer, to, amount)).transpose()?;
+    if let Some(order) = order.filter(|_| options.cancel) {
+        return output.print_done(&order::cancel(&order, &options).await?);
+    }
+    let may_be_new = saved.is_none() && options.resume.is_none() && options.in_export.is_none();
+    if may_be_new && !control::is_urgent(action) {
+        unfinished::ensure_none(terms, &options)?;
+        used_names::ensure_unused(terms, &options).await?;
+    }
+    let paid = if let Some(order) = order {
+        order::pay(&order, &options, output).await.map_err(|it| control::qualify(it, action))?
     } else {
-        if to.terms().action.controlled().is_none() {
-            unfinished::ensure_none((to, amount), &options)?;
-            if options.key.is_given() {
-                return Err(ask_for_order());
-            }
-        }
-        single::send((to, amount), &options, output).await?
+        let paid = if let Some(code) = options.resume {
+            resume::look_up(terms, code, &options).await.map_err(in_doubt)
+        } else if let Some(file) = saved {
+            in_doubt_if_saved(file, single::finish_saved(terms, file, &options, output)).await
+        } else if options.moves_real_money(action) {
+            return Err(ask_for_order());
+        } else {
+            single::send(terms, &options, output).await
+        };
+        paid.map_err(|error| control::doubt(error, action, options.signer))?
     };
     output.print_done(&Described::from(paid))
 }

@@ -3,7 +3,9 @@
 use std::str::FromStr;
 
 use anyhow::{Result, anyhow, ensure};
-use tollway_protocol::{Amount, Hash, Payee, SecretKey, Timestamp, Transfer, TransferId, decode};
+use tollway_protocol::{
+    AccountId, Amount, ChainSpec, Hash, Payee, SecretKey, Timestamp, Transfer, TransferId, decode,
+};
 
 use super::{describe::Paid, options::Options, saved::finish, single};
 
@@ -27,8 +29,7 @@ pub async fn look_up(
     let (spec, timeout) = (client.spec(), *options.connection.timeout);
     let key = options.key(&client).await?;
     let secret = key.secret().map_or(key.public().0, SecretKey::seed);
-    let terms = (secret, spec.id(), options.signer, to.with_key(None), amount);
-    let seal = Some(Hash::tagged("tollway/seal", &terms));
+    let seal = Some(seal(secret, spec, options.signer, (to, amount)));
     ensure!(
         Hash::tagged("tollway/resume", &(id, expires_at, seal)).0.starts_with(&checksum),
         "this run sent nothing: that code is mistyped, or of a command with another network, key, \
@@ -44,6 +45,16 @@ pub async fn look_up(
     let signed = [record.signed()];
     let errand = async { client.resolve(&signed, timeout).await.remove(0) };
     finish(&client, file, record, timeout, errand).await
+}
+
+/// By this 0.4.0 knew equal payments. For a signing command, `secret` is the public key.
+pub fn seal(
+    secret: [u8; 32],
+    spec: &ChainSpec,
+    signer: AccountId,
+    (to, amount): (Payee, Amount),
+) -> Hash {
+    Hash::tagged("tollway/seal", &(secret, spec.id(), signer, to.with_key(None), amount))
 }
 
 impl FromStr for ResumeCode {

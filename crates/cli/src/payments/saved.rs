@@ -12,6 +12,7 @@ use tollway_datadir::read_json;
 use tollway_protocol::{Certificate, ChainSpec, Code, Position, Timestamp, Transfer};
 
 use super::{
+    control,
     describe::{Described, Paid},
     mandates::what_is_left,
     reasons::{because, explaining_delay, why_unknown},
@@ -88,7 +89,8 @@ async fn look_up(options: &ResolveOptions) -> Result<Paid> {
     let signed = [record.signed()];
     let Some(proof) = in_export else {
         let errand = async { client.resolve(&signed, timeout).await.remove(0) };
-        return finish(&client, file.clone(), record, timeout, errand).await;
+        let paid = finish(&client, file.clone(), record, timeout, errand).await;
+        return paid.map_err(|error| control::qualify(error, signed[0].transfer.to.terms().action));
     };
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
     let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;

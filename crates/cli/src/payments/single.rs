@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tollway_client::Client;
+use tollway_client::{Client, Outcome};
 use tollway_protocol::{Amount, Payee, SignedTransfer, Timestamp, Transfer, Version};
 
 use super::{
@@ -33,44 +33,71 @@ pub async fn send(terms: (Payee, Amount), options: &Options, output: Output) -> 
     let (began_at, timeout) = (Instant::now(), *options.connection.timeout);
     // Invalid terms leave nothing behind.
     draw_up(&client, terms, options).await?;
-    // If no node answers, the fees that are known may do.
+    // If no node answers, the fees that are known may do. If they do not, it is signed again.
     _ = client.learn_epochs(timeout / 10).await;
     let new = sign(&client, draw_up(&client, terms, options).await?, options).await?;
     let file = options.save.clone().unwrap_or(options.default_file(new.signed().transfer.id));
     let send = async {
         let record = new.create_or_read(&file, client.spec())?;
         ensure_terms(&client, &record, terms, &file, options)?;
-        let (signed, left) = (record.signed(), timeout.saturating_sub(began_at.elapsed()));
-        let errand =
-            async { telling_of_decline(client.deliver_each(vec![signed], left), output).await };
-        let reader = as_reader(&client, &signed.transfer, options).await;
-        finish(&reader, file.clone(), record, timeout, errand).await
+        let errand = deliver(&client, &record, began_at, options, output);
+        let reader = as_reader(&client, &record.signed().transfer, options).await;
+        finish(&reader, file.clone(), record.clone(), timeout, errand).await
     };
-    in_doubt_if_saved(&file, send).await.map_err(|error| {
-        match terms.0.terms().action.controlled() {
-            // Whoever has replaced its key, or handed control on, is refused when it does so again.
-            Some(account) if Exit::of(&error) == Exit::Refused => error.context(format!(
-                "this run changed nothing, but an earlier one may have. See `balance {account}`"
-            )),
-            _ => error,
-        }
-    })
+    in_doubt_if_saved(&file, send).await
 }
 
-/// Signs nothing. With a given key the file may hold real money, so it is only looked up.
-pub async fn finish_saved(terms: (Payee, Amount), file: &Path, options: &Options) -> Result<Paid> {
+/// Makes no other transfer. If the file may hold real money, it is only looked up.
+pub async fn finish_saved(
+    terms: (Payee, Amount),
+    file: &Path,
+    options: &Options,
+    output: Output,
+) -> Result<Paid> {
     let (client, timeout) = (options.connection.client()?, *options.connection.timeout);
     let record = Record::read_to_send(file, client.spec())?;
     ensure_terms(&client, &record, terms, file, options)?;
-    let signed = [record.signed()];
     let errand = async {
-        match options.key.is_given() {
-            true => client.resolve(&signed, timeout).await.remove(0),
-            false => client.deliver(&signed, timeout).await.remove(0),
+        match options.moves_real_money(terms.0.terms().action) {
+            true => client.resolve(&[record.signed()], timeout).await.remove(0),
+            false => deliver(&client, &record, Instant::now(), options, output).await,
         }
     };
-    let reader = as_reader(&client, &signed[0].transfer, options).await;
-    finish(&reader, file.into(), record, timeout, errand).await
+    let reader = as_reader(&client, &record.signed().transfer, options).await;
+    finish(&reader, file.into(), record.clone(), timeout, errand).await
+}
+
+/// Sends the saved transfer, until the network turns out to need another version of it.
+async fn deliver(
+    client: &Client,
+    record: &Record,
+    began_at: Instant,
+    options: &Options,
+    output: Output,
+) -> Outcome {
+    let send = async |signed| {
+        let left = options.connection.timeout.saturating_sub(began_at.elapsed());
+        telling_of_decline(client.deliver_each(vec![signed], left), output).await
+    };
+    let version = tokio::select! {
+        outcome = send(record.signed()) => return outcome,
+        Some(version) = sign_again(client, record, options) => version,
+    };
+    send(version).await
+}
+
+/// A transfer that was signed during an outage may have too low a fee limit, or not name its key. The new
+/// version keeps the id and the expiry, so the ledger takes at most one, and the file finds either.
+async fn sign_again(client: &Client, record: &Record, options: &Options) -> Option<SignedTransfer> {
+    client.learn_epochs(*options.connection.timeout).await.ok()?;
+    let (saved, key) = (record.signed().transfer, options.key(client).await.ok()?);
+    let new = draw_up(client, (saved.to, saved.amount), options).await.ok()?;
+    let is_outdated = new.fee_limit > saved.fee_limit || new.to != saved.to;
+    if !is_outdated || !record.signed().is_signed_by(client.spec(), &key.public()) {
+        return None;
+    }
+    let transfer = Transfer { to: new.to, fee_limit: new.fee_limit, ..saved };
+    Some(sign(client, transfer, options).await.ok()?.signed())
 }
 
 fn ensure_terms(

@@ -1,11 +1,11 @@
 //! The notes in which 0.3.0 and 0.4.0 kept a payment that had no order and no `--save`, until it had an outcome.
 //!
-//! Their user was told to type the same command again. New flags for that command would pay a second time.
+//! Their user was told to type the same command again. An order for that command would pay a second time.
 //! So the note is named first. An empty file in `finished`, beside the notes' folder, says that one is settled.
 
 use std::{
     env, fs,
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
@@ -26,7 +26,7 @@ pub fn ensure_none((to, amount): (Payee, Amount), options: &Options) -> Result<(
     }
     let spec = trust.spec().context(Exit::Unknown)?;
     // A note is named after its terms and key, which still tells if it is damaged or another user's.
-    let name = options.key.offline(from, trust, &spec).ok().map(|key| {
+    let name = options.offline_key(&spec).map(|key| {
         let terms = (spec.id(), from, to.with_key(None), amount, Some(key.public()));
         format!("{}.json", Hash::tagged("tollway/unfinished", &terms))
     });
@@ -39,9 +39,15 @@ pub fn ensure_none((to, amount): (Payee, Amount), options: &Options) -> Result<(
         Err(_) => name.is_none() || has_name(path),
     };
     let Some(path) = notes.iter().find(may_be_this) else { return Ok(()) };
+    let damaged = match read_json::<Record>(path) {
+        Ok(_) => "",
+        Err(_) => {
+            ". That file cannot be read now. If nobody can read it, see the statement, and move it away"
+        }
+    };
     let advice = anyhow!(
         "this run sent nothing, since an earlier version left this payment unfinished, and it may have \
-         been paid. Find out with `resolve {}`. After that the same command is a new payment",
+         been paid. Find out with `resolve {}`. After that the same command is a new payment{damaged}",
         path.display()
     );
     Err(advice.context(Exit::Unknown))
@@ -65,8 +71,12 @@ pub fn end(file: &Path, trust: &Trust) {
     }
 }
 
-/// Every place where a run with these options may have left one.
 fn folders(trust: &Trust) -> impl Iterator<Item = PathBuf> {
+    places(trust).map(|place| place.join("unfinished"))
+}
+
+/// Every folder under which a run of those versions with these options may have left something.
+pub fn places(trust: &Trust) -> impl Iterator<Item = PathBuf> {
     let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let state = state.or_else(|| Some(env::home_dir()?.join(".local/state")));
     let places = [
@@ -75,31 +85,33 @@ fn folders(trust: &Trust) -> impl Iterator<Item = PathBuf> {
         trust.genesis.as_ref().map(|genesis| genesis.with_file_name("payments")),
         Some("payments".into()),
     ];
-    places.into_iter().flatten().map(|place| place.join("unfinished"))
+    places.into_iter().flatten()
 }
 
 fn notes(trust: &Trust) -> Result<Vec<PathBuf>> {
     let mut notes = Vec::new();
     for folder in folders(trust) {
-        let cannot_read = || format!("cannot look for unfinished payments in {}", folder.display());
-        let entries = match fs::read_dir(&folder) {
-            // This user could have left none there.
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
-                ) =>
-            {
-                continue;
-            }
-            entries => entries.with_context(cannot_read)?,
-        };
-        for entry in entries {
-            notes.push(entry.with_context(cannot_read)?.path());
-        }
+        notes.extend(list(&folder)?);
     }
     notes.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
     Ok(notes)
+}
+
+/// Empty where this user could have left nothing.
+pub fn list(folder: &Path) -> Result<Vec<PathBuf>> {
+    let listed = fs::read_dir(folder).and_then(|all| all.map(|entry| Ok(entry?.path())).collect());
+    match listed {
+        Err(error) if is_out_of_reach(&error) => Ok(Vec::new()),
+        listed => listed
+            .with_context(|| format!("cannot look for earlier payments in {}", folder.display())),
+    }
+}
+
+pub fn is_out_of_reach(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+    )
 }
 
 /// A note may have two copies, and any one mark ends both.

@@ -197,9 +197,11 @@ async fn a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next
             ("pay --from 6 --to 2 --amount 1", "frozen"),
             ("unfreeze --account 6 --by 6", "frozen"),
             ("freeze --account 5 --by 2", "not_controller"),
-            ("set-controller --account 5 --controller 2 --key new.key", "not_controller"),
         ],
     );
+    let usurp = "set-controller --account 5 --controller 2 --key new.key";
+    exit_with(root, &format!("{usurp} --dir network --save usurp.json"), UNKNOWN, "not_controller");
+    exit_with(root, "resolve --dir network usurp.json", REFUSED, "expired unpaid");
     assert_eq!(run(root, "balance 5 --key new.key")["balance"], (BALANCE - 113).to_string());
     let seed = network.folder().seed().unwrap();
     let stolen = seed.account_key(AccountId(5));

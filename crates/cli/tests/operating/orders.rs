@@ -236,6 +236,16 @@ async fn an_order_is_cancelled_by_its_own_command_unless_it_is_paid() {
     let all = order(&format!("pay --from 1 --to 3 --amount {}", BALANCE - 2), &rider);
     succeed(root, &all);
     exit_with(root, &format!("{all} --cancel"), DUPLICATE, "too late");
+    let nine_legs = "--leg 2:1 ".repeat(9);
+    let overflow = format!("--leg 2:{0} --leg 3:{0}", u64::MAX);
+    let mistyped = |terms| all.replace(&format!("--to 3 --amount {}", BALANCE - 2), terms);
+    for legs in [&nine_legs, &overflow] {
+        exit_with(root, &format!("{} --cancel", mistyped(legs)), WRONG_COMMAND, "line is wrong");
+    }
+    // A cancel does not depend on these, so it finds the payment.
+    for terms in ["--to 1 --amount 5", "--to 3 --amount 0"] {
+        exit_with(root, &format!("{} --cancel", mistyped(terms)), DUPLICATE, "too late");
+    }
 
     // The account is empty now, and cannot pay for a cancel.
     let as_payee = till.replace("--key", "--as-payee");

@@ -248,6 +248,45 @@ async fn a_file_that_exists_is_never_paid_again_with_any_key_or_order() {
     assert_eq!(balance(root, 2, &succeed(root, PAY)), BALANCE + 400);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn two_runs_with_no_order_that_race_for_one_file_make_one_transfer() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, network) = (root.path(), running_network(root.path(), "").await);
+    let key = key_file(root, &network.folder().seed().unwrap().account_key(AccountId(1)));
+    let mandate = format!("mandate --dir network --from 1 --to 2 --cap 5 --per 1d {key}");
+    for (command, file) in [(PAY, "fare.json"), (&mandate, "mandate.json")] {
+        // Each has found no file by the time that it asks for the fees.
+        let (open, is_open) = tokio::sync::watch::channel(false);
+        let mut racers = Vec::new();
+        for _ in 0..2 {
+            let (asked, mut is_asked) = tokio::sync::watch::channel(false);
+            let (node, is_open) = (network.folder().api(0).to_owned(), is_open.clone());
+            let paused = gateway::serve(move |request| {
+                asked.send_replace(true);
+                let (node, mut is_open) = (node.clone(), is_open.clone());
+                async move {
+                    is_open.wait_for(|&it| it).await.unwrap();
+                    request.pass_to(&node).await
+                }
+            })
+            .await;
+            let racer = format!("{command} --save {file} --node {paused} --timeout 1h --json");
+            racers.push(tollway(root, &racer).stdout(Stdio::piped()).spawn().unwrap());
+            is_asked.wait_for(|&it| it).await.unwrap();
+        }
+        assert!(!root.join(file).exists());
+        open.send_replace(true);
+        let results = Vec::from_iter(racers.into_iter().map(|racer| {
+            let output = racer.wait_with_output().unwrap();
+            assert!(output.status.success(), "{command}");
+            serde_json::from_slice::<Value>(&output.stdout).unwrap()
+        }));
+        assert_eq!(results[0], results[1]);
+    }
+    let marker = run(root, "pay --from 3 --to 4 --amount 1");
+    assert_eq!(balance(root, 1, &marker), BALANCE - 100 - 2);
+}
+
 #[tokio::test]
 async fn a_hold_that_is_typed_again_with_a_test_key_holds_money() {
     let root = tempfile::tempdir().unwrap();

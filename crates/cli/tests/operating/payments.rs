@@ -121,6 +121,8 @@ async fn a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired() {
     let pay = "pay --dir network --from 1 --to 2 --amount 1";
     succeed(root, pay);
     save_as_before(root, "fare.json", (1, &SecretKey::generate()), 1);
+    // Before it has expired, a refusal of its signature is no final no.
+    exit_with(root, &format!("{pay} --save fare.json"), UNKNOWN, "signature");
     let resolve = "resolve --dir network fare.json";
     let is_refused =
         async || tollway(root, resolve).output().unwrap().status.code() == Some(REFUSED);

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use serde_json::Value;
-use tollway_protocol::AccountId;
+use tollway_protocol::{AccountId, SecretKey};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -13,7 +13,8 @@ use crate::{
     fares::{SHORT_LIVES, run},
     paying_twice::{key_file, printed_flags},
     program::{
-        BALANCE, REFUSED, UNKNOWN, exit_with, network, running_network, shell, succeed, tollway,
+        BALANCE, REFUSED, UNKNOWN, by_order, exit_with, network, running_network, shell, succeed,
+        tollway,
     },
 };
 
@@ -47,11 +48,66 @@ async fn a_freeze_that_is_typed_again_is_made_again_and_the_first_can_be_resolve
 #[tokio::test]
 async fn a_refused_repeat_of_a_change_of_control_says_that_an_earlier_run_may_have_made_it() {
     let root = tempfile::tempdir().unwrap();
-    let (root, _network) = (root.path(), running_network(root.path(), SHORT_LIVES).await);
+    let (root, network) = (root.path(), running_network(root.path(), SHORT_LIVES).await);
     run(root, "set-controller --account 5 --controller 1");
-    let change = "set-controller --account 5 --by 1 --controller 2";
-    run(root, change);
-    exit_with(root, &format!("{change} --dir network"), REFUSED, "an earlier one may have");
+    let key = key_file(root, &network.folder().seed().unwrap().account_key(AccountId(6)));
+    let owner = SecretKey::generate().public();
+    let changes = [
+        "set-controller --account 5 --by 1 --controller 2".into(),
+        format!("replace-key --account 6 --owner {owner} {key}"),
+        "set-controller --account 7 --controller 2".into(),
+        "freeze --account 8".into(),
+    ];
+    let repeat = |number: usize, change: &String| {
+        let first = run(root, &format!("{change} --save first-{number}.json"));
+        crate::payments::balance(root, 1, &first);
+        let again = format!("{change} --dir network --save again-{number}.json");
+        for _ in 0..2 {
+            exit_with(root, &again, UNKNOWN, "an earlier one may have");
+        }
+        // A file names one transfer, whose fate is certain.
+        let resolve = format!("resolve --dir network again-{number}.json");
+        exit_with(root, &resolve, REFUSED, "an earlier one may have");
+        assert_eq!(run(root, &format!("{change} --save first-{number}.json")), first);
+    };
+    std::thread::scope(|scope| {
+        for (number, change) in changes.iter().enumerate() {
+            scope.spawn(move || repeat(number, change));
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_cancel_is_reported_before_its_payment_counts_as_finished() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let pay = "pay --from 1 --to 2 --amount 100";
+    exit_with(root, &format!("{pay} {UNSENT} --save note.json"), UNKNOWN, "resolve");
+    run(root, "cancel note.json");
+    // With no place for a mark, ending the note fails, and a warning shows when it was tried.
+    shell(
+        root,
+        "mkdir -p payments/unfinished; cp note.json payments/unfinished; :>payments/finished",
+    );
+
+    let output = tollway(root, "resolve --dir network note.json").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    let kinds = Vec::from_iter(said.lines().filter_map(|line| line.split(':').next()));
+    assert_eq!((output.status.code(), kinds), (Some(REFUSED), vec!["error", "warning"]), "{said}");
+    exit_with(root, &format!("{pay} --dir network"), UNKNOWN, "unfinished/note.json");
+}
+
+#[tokio::test]
+async fn an_old_note_stops_a_new_key_and_does_not_hold_up_a_freeze() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, _network) = (root.path(), running_network(root.path(), "").await);
+    let replace = format!("replace-key --account 5 --owner {}", SecretKey::generate().public());
+    for (name, change) in [("key", replace.as_str()), ("freeze", "freeze --account 6")] {
+        let unsent = format!("{change} {UNSENT} --save payments/unfinished/{name}.json");
+        exit_with(root, &unsent, UNKNOWN, "resolve");
+    }
+    exit_with(root, &format!("{replace} --dir network"), UNKNOWN, "unfinished/key.json");
+    run(root, "freeze --account 6");
 }
 
 /// `released/with_shares.rs` has the notes that the releases themselves left.
@@ -68,6 +124,7 @@ fn an_old_note_is_named_wherever_it_is_and_whatever_key_is_given() {
         let named = format!("{place}/unfinished/note.json");
         for command in [&format!("{pay} {UNSENT}"), &format!("{pay} {UNSENT} {key}"), &keyless] {
             exit_with(root, command, UNKNOWN, &named);
+            exit_with(root, &by_order(command), UNKNOWN, &named);
         }
         printed_flags(root, &keyless.replace("--amount 5", "--amount 6"));
         // With no key to derive its name from, a note that cannot be read may be of any payment.

@@ -18,7 +18,8 @@ use tollway_rig::local::TIMEOUT;
 use super::{Condition::*, RIDER, TILL, Till};
 use crate::{
     gateway,
-    program::{REFUSED, UNKNOWN, by_order, exit_with, succeed},
+    payments::balance,
+    program::{BALANCE, REFUSED, UNKNOWN, by_order, exit_with, succeed},
 };
 
 const PAY: &str = "pay --from 1 --to 2 --amount 5 --key 1.key";
@@ -36,6 +37,51 @@ async fn a_payment_that_was_begun_during_an_outage_is_paid_once_with_the_right_f
     let paid = till.run(&pay);
     fs::remove_file(till.root().join("fare.json")).unwrap();
     assert_eq!(till.run(&pay)["position"], paid["position"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_signed_with_no_order_during_an_outage_is_made_once_at_the_risen_fee() {
+    let till = Till::new(&[RisenFees]).await;
+    let commands = [
+        "mandate --from 1 --to 2 --cap 5 --per 1d --key 1.key",
+        "pay --dir network --from 1 --to 2 --amount 5",
+        "freeze --account 1 --key 1.key",
+    ];
+    let mut last = Value::Null;
+    for (number, command) in commands.into_iter().enumerate() {
+        // This outage ends once the run has signed.
+        let (node, file) = (till.nodes[0].clone(), till.root().join(format!("{number}.json")));
+        let recovering = gateway::serve(move |asked| {
+            let (node, is_up) = (node.clone(), file.exists());
+            async move {
+                if is_up {
+                    asked.pass_to(&node).await
+                } else {
+                    StatusCode::BAD_GATEWAY.into_response()
+                }
+            }
+        })
+        .await;
+        let command = format!("{command} --save {number}.json");
+        last = succeed(till.root(), &format!("{} --node {recovering}", till.offline(&command)));
+        assert_eq!(till.run(&command), last);
+    }
+    assert_eq!(balance(till.root(), 1, &last), BALANCE - 5 - 3 * 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_freeze_that_was_saved_during_an_outage_is_sent_when_it_is_typed_again() {
+    for conditions in [&[][..], &[ReplacedKeys, RisenFees]] {
+        let till = Till::new(conditions).await;
+        let down = gateway::serve(async |_| StatusCode::BAD_GATEWAY.into_response()).await;
+        let freeze = "freeze --account 1 --key 1.key --save freeze.json";
+        let unsent = format!("{} --node {down} --timeout 200ms", till.offline(freeze));
+        exit_with(till.root(), &unsent, UNKNOWN, "no certificate came");
+        let first_version = fs::read(till.root().join("freeze.json")).unwrap();
+        let frozen = till.run(freeze);
+        fs::write(till.root().join("freeze.json"), first_version).unwrap();
+        assert_eq!(till.run(freeze)["position"], frozen["position"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -180,6 +180,50 @@ async fn a_code_that_0_4_0_printed_finds_its_payments_fate_where_none_of_its_fil
     archive.has_balance(5, BALANCE);
 }
 
+#[test]
+fn a_file_that_0_4_0_saved_is_named_after_it_has_been_moved() {
+    const KEY_FILE: &str = "--key till/till.key";
+    const COMMAND: &str = "--sign-with false --public-key c606a89f755ffa5f6226186fd58b1061f30538895d01a58322cbecd996048868";
+    // These are the marks that 0.4.0 left for this payment.
+    const BY_KEY_FILE: [&str; 2] = [
+        "84030632aa477100f835987f565deed4180ae0f5ba19cf87083cf4ed422e766a",
+        "bee78c3933d522612c0d57400d4f91135b723e5b83143af30137b4cd559582a9",
+    ];
+    const BY_COMMAND: [&str; 2] = [
+        "a783fc5bbb5bf321a9591f46f8fd5163a05a4d70997f16639bf698fa6e08f2da",
+        "closed/45523f4e1e90c0d846b493436c2d65ca02dca852bb44f05023f67c3cd46a974a",
+    ];
+    const BY_PATH: [&str; 2] = [
+        "cc9b64a33d81cf8b12fb4d75a6a0657e5ee60aa59a2e6efd0a40aaf99dc6c405",
+        "0b8921dd28400b4ed59f0f8ae6bc14ec7f7a9c2c808c773c42af740e94c8ec87",
+    ];
+    let archive = Archive::unpack(V0_4_0);
+    let root = archive.root();
+    let pay =
+        "pay --genesis till/genesis.json --node http://127.0.0.1:1 --from 51 --to 2 --amount 250";
+    for (place, marks, file) in [
+        ("day", BY_KEY_FILE, "day/fare.json"),
+        ("day", BY_COMMAND, "day/fare.json"),
+        ("till/payments/used", BY_PATH, "/tmp/tollway-moved-day/fare.json"),
+        ("state/tollway/used", BY_PATH, "/tmp/tollway-moved-day/fare.json"),
+    ] {
+        let folder = root.join(place).join(".tollway-used-0");
+        fs::create_dir_all(folder.join("closed")).unwrap();
+        for mark in marks {
+            fs::write(folder.join(mark), "").unwrap();
+        }
+        let same = format!("{pay} --save {file}");
+        for key in [KEY_FILE, COMMAND] {
+            let same = format!("{same} {key}");
+            exit_with(root, &same, UNKNOWN, &format!("{file} held a payment"));
+            exit_with(root, &by_order(&same), UNKNOWN, &format!("{file} held a payment"));
+            printed_flags(root, &same.replace("fare.json", "next.json"));
+        }
+        printed_flags(root, &format!("{} {KEY_FILE}", same.replace("250", "251")));
+        fs::remove_dir_all(folder).unwrap();
+    }
+}
+
 struct Archive {
     network: LocalNetwork,
     root: TempDir,
