@@ -7,6 +7,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | The ledger | |
 |---|---|
+| [slices-in-order.md](slices-in-order.md) | What a slice has certified holds, and counts at once |
 | [deferred-execution.md](deferred-execution.md) | What ordering before executing buys, against k = 0 |
 | [reserve.md](reserve.md) | Admission as one pure rule, derived afresh on every fork |
 | [replay-protection.md](replay-protection.md) | Millions of live ids, in place of sequence numbers |
@@ -21,6 +22,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Ordering and storage | |
 |---|---|
+| [peer-messages.md](peer-messages.md) | What each message from a peer can cost |
 | [one-core.md](one-core.md) | The rules as pure machines, and a commit that is published once |
 | [seams.md](seams.md) | Epochs by height, peers apart from validators, effects and weight, and what each still assumes |
 | [epochs.md](epochs.md) | Changing a running network: a mark among the lanes' tips, and no new engine for new rules |
@@ -62,6 +64,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Recovery | |
 |---|---|
+| [how-far-a-folder-reaches.md](how-far-a-folder-reaches.md) | How far a folder reaches |
 | [vote-fence.md](vote-fence.md) | Keeping a validator that lost its disk from voting twice, and what a model check of that found |
 | [vote-journal.md](vote-journal.md) | Two prewritten files in place of a file for each view |
 | [starved-machines.md](starved-machines.md) | Telling that a host takes a machine's time, so that it rests and stops leading, and blaming nobody while deaf |
@@ -90,6 +93,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 
 | Clients | |
 |---|---|
+| [orders-for-real-money.md](orders-for-real-money.md) | Real money moves only by order |
+| [counting-refusals.md](counting-refusals.md) | One tally judges a transfer's refusals |
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
 | [fair-queue.md](fair-queue.md) | One fair queue and a paced lane, so that a backlog drains in order and a light client hardly waits |
 | [junk.md](junk.md) | Forgeries, senders that race many gateways, and block space for free |

@@ -6,7 +6,14 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-retyped-pay-on-another-machine.md](bug-retyped-pay-on-another-machine.md) | An interrupted `pay` pays again when it is retyped on another machine |
+| [bug-restore-without-an-index-drops-long-files.md](bug-restore-without-an-index-drops-long-files.md) | With its index lost, `restore` drops the end of a long file |
+| [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
+| [bug-new-genesis-loses-uncollected-taps.md](bug-new-genesis-loses-uncollected-taps.md) | A new genesis loses every tap that was not collected |
+| [bug-lost-blocks-stop-all-pruning.md](bug-lost-blocks-stop-all-pruning.md) | Blocks that are gone for good stop all pruning |
+| [bug-later-taps-strand-an-earlier-one.md](bug-later-taps-strand-an-earlier-one.md) | A card's later taps strand an earlier one |
+| [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |
+| [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
+| [bug-amount-before-words-with-digits.md](bug-amount-before-words-with-digits.md) | `1,500 (2 adults)` paid 1, and a rounded balance entered genesis |
 | [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
 | [bug-fast-clocks-stop-the-chain.md](bug-fast-clocks-stop-the-chain.md) | A moment of fast clocks stopped the chain for as long as they were fast by |
@@ -37,6 +44,49 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-two-holds-share-a-name.md](bug-two-holds-share-a-name.md) | After a new genesis two holds shared a name |
+| [bug-stale-read-after-a-repeat.md](bug-stale-read-after-a-repeat.md) | After a handover, old validators proved a spent balance fresh |
+| [bug-spreadsheet-rounds-references.md](bug-spreadsheet-rounds-references.md) | A spreadsheet turned different references into one number |
+| [bug-spare-allows-a-fatal-wipe.md](bug-spare-allows-a-fatal-wipe.md) | `status` and `spare` allowed a wipe that stopped the chain |
+| [bug-slow-signer-pays-no-row.md](bug-slow-signer-pays-no-row.md) | A slow outside signer paid no row, and a hung one stopped other payers |
+| [bug-slice-count-and-hidden-headers.md](bug-slice-count-and-hidden-headers.md) | The libraries miscounted a slice, and pages could not read the epoch's headers |
+| [bug-root-restores-to-a-new-volume.md](bug-root-restores-to-a-new-volume.md) | Root's `restore` to a new volume left a node that could not start |
+| [bug-retyped-pay-on-another-machine.md](bug-retyped-pay-on-another-machine.md) | An interrupted `pay` pays again when it is retyped on another machine |
+| [bug-restore-unmarks-a-joiner.md](bug-restore-unmarks-a-joiner.md) | A `restore` of no files into a sound joiner could stop the chain |
+| [bug-replaced-key-reads-a-slice.md](bug-replaced-key-reads-a-slice.md) | A replaced key was shown its successor's payment |
+| [bug-python-signer-and-the-exit.md](bug-python-signer-and-the-exit.md) | Python's `OutsideKey` failed after the main thread, and held up the exit |
+| [bug-proof-for-clients-shows-every-rider.md](bug-proof-for-clients-shows-every-rider.md) | The last resort gave every client every rider's holds and spending |
+| [bug-paid-order-called-refused.md](bug-paid-order-called-refused.md) | A paid order was called `Refused` |
+| [bug-padded-snapshot-proof.md](bug-padded-snapshot-proof.md) | A liar could pad the proof of a snapshot |
+| [bug-own-name-is-refused.md](bug-own-name-is-refused.md) | A moved or joined private node refused tokens for its own address |
+| [bug-openings-stop-the-chain.md](bug-openings-stop-the-chain.md) | One client's funded openings stopped the chain |
+| [bug-open-block-answers-differ.md](bug-open-block-answers-differ.md) | While a block was open, a node answered as if its slices did not exist |
+| [bug-one-liar-declines-a-funded-fare.md](bug-one-liar-declines-a-funded-fare.md) | One liar had funded fares declined and cancelled |
+| [bug-node-writes-on-the-terminal.md](bug-node-writes-on-the-terminal.md) | A lying node could write on the user's terminal |
+| [bug-no-report-behind-a-balancer.md](bug-no-report-behind-a-balancer.md) | Behind a balancer, `report`, `statement` and `find` gave up at the first validator |
+| [bug-monthly-cap-is-not-monthly.md](bug-monthly-cap-is-not-monthly.md) | A monthly cap was drawn twice in a month |
+| [bug-lone-node-revives-a-credential.md](bug-lone-node-revives-a-credential.md) | A node that started alone with a slow clock served an expired credential |
+| [bug-liars-stop-reads.md](bug-liars-stop-reads.md) | Two liars of seven stopped every read and payment |
+| [bug-leader-fills-memory.md](bug-leader-fills-memory.md) | One lying leader took a validator to 8 GB |
+| [bug-later-change-undone-by-an-earlier-slice.md](bug-later-change-undone-by-an-earlier-slice.md) | A certified revocation was undone by a controller's earlier change |
+| [bug-joiner-cannot-write-its-shares.md](bug-joiner-cannot-write-its-shares.md) | A joiner that could not write its shares was let in, and exited |
+| [bug-handover-with-a-short-notice.md](bug-handover-with-a-short-notice.md) | Nodes took a handover with a notice of one block |
+| [bug-gate-opens-for-a-replaced-key.md](bug-gate-opens-for-a-replaced-key.md) | A gate opened for cards whose key had been replaced |
+| [bug-fast-clock-ends-a-tap.md](bug-fast-clock-ends-a-tap.md) | A fast clock called a live tap expired, and a live hold unknown |
+| [bug-export-hides-the-open-block.md](bug-export-hides-the-open-block.md) | One lost file made `export-state` drop certified payments in silence |
+| [bug-doctor-passes-emptied-folders.md](bug-doctor-passes-emptied-folders.md) | `doctor` passed emptied folders, and blamed a right clock |
+| [bug-default-acl-opens-the-ledger.md](bug-default-acl-opens-the-ledger.md) | A default ACL opened the ledger to other users |
+| [bug-deadline-misses-a-new-fee.md](bug-deadline-misses-a-new-fee.md) | After a rise in fees, a till with only genesis paid nothing by its deadline |
+| [bug-dead-peer-is-heard.md](bug-dead-peer-is-heard.md) | After its clock stepped back, a node said that it heard a dead peer |
+| [bug-cuts-for-skipped-views.md](bug-cuts-for-skipped-views.md) | A leader that had lost its term could still have blocks derived |
+| [bug-command-without-an-order-pays-twice.md](bug-command-without-an-order-pays-twice.md) | A command with no order paid twice, and a retyped `draw --for` held nothing |
+| [bug-checker-takes-f-from-genesis.md](bug-checker-takes-f-from-genesis.md) | The checker of votes blamed an honest validator, and could miss a guilty one |
+| [bug-cannot-tell-is-an-answer.md](bug-cannot-tell-is-an-answer.md) | Nodes and commands answered what they could not know |
+| [bug-bad-time-at-a-handover.md](bug-bad-time-at-a-handover.md) | A moment of bad time at a handover stopped the chain for an hour |
+| [bug-backup-that-cannot-be-restored.md](bug-backup-that-cannot-be-restored.md) | `backup` exited with 0 for what could not be restored |
+| [bug-backup-misses-a-joiners-old-shares.md](bug-backup-misses-a-joiners-old-shares.md) | `backup` exited with 0 for a joiner that had lost its oldest shares |
+| [bug-backup-finds-damage-that-nothing-mends.md](bug-backup-finds-damage-that-nothing-mends.md) | Damage that only `backup` read was never mended, and raised no alert |
+| [bug-backup-drops-the-open-block.md](bug-backup-drops-the-open-block.md) | `backup` deleted a saved slice, and passed an open block that was damaged |
 | [bug-stalled-pay-after-a-moved-folder.md](bug-stalled-pay-after-a-moved-folder.md) | A stalled `pay --save` paid again after another user's run, or a move of the whole folder |
 | [bug-amount-runs-into-a-later-column.md](bug-amount-runs-into-a-later-column.md) | `12,50` opened an account with 12, and the controller 50 |
 | [bug-balance-after-a-cut-in-fees.md](bug-balance-after-a-cut-in-fees.md) | After a cut in fees, `balance` overstated what could be spent |

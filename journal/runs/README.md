@@ -21,3 +21,4 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [power-loss.md](power-loss.md) | Certified payments after real power cuts at the peak, on the nodes and in `export-state` |
 | [release-0.4.0.md](release-0.4.0.md) | The final code of 0.4.0 on the full network |
 | [last-check.md](last-check.md) | The last independent check of 0.4.0, and the five runs of the black box that failed |
+| [after-the-first-fixes.md](after-the-first-fixes.md) | What the fixes after 0.4.0 cost the main job |
