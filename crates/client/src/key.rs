@@ -1,6 +1,7 @@
 //! An account's key, in this program or outside it. All that the client signs goes through [`sign_each`].
 
 mod outside;
+mod pace;
 
 use std::{collections::HashMap, error, fmt, sync::Arc};
 

@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, join_all};
 use tokio::sync::oneshot;
 use tollway_protocol::{PerProcess, PublicKey, Signature};
 
-use super::{SigningError, in_bulk};
-use crate::limits::{FIRST_WINDOW_ROWS_MIN, SIGNER_CALLS_IN_A_LIFETIME};
+use super::{SigningError, in_bulk, pace::Pace};
+use crate::limits::SIGNER_CALLS_IN_A_LIFETIME;
 
 type Signing = BoxFuture<'static, Result<Vec<Signature>, Box<dyn error::Error + Send + Sync>>>;
 type Sign = Box<dyn Fn(Vec<Vec<u8>>) -> Signing + Send + Sync>;
@@ -33,8 +33,7 @@ pub struct Outside {
 #[derive(Default)]
 struct State {
     waiting: VecDeque<Request>,
-    /// How many messages fit a call, going by the calls so far.
-    pace: usize,
+    pace: Pace,
     last_failure: Option<SigningError>,
 }
 
@@ -53,7 +52,7 @@ impl Outside {
     }
 
     pub fn messages_in_a_call(&self) -> usize {
-        self.state().pace.max(FIRST_WINDOW_ROWS_MIN)
+        self.state().pace.room()
     }
 
     pub async fn sign(
@@ -101,10 +100,8 @@ impl Outside {
             }
         };
         self.state().last_failure = signed.as_ref().err().cloned();
-        let fitting = (count as f64 * call_time.div_duration_f64(began_at.elapsed())) as usize;
-        // A short call is mostly overhead, so only a slow one lowers the pace.
-        if signed.is_ok() && (fitting > room || fitting < count) {
-            self.state().pace = fitting;
+        if signed.is_ok() {
+            self.state().pace.note(count, began_at.elapsed(), call_time);
         }
         let mut signed = signed.map(Vec::into_iter);
         for Request { messages, reply } in requests {
