@@ -13,3 +13,6 @@ Found by the independent tests of backups and of suspected bugs. It broke O9 and
 **Still open.** A node reads its old whole blocks only when asked, so one that is never backed up does not notice their rot. A backup that never starts raises no alert.
 
 **Test.** `damage_that_only_a_backup_reads_is_mended_at_the_next_start_and_is_overdue_until_then`.
+
+**Later.** The independent test of this fix zeroed the start of an old file, so that ten blocks left no trace in it. Only the last of them was marked, and the backup failed for good.
+Marks now reach to the file's sound neighbours: `blocks_that_left_no_trace_at_the_start_of_a_file_are_mended_too`. Below a node's lowest sound block they still reach only one block.

@@ -11,6 +11,9 @@ use tollway_store::damage;
 
 use super::{Contents, Inventory, NodeFiles, Section};
 
+/// A longer gap is one that the node has yet to fill, and each mark is a file.
+const TRACELESS_BLOCKS_MAX: u64 = 1 << 16;
+
 impl NodeFiles {
     /// `files` are the names and contents of those in the backup, of which `inventory` was made.
     pub fn mark_damage<'a>(
@@ -35,8 +38,14 @@ impl NodeFiles {
             ) else {
                 continue;
             };
-            // The blocks at either end may have left no trace in the file.
-            for height in whole.gaps(&(first.saturating_sub(1).max(1)..end + 1)).flatten() {
+            // The blocks at either end may have left no trace in the file, so it reaches to its sound neighbours.
+            let below = whole.iter().map(|run| run.end).filter(|&it| it <= first).max();
+            let above = whole.iter().map(|run| run.start).find(|&it| it >= end);
+            let lowest = below
+                .filter(|&it| first - it <= TRACELESS_BLOCKS_MAX)
+                .unwrap_or(first.saturating_sub(1));
+            let past = above.filter(|&it| it - end <= TRACELESS_BLOCKS_MAX).unwrap_or(end + 1);
+            for height in whole.gaps(&(lowest.max(1)..past)).flatten() {
                 mark(&marks, &hex::encode(damage::name(Height(height))))?;
             }
         }

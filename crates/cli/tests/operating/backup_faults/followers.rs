@@ -16,7 +16,7 @@ use tollway_rig::{
 
 use super::INDEX;
 use crate::{
-    program::{BALANCE, eventually, fail, running_network, succeed, tollway},
+    program::{ACCOUNTS, BALANCE, eventually, fail, running_network, succeed, tollway},
     traffic,
 };
 
@@ -186,6 +186,42 @@ async fn damage_that_only_a_backup_reads_is_mended_at_the_next_start_and_is_over
     network.terminate(4).await.unwrap();
     network.start(4).unwrap();
     let succeeds = async || tollway(root, back_up).output().unwrap().status.success();
+    network.until("the backup succeeds", succeeds).await.unwrap();
+}
+
+#[tokio::test]
+async fn blocks_that_left_no_trace_at_the_start_of_a_file_are_mended_too() {
+    let root = tempdir().unwrap();
+    let arguments = "--followers=1 --lifetime-ms=1000 --snapshot-interval=1s --retention=1h";
+    let init_arguments = arguments.split(' ').map(String::from).collect();
+    let setup = Setup { validators: 1, block_interval_ms: 20, init_arguments, ..Setup::default() };
+    let mut network =
+        LocalNetwork::init(root.path(), &setup, &Funding::uniform(ACCOUNTS, BALANCE)).unwrap();
+    network.start_all().unwrap();
+    // Each start begins a file, and reads only from its newest state on.
+    for _ in 0..4 {
+        let goal = follower_shows(&network, |it| it.gaps.is_empty()).await.ordered_height.plus(150);
+        follower_shows(&network, |it| it.executed_height > goal).await;
+        network.terminate(FOLLOWER).await.unwrap();
+        network.start(FOLLOWER).unwrap();
+    }
+    follower_shows(&network, |it| it.gaps.is_empty()).await;
+    let client = traffic::client(network.folder(), [0]);
+    let paid = traffic::send(network.folder(), &client, 100).await.into_keys().last().unwrap();
+    follower_shows(&network, |it| it.executed_height > paid.height.plus(200)).await;
+    let files = fs::read_dir(network.data_path(FOLLOWER).join("blocks")).unwrap().flatten();
+    let long = files.filter(|file| file.metadata().unwrap().len() > 50_000);
+    let mut long = Vec::from_iter(long.map(|file| file.path()));
+    long.sort();
+    let mut bytes = fs::read(&long[1]).unwrap();
+    bytes[4096..49_000].fill(0);
+    fs::write(&long[1], bytes).unwrap();
+
+    let back_up = format!("backup saved {DIR}");
+    fail(root.path(), &back_up, "is damaged or missing");
+    network.terminate(FOLLOWER).await.unwrap();
+    network.start(FOLLOWER).unwrap();
+    let succeeds = async || tollway(root.path(), &back_up).output().unwrap().status.success();
     network.until("the backup succeeds", succeeds).await.unwrap();
 }
 
