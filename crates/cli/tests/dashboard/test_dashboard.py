@@ -135,6 +135,27 @@ def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, dev
     sees(browser, "#found-body", "Amount 3 From account 5 To account 6")
 
 
+class ShownAsPaidError(Exception):
+    """A hold looks exactly like a payment."""
+
+
+@pytest.mark.xfail(raises=ShownAsPaidError, strict=True)
+def test_known_bug_a_drawn_hold_is_not_shown_as_a_payment(browser, devnet):
+    def run(words):
+        line = [devnet.program, *words.split(), "--json", "--dir", devnet.folder]
+        return json.loads(subprocess.check_output([*line, "--from", "17", "--to", "18"]))
+
+    def shown(drawn):
+        finds(browser, "transfer", f"{drawn['from']}/{drawn['id']}", f"Settled.*{drawn['id']}")
+        facts = zip(texts(browser, "#found-body dt"), texts(browser, "#found-body dd"), strict=True)
+        return {name: value for name, value in facts if name not in ("Position", "Id")}
+
+    run("mandate --cap 5000 --per 1d")
+    paid, held = run("draw --amount 9"), run("draw --amount 9 --for 2h")
+    if shown(paid) == shown(held):
+        raise ShownAsPaidError
+
+
 def test_a_payment_is_found_by_its_reference(browser, devnet):
     for amount, reference in ("11", "<i>café</i>"), ("12", "another"):
         terms = "--from", "7", "--to", "8", "--amount", amount, "--reference", reference
@@ -236,24 +257,3 @@ def test_a_node_that_dies_and_loses_its_disk_is_unreachable_then_recovering(brow
             sees(browser, "#alarm", "recovering: ")
         sees(browser, "#condition", "voting")
         assert texts(browser, "main.stale") == []
-
-
-class ShownAsPaidError(Exception):
-    """A hold looks exactly like a payment."""
-
-
-@pytest.mark.xfail(raises=ShownAsPaidError, strict=True)
-def test_known_bug_a_drawn_hold_is_not_shown_as_a_payment(browser, devnet):
-    def run(words):
-        line = [devnet.program, *words.split(), "--json", "--dir", devnet.folder]
-        return json.loads(subprocess.check_output([*line, "--from", "17", "--to", "18"]))
-
-    def shown(drawn):
-        finds(browser, "transfer", f"{drawn['from']}/{drawn['id']}", f"Settled.*{drawn['id']}")
-        facts = zip(texts(browser, "#found-body dt"), texts(browser, "#found-body dd"), strict=True)
-        return {name: value for name, value in facts if name not in ("Position", "Id")}
-
-    run("mandate --cap 5000 --per 1d")
-    paid, held = run("draw --amount 9"), run("draw --amount 9 --for 2h")
-    if shown(paid) == shown(held):
-        raise ShownAsPaidError

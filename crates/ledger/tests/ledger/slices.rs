@@ -39,10 +39,10 @@ fn a_slice_counts_the_debits_and_the_ids_of_every_slice_before_it() {
 #[test]
 fn what_slices_admit_is_admitted_when_it_is_judged_as_one_block() {
     let mut kinds = BTreeSet::new();
-    for seed in 0..1000 {
+    for (seed, version) in (0..500).flat_map(|it| [(it, Version::SLICES), (it, Version::NEWEST)]) {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut chain = Chain::new(rng.random_range(1..4), &[60; ACCOUNTS as usize]);
-        chain.rules.version = [Version::SLICES, Version::NEWEST][seed as usize % 2];
+        chain.rules.version = version;
         let mut holds = Vec::new();
         for height in (1..=10).map(Height) {
             let slice = |_| Vec::from_iter((0..4).map(|_| any_transfer(rng, &holds)));

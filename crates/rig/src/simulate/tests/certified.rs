@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tollway_gateway::Privacy;
 use tollway_protocol::{
     AccountId, Action, Amount, Code, Header, Mandate, Payee, Rules, SecretKey, SignedTransfer,
@@ -185,11 +186,12 @@ fn a_replaced_key_is_not_shown_what_the_next_pays_in_an_open_block() {
         assert!(slice.is_slice() && scene.status(slow).executed_height.next() == replaced_in);
 
         let gateway = scene.gateway(slow).with_privacy(Privacy::Private);
-        let looked_up = gateway.look_up(vec![guess], Duration::ZERO);
-        let submitted = gateway.submit(CALLER, vec![guess], Duration::ZERO);
-        let (looked_up, submitted) = futures::join!(looked_up, submitted);
-        for events in [looked_up, submitted] {
-            assert_ne!(Said::last_of(events).await, Said::Refused(Code::Duplicate));
+        // The delay would hold up the answers too. The execution that is under way keeps it.
+        world.machines[slow].ailments.lock().execution_delay = Duration::ZERO;
+        let looked_up = gateway.look_up(vec![guess], Duration::ZERO).then(Said::last_of);
+        let submitted = gateway.submit(CALLER, vec![guess], Duration::ZERO).then(Said::last_of);
+        for said in <[Said; 2]>::from(futures::join!(looked_up, submitted)) {
+            assert_ne!(said, Said::Refused(Code::Duplicate));
         }
     });
 }
