@@ -9,6 +9,8 @@ import { test } from "node:test";
 import { buildSync } from "esbuild";
 import { chromium } from "playwright-core";
 import * as entry from "tollway/browser";
+import { epochAfter, firstEpoch } from "../src/browser/epochs.js";
+import { ensureSurveyed, readFreshness } from "../src/browser/freshness.js";
 import { call, native } from "../src/engine.js";
 import { BALANCE, devnet, ROOT } from "./devnet.js";
 
@@ -56,6 +58,36 @@ test("proofs of freshness get the vectors' verdicts", () => {
     if (result === null) assert.throws(check, entry.TollwayError, name);
     else assert.doesNotThrow(check, name);
   }
+});
+
+test("signatures that a liar repeats are refused before any is checked", () => {
+  const { encoding, nonce } = vectors.freshness[0];
+  const fresh = readFreshness(encoding, nonce);
+  const unread = {
+    get signature(): Uint8Array {
+      return assert.fail("a signature was read");
+    },
+  };
+  const repeated = (fields: object) => Array(9).fill(Object.assign(Object.create(unread), fields));
+  const epoch = firstEpoch(vectors.genesis);
+  const heights = repeated({ validator: 0, voted: 0 });
+  const survey = () => ensureSurveyed(network.id, epoch.committee, { ...fresh, heights });
+  assert.throws(survey, /out of order/);
+  const change = { number: 1, replaces: null, edits: [], id: new Uint8Array(32), mark: "" };
+  const approvals = repeated({ place: 0 });
+  const boundary = { ...change, approvals, firstHeight: 5, finality: fresh.finality };
+  assert.throws(() => epochAfter(network.id, epoch, boundary), /out of order/);
+});
+
+test("an endless answer is cut off", async (context) => {
+  const server = createServer((_request, response) => {
+    const pour = () => response.write(" ".repeat(1 << 16), (error) => error || pour());
+    pour();
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await assert.rejects(entry.learnEpochs(network, url, AbortSignal.timeout(60_000)), /too long/);
 });
 
 test("no byte of a certificate can be changed", () => {

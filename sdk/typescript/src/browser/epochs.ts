@@ -6,6 +6,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { type Hex, TollwayError } from "../types.js";
 import type { Genesis } from "./network.js";
 import {
+  areAscending,
   type Committee,
   ensure,
   type Header,
@@ -97,13 +98,14 @@ export function epochAfter(
   let { validators } = ended.committee;
   const onlyAppoints = edits.every((edit) => edit.appointment && !edit.joiner);
   const message = framed(join("change", hexToBytes(network)), boundary.id);
-  const approvals = boundary.approvals.filter(({ place, signature }) => {
+  const { approvals } = boundary;
+  ensure(areAscending(approvals.map(({ place }) => place)), "the approvals are out of order");
+  ensure(approvals.length >= quorumOf(validators.length), "too few operators approved the change");
+  for (const { place, signature } of approvals) {
     const identity = validators[place]?.identity;
     const key = identity && (ended.operators.get(identity) ?? (onlyAppoints && identity));
-    return key && ed25519.verify(signature, message, hexToBytes(key));
-  });
-  const approvers = new Set(approvals.map(({ place }) => place));
-  ensure(approvers.size >= quorumOf(validators.length), "too few operators approved the change");
+    ensure(!!key && ed25519.verify(signature, message, hexToBytes(key)), "an approval is false");
+  }
 
   const epoch = { ...ended, number, firstHeight, mark, operators: new Map(ended.operators) };
   for (const { appointment, fees, joiner, leaver } of edits) {

@@ -3,7 +3,14 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Hex } from "../types.js";
-import { type Committee, ensure, quorumOf, readFinality, rootFrom } from "./proofs.js";
+import {
+  areAscending,
+  type Committee,
+  ensure,
+  quorumOf,
+  readFinality,
+  rootFrom,
+} from "./proofs.js";
 import { framed, hash, join, Reader, whole } from "./wire.js";
 
 /** Checks that its block is as high as every height in it, and no signature. */
@@ -28,11 +35,16 @@ export function ensureSurveyed(
   { validators }: Committee,
   { challenge, heights }: ReturnType<typeof readFreshness>,
 ): void {
-  const signed = heights.filter(({ validator, voted, signature }) => {
+  // Signatures are slow to check, so a liar must not choose how many there are.
+  ensure(
+    areAscending(heights.map(({ validator }) => validator)),
+    "the validators are out of order",
+  );
+  ensure(heights.length >= quorumOf(validators.length), "too few validators say how far they are");
+  for (const { validator, voted, signature } of heights) {
     const identity = validators.find(({ number }) => number === validator)?.identity;
     const message = framed(join("height", hexToBytes(network)), join(challenge, whole(voted, 8)));
-    return identity && ed25519.verify(signature, message, hexToBytes(identity));
-  });
-  const signers = new Set(signed.map(({ validator }) => validator));
-  ensure(signers.size >= quorumOf(validators.length), "too few validators say how far they are");
+    const isSigned = !!identity && ed25519.verify(signature, message, hexToBytes(identity));
+    ensure(isSigned, "a height is not signed by a validator known here");
+  }
 }

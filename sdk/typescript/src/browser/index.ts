@@ -23,9 +23,27 @@ interface Result {
   problem?: { code: string };
 }
 
+/** Room for the longest proof that a node gives. Checking an answer holds up the page. */
+const ANSWER_BYTES_MAX = 4 << 20;
+
+async function boundedText({ body }: Response): Promise<string> {
+  const [reader, decoder] = [body?.getReader(), new TextDecoder()];
+  let [text, bytes] = ["", 0];
+  for (;;) {
+    const chunk = (await reader?.read())?.value;
+    if (!chunk) return text + decoder.decode();
+    bytes += chunk.length;
+    if (bytes > ANSWER_BYTES_MAX) {
+      await reader?.cancel();
+      throw new TollwayError("malformed", "the node's answer is too long");
+    }
+    text += decoder.decode(chunk, { stream: true });
+  }
+}
+
 async function request(url: string, path: string, options: RequestInit) {
   const response = await fetch(`${url.replace(/\/$/, "")}/v1/${path}`, options);
-  const answer = await response.json();
+  const answer = JSON.parse(await boundedText(response));
   if (!response.ok) throw new TollwayError("refused", answer.detail ?? answer.title, answer.code);
   return answer;
 }

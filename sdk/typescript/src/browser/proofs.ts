@@ -29,6 +29,9 @@ export function ensure(holds: boolean, otherwise: string): asserts holds {
   if (!holds) throw new TollwayError("proof", otherwise);
 }
 
+export const areAscending = (numbers: number[]) =>
+  numbers.every((number, place) => number > (numbers[place - 1] ?? -1));
+
 export const quorumOf = (count: number) => count - Math.floor((count - 1) / 3);
 
 /** Checks that its headers form a chain, and not who has signed the last. */
