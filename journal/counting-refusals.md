@@ -25,12 +25,19 @@ Independent tests had one liar end 16 to 18 of 60 sound captures, and 7 to 14 of
 | Let followers sign | Anyone can make a key, so one liar would be any number of followers |
 | At a gate, try the key unnamed first | A blocked card would take three round trips, and not two |
 
-**Nodes of 0.4.0** sign nothing. So up to protocol version 6 an address's unsigned refusals count as one node's, unless a validator has signed there.
-Until the version is raised, a liar that signs nothing and stands behind two listed addresses still counts twice (`known_bug_below_version_7_a_liar_that_signs_nothing_counts_once_under_two_names`). From version 7 only signatures count.
+**Followers and nodes of 0.4.0** sign nothing. Their addresses count as nodes once a refusal is unopposed. Every listed address has then given the same code or is down,
+no node has accepted, and ten refusals have come, on several connections. A slow or full node is not down. Two earlier rules failed:
+
+- Up to protocol version 6 an address counted as a node, and from 7 only signatures did. A gate that listed only followers then opened for every blocked card.
+  And a till with only a genesis of version 6 went by the old rule for good.
+- One refusal from each listed address is too few. With two balancers before the same nodes, one liar gives both for one fare in 16. That was reasoned, and the test has the case.
+
+A liar that signs nothing still counts twice if every listed address that is up leads only to it. Two followers look the same.
 
 **What it costs.**
 
-- A gate that reaches only one node, only followers from version 7, or only nodes of 0.4.0 through one address, gets `Unknown` with the refusal, and no `Declined`.
+- A gate that reaches only one node, or only unsigning nodes through one address, gets `Unknown` with the refusal, and no `Declined`. The promise of two nodes' word demands that.
+- A decline with no signatures takes eleven requests or more, in three rounds at a gate. One listed address that is silent, or accepts, prevents it.
 - Every decline takes a second request. One that no second node confirms takes nine more, and is then passed on as provisional away from a gate.
 - A gate's payment always names its key, so it has terms: it is 30 to 40 bytes longer, and a statement shows it as `pay`.
 

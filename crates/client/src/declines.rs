@@ -83,6 +83,14 @@ impl DeclineWatch {
         self.case.iter().for_each(|case| lock(&case.tally).dispute());
     }
 
+    /// The address cannot be reached, or its node is out of touch with the chain.
+    pub fn on_down(&mut self, transfer: &Transfer, address: usize, tell: impl FnOnce(Verdict)) {
+        let case = self.case.get_or_insert_with(|| Case::open(&self.client, self.stakes, transfer));
+        if let Some((code, backing)) = lock(&case.tally).add_down(address) {
+            tell(Verdict::Declined(code, backing));
+        }
+    }
+
     /// Returns how many more nodes to ask at once. For a capture or a tap, `tell` may be called a moment later,
     /// even after its outcome.
     pub fn on_refusal(
@@ -91,24 +99,19 @@ impl DeclineWatch {
         word: Word,
         tell: impl FnOnce(Verdict) + Send + 'static,
     ) -> usize {
-        let (ground, stakes, spec) = (word.code.ground(), self.stakes, self.client.spec());
+        let (ground, stakes) = (word.code.ground(), self.stakes);
         let is_in_passing = matches!(ground, Ground::Node | Ground::Moment);
+        if let (Code::Overloaded, Some(case)) = (word.code, &self.case) {
+            lock(&case.tally).note_no_room();
+        }
         if !self.is_counting() || (is_in_passing && stakes != Stakes::Gate) {
             return 0;
         }
-        let case = self.case.get_or_insert_with(|| {
-            Box::new(Case {
-                tally: Arc::new(Mutex::new(Tally::new(spec, stakes))),
-                grant: Claim::of(transfer).and_then(AwaitedGrant::of).map(Arc::new),
-                rise_told_in: None,
-                stray_opinions: 0,
-                has_gone_round: false,
-            })
-        });
+        let case = self.case.get_or_insert_with(|| Case::open(&self.client, stakes, transfer));
         match ground {
             Ground::Node | Ground::Moment => case.go_round(stakes),
             Ground::Fee if stakes != Stakes::Signed => {
-                let newest = Some(spec.newest_epoch().number());
+                let newest = Some(self.client.spec().newest_epoch().number());
                 if std::mem::replace(&mut case.rise_told_in, newest) != newest {
                     tell(Verdict::FeeRaised);
                 }
@@ -137,6 +140,16 @@ impl DeclineWatch {
 }
 
 impl Case {
+    fn open(client: &Client, stakes: Stakes, transfer: &Transfer) -> Box<Self> {
+        Box::new(Self {
+            tally: Arc::new(Mutex::new(Tally::new(client.spec(), client.nodes().len(), stakes))),
+            grant: Claim::of(transfer).and_then(AwaitedGrant::of).map(Arc::new),
+            rise_told_in: None,
+            stray_opinions: 0,
+            has_gone_round: false,
+        })
+    }
+
     fn count(&self, word: Word, tell: impl FnOnce(Verdict)) -> usize {
         let mut tally = lock(&self.tally);
         if let Some(backing) = tally.add(word) {

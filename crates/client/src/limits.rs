@@ -143,8 +143,8 @@ pub const BACKLOG_LIFE_MIN_INTERVALS: u32 = 4;
 pub const REVISIT_ONE_IN: u32 = 3;
 
 /// So many look-ups at one node may have a connection of their own at once. The rest use the shared
-/// one, or a liar that kept them waiting could use up the client's sockets.
-pub const SINGLE_USE_CONNECTIONS_MAX: usize = 4;
+/// one, or a liar that kept them waiting could use up the client's sockets. A gate asks all its repeats at once.
+pub const SINGLE_USE_CONNECTIONS_MAX: usize = SAME_ANSWERS_MAX;
 
 /// A sender is found to be hot only if it has at least one in this many of all transfers.
 pub const HOT_COUNTERS: usize = 4096;

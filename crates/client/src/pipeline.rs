@@ -195,13 +195,23 @@ impl Ticket for Caller {
 
     fn on_refusal(&mut self, transfer: &Transfer, word: Word) -> usize {
         let Some(declines) = &mut self.declines else { return 0 };
-        // The channel must close with the last outcome.
-        let (tag, reports) = (self.tag, Arc::downgrade(&self.reports));
-        declines.on_refusal(transfer, word, move |verdict| {
-            if let Some(reports) = reports.upgrade() {
-                _ = reports.send(Report::Judged(tag, verdict));
-            }
-        })
+        declines.on_refusal(transfer, word, teller(self.tag, &self.reports))
+    }
+
+    fn on_down(&mut self, transfer: &Transfer, address: usize) {
+        if let Some(declines) = &mut self.declines {
+            declines.on_down(transfer, address, teller(self.tag, &self.reports));
+        }
+    }
+}
+
+fn teller(tag: Tag, reports: &Reports) -> impl FnOnce(Verdict) + use<> {
+    // The channel must close with the last outcome.
+    let reports = Arc::downgrade(reports);
+    move |verdict| {
+        if let Some(reports) = reports.upgrade() {
+            _ = reports.send(Report::Judged(tag, verdict));
+        }
     }
 }
 
@@ -260,7 +270,8 @@ impl Driver {
         let now = || Now { elapsed: started_at.elapsed(), clock: SystemTime::now().into() };
         let (mut commands, mut responses, mut is_open) = (Vec::new(), Vec::new(), true);
         while is_open || !self.submitter.is_idle() {
-            let wake_at = self.submitter.wake_at();
+            // A time that no clock can hold never comes.
+            let wake_at = self.submitter.wake_at().and_then(|after| started_at.checked_add(after));
             tokio::select! {
                 count = inbox.recv_many(&mut commands, CHANNEL_MESSAGES_MAX), if is_open => {
                     is_open = count > 0;
@@ -269,7 +280,7 @@ impl Driver {
                 _ = answers.recv_many(&mut responses, CHANNEL_MESSAGES_MAX) => {
                     responses.drain(..).for_each(|response| self.hear(now(), response));
                 }
-                () = sleep_until((started_at + wake_at.unwrap_or_default()).into()), if wake_at.is_some() => {}
+                () = sleep_until(wake_at.unwrap_or(started_at).into()), if wake_at.is_some() => {}
             }
             self.submitter.poll(now());
             self.act(Instant::now());

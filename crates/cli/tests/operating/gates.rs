@@ -20,7 +20,7 @@ use tollway_rig::local::{LocalNetwork, TIMEOUT};
 
 use crate::{
     gateway,
-    program::{running_network, succeed, tollway},
+    program::{BALANCE, running_network, succeed, tollway},
 };
 
 const RIDER: AccountId = AccountId(1);
@@ -78,6 +78,60 @@ async fn a_replaced_key_is_declined_with_no_read_and_its_heir_pays() {
             client.pay_within(&tapped.unwrap(), &gate, Some(Canceller::Payer), TIMEOUT).await;
         assert!(matches!(answer, Update::Done(OrderOutcome::Cancelled(_))), "{answer:?}");
         let answer = client.pay_within(&fare("heir"), &heir, None, TIMEOUT).await;
+        assert!(matches!(answer, Update::Done(OrderOutcome::Paid(_))), "{answer:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gate_that_lists_only_followers_declines_an_empty_card_even_with_one_of_them_down() {
+    let root = tempdir().unwrap();
+    let mut network = running_network(root.path(), "--followers 3").await;
+    let (spec, key) =
+        (network.folder().spec().unwrap(), network.folder().seed().unwrap().account_key(RIDER));
+    let client = Client::new(spec.into(), &network.folder().apis()[4..]).unwrap();
+    for id in ["all up", "one down", "still down"] {
+        let order =
+            Order::new(id, now(), RIDER, Payee::Account(GATE), Amount(2 * BALANCE)).unwrap();
+        let answer = client.pay_within(&order, &key, None, TIMEOUT).await;
+        assert_eq!(answer, Update::Declined(Code::InsufficientReserve), "{id}");
+        network.kill(6);
+    }
+}
+
+/// Two addresses refuse every payment with no signature. The third passes all on to a real node.
+async fn client_with_a_liar_listed_twice(network: &LocalNetwork) -> Client {
+    let (mut urls, lies) = (Vec::new(), Arc::<AtomicUsize>::default());
+    for is_liar in [true, true, false] {
+        let (node, lies) = (network.folder().api(0).to_owned(), lies.clone());
+        let answer = move |asked: gateway::Asked| {
+            let (node, lies) = (node.clone(), lies.clone());
+            async move {
+                if is_liar && asked.path.starts_with("/v1/transfers?") {
+                    lies.fetch_add(1, Relaxed);
+                    return (StatusCode::FORBIDDEN, Json(Problem::new(Code::Frozen, 0)))
+                        .into_response();
+                }
+                // The liar is always the quicker.
+                while !is_liar && lies.load(Relaxed) < 10 {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                asked.pass_to(&node).await
+            }
+        };
+        urls.push(gateway::serve(answer).await);
+    }
+    Client::new(network.folder().spec().unwrap().into(), urls).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quick_liar_that_signs_nothing_under_two_names_declines_no_card_beside_an_honest_node() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "").await;
+    let key = network.folder().seed().unwrap().account_key(RIDER);
+    for id in ["first", "second", "third"] {
+        let client = client_with_a_liar_listed_twice(&network).await;
+        let order = Order::new(id, now(), RIDER, Payee::Account(GATE), Amount(5)).unwrap();
+        let answer = client.pay_within(&order, &key, None, TIMEOUT).await;
         assert!(matches!(answer, Update::Done(OrderOutcome::Paid(_))), "{answer:?}");
     }
 }

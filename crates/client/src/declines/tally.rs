@@ -1,9 +1,13 @@
 //! How many distinct nodes decline one transfer for one reason, and how many more to ask. It does no I/O.
 //!
 //! An address is not a node: a balancer has many behind it, and a node may be listed under two. So validators
-//! sign their refusals, and are counted by their signatures.
+//! sign their refusals, and are counted by their signatures. Followers and validators of 0.4.0 sign nothing. Their
+//! addresses count as nodes only once the refusal is unopposed: no listed address is left to contradict it, and it
+//! has come so often that a balancer would have dealt the transfer to another node.
 
-use tollway_protocol::{ChainSpec, Code, Version};
+use std::collections::BTreeSet;
+
+use tollway_protocol::{ChainSpec, Code};
 
 use super::{Backing, Stakes};
 use crate::limits::SAME_ANSWERS_MAX;
@@ -26,11 +30,15 @@ pub(super) struct Tally {
     /// The nodes that make a decline, and those that are enough for these stakes.
     declining: usize,
     enough: usize,
-    /// Validators of 0.4.0 sign no refusals, and may be running until the version is raised. Until then the
-    /// unsigned refusals from one address count as one node's.
-    counts_unsigned: bool,
+    /// How many addresses the client lists.
+    listed: usize,
+    /// The addresses that could not judge the transfer when they were last asked.
+    down: BTreeSet<usize>,
+    has_asked_all: bool,
     /// Without repeats.
     words: Vec<Word>,
+    /// With repeats, since a node last had no room.
+    answers: usize,
     /// The most nodes that give one reason.
     agreeing: usize,
     /// How many agreed when opinions were last asked for.
@@ -43,12 +51,12 @@ pub(super) struct Tally {
 }
 
 impl Tally {
-    pub fn new(spec: &ChainSpec, stakes: Stakes) -> Self {
+    pub fn new(spec: &ChainSpec, listed: usize, stakes: Stakes) -> Self {
         let epoch = spec.begun_epoch();
-        Self::among(epoch.validators().len(), epoch.faults(), epoch.rules().version, stakes)
+        Self { listed, ..Self::among(epoch.validators().len(), epoch.faults(), stakes) }
     }
 
-    fn among(validators: usize, faults: usize, version: Version, stakes: Stakes) -> Self {
+    fn among(validators: usize, faults: usize, stakes: Stakes) -> Self {
         let declining = DECLINING_NODES.min(validators);
         let enough = match stakes {
             Stakes::Signed | Stakes::Order | Stakes::Gate => declining,
@@ -58,8 +66,11 @@ impl Tally {
             stakes,
             declining,
             enough,
-            counts_unsigned: version <= Version::SLICES,
+            listed: validators,
+            down: BTreeSet::new(),
+            has_asked_all: false,
             words: Vec::new(),
+            answers: 0,
             agreeing: 0,
             asked_at: None,
             repeats: 0,
@@ -74,11 +85,16 @@ impl Tally {
 
     /// Whether a second node may yet be found.
     pub fn is_waiting(&self) -> bool {
-        self.agreeing < self.declining && self.repeats < SAME_ANSWERS_MAX
+        self.agreeing < self.declining && !self.has_found_no_other()
     }
 
     pub fn dispute(&mut self) {
         self.is_disputed = true;
+    }
+
+    /// Behind a balancer the honest nodes may be full, and leave a liar's refusals as the only ones.
+    pub fn note_no_room(&mut self) {
+        self.answers = 0;
     }
 
     /// Returns the backing of the word's code, if the caller has heard of none as high.
@@ -86,12 +102,27 @@ impl Tally {
         if !self.words.contains(&word) {
             self.words.push(word);
         }
-        let nodes = self.nodes_giving(word.code);
+        self.answers += 1;
+        self.down.remove(&word.address);
+        self.judge(word.code)
+    }
+
+    /// The refusals that are there may have waited only for this address.
+    pub fn add_down(&mut self, address: usize) -> Option<(Code, Backing)> {
+        self.down.insert(address);
+        let code = self.words.last()?.code;
+        Some((code, self.judge(code)?))
+    }
+
+    fn judge(&mut self, code: Code) -> Option<Backing> {
+        let nodes = self.nodes_giving(code);
         self.agreeing = self.agreeing.max(nodes);
-        let is_alone = self.repeats == SAME_ANSWERS_MAX && !self.is_disputed;
         let backing = if nodes >= self.enough {
             Some(Backing::Enough)
-        } else if nodes >= self.declining || is_alone || self.stakes == Stakes::Gate {
+        } else if nodes >= self.declining
+            || self.has_found_no_other()
+            || self.stakes == Stakes::Gate
+        {
             Some(Backing::Short)
         } else {
             None
@@ -109,6 +140,20 @@ impl Tally {
         if self.is_decided() {
             return 0;
         }
+        self.opinions_on_unsigned() + self.further_opinions()
+    }
+
+    /// Every other address is asked, once two have refused and signed nothing.
+    fn opinions_on_unsigned(&mut self) -> usize {
+        let Some(&Word { code, .. }) = self.words.last() else { return 0 };
+        let unsigned = self.words.iter().filter(|it| it.code == code && it.validator.is_none());
+        if unsigned.count() < DECLINING_NODES || std::mem::replace(&mut self.has_asked_all, true) {
+            return 0;
+        }
+        self.addresses_left(code)
+    }
+
+    fn further_opinions(&mut self) -> usize {
         match self.asked_at.replace(self.agreeing) {
             // Half of them may be silent.
             before if before < Some(self.declining) && self.agreeing >= self.declining => {
@@ -118,8 +163,11 @@ impl Tally {
             Some(before) if before >= self.declining && self.agreeing > before => 0,
             Some(_) if self.repeats == SAME_ANSWERS_MAX => 0,
             Some(_) => {
-                self.repeats += 1;
-                1
+                // A gate has no time to ask them one after another.
+                let count =
+                    if self.stakes == Stakes::Gate { SAME_ANSWERS_MAX - self.repeats } else { 1 };
+                self.repeats += count;
+                count
             }
         }
     }
@@ -138,8 +186,23 @@ impl Tally {
         // A validator that has signed at an address may be the one that leaves its signature out there.
         let is_signed_at =
             |address| words().any(|word| word.address == address && word.validator.is_some());
-        let unsigned = words().filter(|word| self.counts_unsigned && !is_signed_at(word.address));
+        let is_unopposed = self.has_found_no_other() && self.addresses_left(code) == 0;
+        let unsigned = words().filter(|word| is_unopposed && !is_signed_at(word.address));
         validators.len() + unsigned.count()
+    }
+
+    /// Whether the first answer, the second opinion and all repeats have come, and no node has accepted.
+    fn has_found_no_other(&self) -> bool {
+        self.answers >= 2 + SAME_ANSWERS_MAX && !self.is_disputed
+    }
+
+    /// Those that could still contradict the code. A slow or full one can, or a near liar would outrun it.
+    fn addresses_left(&self, code: Code) -> usize {
+        let has_given =
+            |address| self.words.iter().any(|it| (it.address, it.code) == (address, code));
+        (0..self.listed)
+            .filter(|&address| !self.down.contains(&address) && !has_given(address))
+            .count()
     }
 }
 
@@ -147,35 +210,49 @@ impl Tally {
 mod tests {
     use super::*;
 
-    /// The backing of a cancel among four validators, after these words by address and signer.
-    fn backing(version: Version, words: &[(usize, Option<u16>)]) -> Option<Backing> {
-        let mut tally = Tally::among(4, 1, version, Stakes::Cancel);
+    const OFTEN: usize = 2 + SAME_ANSWERS_MAX;
+
+    /// A gate's tally among four validators and so many addresses, after these words by address and signer.
+    fn gate(listed: usize, words: &[(usize, Option<u16>)]) -> Tally {
+        let mut tally = Tally { listed, ..Tally::among(4, 1, Stakes::Gate) };
         for &(address, validator) in words {
             tally.add(Word { code: Code::Frozen, address, validator });
         }
-        tally.told
+        tally
     }
 
     #[test]
-    fn one_node_is_never_counted_twice_once_every_validator_signs() {
-        let later = Version(Version::SLICES.0 + 1);
-        assert_eq!(backing(later, &[(0, Some(3)), (1, Some(3)), (2, None), (3, None)]), None);
-        assert_eq!(backing(later, &[(0, Some(3)), (0, Some(2))]), Some(Backing::Enough));
+    fn one_node_is_never_counted_twice_while_a_listed_address_could_contradict_it() {
+        let words = [(0, Some(3)), (1, Some(3)), (2, None), (3, None)];
+        assert!(!gate(5, &words.repeat(OFTEN)).is_decided());
+        assert!(gate(5, &[(0, Some(3)), (0, Some(2))]).is_decided());
     }
 
     #[test]
-    fn until_then_an_address_without_signatures_counts_as_one_node() {
-        let version = Version::SLICES;
-        assert_eq!(backing(version, &[(0, None), (0, None), (0, Some(3)), (0, None)]), None);
-        assert_eq!(backing(version, &[(0, None), (1, None)]), Some(Backing::Enough));
-        assert_eq!(backing(version, &[(0, None), (1, Some(3))]), Some(Backing::Enough));
+    fn an_address_without_signatures_counts_as_one_node_once_the_refusal_is_unopposed() {
+        let two = [(0, None), (1, None)];
+        assert!(!gate(2, &two).is_decided(), "both may be balancers");
+        assert!(gate(2, &two.repeat(OFTEN)).is_decided());
+        assert!(gate(2, &[(0, None), (1, Some(3))].repeat(OFTEN)).is_decided());
+
+        let beside_a_third = || gate(3, &two.repeat(OFTEN));
+        assert_eq!(beside_a_third().add_down(2), Some((Code::Frozen, Backing::Enough)));
+        assert_eq!(
+            beside_a_third().add(Word { code: Code::OverCap, address: 2, validator: None }),
+            None
+        );
+        assert_eq!(Tally { is_disputed: true, ..beside_a_third() }.add_down(2), None);
+        let mut full = beside_a_third();
+        full.note_no_room();
+        assert_eq!(full.add_down(2), None);
+        let mut one_address = gate(2, &[(0, None), (0, Some(3))].repeat(OFTEN));
+        assert_eq!(one_address.add_down(1), None);
     }
 
     #[test]
     fn one_nodes_decline_is_passed_on_at_last_unless_another_has_accepted() {
         for (is_disputed, expected) in [(false, Some(Backing::Short)), (true, None)] {
-            let mut tally =
-                Tally { is_disputed, ..Tally::among(4, 1, Version::SLICES, Stakes::Order) };
+            let mut tally = Tally { is_disputed, ..Tally::among(4, 1, Stakes::Order) };
             for _ in 0..100 {
                 tally.add(Word { code: Code::Frozen, address: 0, validator: Some(0) });
                 tally.opinions_to_ask();
@@ -186,7 +263,7 @@ mod tests {
 
     #[test]
     fn a_liars_reason_does_not_add_to_anothers() {
-        let mut tally = Tally::among(4, 1, Version::SLICES, Stakes::Cancel);
+        let mut tally = Tally::among(4, 1, Stakes::Cancel);
         for (address, code) in [Code::InsufficientReserve, Code::TapUsed].into_iter().enumerate() {
             assert_eq!(tally.add(Word { code, address, validator: Some(address as u16) }), None);
         }
@@ -194,7 +271,7 @@ mod tests {
 
     #[test]
     fn a_lone_liar_has_a_transfer_sent_to_few_others_and_two_nodes_to_enough() {
-        let mut tally = Tally::among(100, 33, Version::SLICES, Stakes::Cancel);
+        let mut tally = Tally::among(100, 33, Stakes::Cancel);
         let mut hear = |validator| {
             tally.add(Word { code: Code::Frozen, address: 0, validator: Some(validator) });
             tally.opinions_to_ask()

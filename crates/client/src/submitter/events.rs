@@ -39,6 +39,9 @@ pub trait Ticket {
     fn on_refusal(&mut self, _transfer: &Transfer, _word: Word) -> usize {
         0
     }
+
+    /// It was sent to an address that cannot be reached, or whose node is out of touch with the chain.
+    fn on_down(&mut self, _transfer: &Transfer, _address: usize) {}
 }
 
 impl Ticket for u64 {}

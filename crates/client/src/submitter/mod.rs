@@ -315,6 +315,7 @@ impl<T: Ticket> Submitter<T> {
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if is_submission && end == End::Unreachable {
                 transfer.forget_copy();
+                transfer.ticket.on_down(&transfer.signed.transfer, request.node);
             }
             if !is_submission && end == End::Finished {
                 transfer.is_turned_away = false;
@@ -366,7 +367,8 @@ impl<T: Ticket> Submitter<T> {
     pub fn poll(&mut self, now: Now) {
         let is_due = self.fresh_due_at().is_some_and(|at| now.elapsed >= at);
         if is_due {
-            (self.is_gathering, self.send_at) = (false, now.elapsed + self.policy.linger);
+            (self.is_gathering, self.send_at) =
+                (false, now.elapsed.saturating_add(self.policy.linger));
         }
         if now.elapsed >= self.tick_at {
             self.tick_at = now.elapsed + TICK;
@@ -401,7 +403,9 @@ impl<T: Ticket> Submitter<T> {
         }
         Some(match self.queue.len_of(&NEW) {
             REQUEST_ROWS_MAX.. => Duration::ZERO,
-            ..GATHERED_ROWS_MAX if self.gateways.is_network_full() => self.send_at + TICK,
+            ..GATHERED_ROWS_MAX if self.gateways.is_network_full() => {
+                self.send_at.saturating_add(TICK)
+            }
             _ => self.send_at,
         })
     }
@@ -564,6 +568,9 @@ impl<T: Ticket> Submitter<T> {
                 if let count @ 1.. = transfer.ticket.on_refusal(&transfer.signed.transfer, word) {
                     doubted.push((key, count));
                 }
+                if is_down {
+                    transfer.ticket.on_down(&transfer.signed.transfer, node);
+                }
                 transfer.note_refusal(code);
                 self.taps.on_refusal(&transfer.signed.transfer, transfer.serial, code, now.clock);
                 held_back.extend(transfer.sent_for.take().map(|newer| (newer, code)));
@@ -594,7 +601,7 @@ impl<T: Ticket> Submitter<T> {
             }
         }
         self.follow_refused(now, node, &held_back);
-        self.ask_opinions(now, node, &doubted);
+        self.ask_opinions(now, (node, validator), &doubted);
         referred.retain(|&key| !self.end_if_cancelled(key));
         if !referred.is_empty() {
             self.open(now, (node, Kind::LookUp, Purpose::Extra), &referred);

@@ -198,12 +198,22 @@ impl<T: Ticket> Submitter<T> {
     }
 
     /// `refuser` has refused these, and each needs so many more opinions.
-    pub(super) fn ask_opinions(&mut self, now: Now, refuser: usize, doubted: &[(Key, usize)]) {
+    pub(super) fn ask_opinions(
+        &mut self,
+        now: Now,
+        (refuser, signer): (usize, Option<u16>),
+        doubted: &[(Key, usize)],
+    ) {
         if doubted.is_empty() {
             return;
         }
-        let (nodes, mut requests) =
+        let (mut nodes, mut requests) =
             (self.gateways.next_for_scout(now.elapsed), BTreeMap::<_, Vec<_>>::new());
+        // An unsigned refusal may need every address's opinion, even of those that sit out.
+        if signer.is_none() {
+            let sitting_out = (0..self.gateways.count()).filter(|node| !nodes.contains(node));
+            nodes.extend(Vec::from_iter(sitting_out));
+        }
         for &(key, count) in doubted {
             let Some(transfer) = self.pending.get_mut(key) else { continue };
             if !transfer.is_given_up(now) {

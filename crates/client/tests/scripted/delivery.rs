@@ -2,9 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
-use tollway_client::{Client, Outcome, Policy};
+use tollway_client::{Answer, AnswerChecker, Client, Outcome, Policy};
 use tollway_protocol::{
-    AccountId, Amount, Code, SignedTransfer, Timestamp,
+    AccountId, Amount, Code, Height, SignedTransfer, Timestamp,
     stream::{Event, Refusal},
 };
 
@@ -297,4 +297,41 @@ async fn a_full_pipeline_makes_its_sender_wait_until_outcomes_are_read() {
     assert!(tokio::time::timeout(BRIEF / 2, &mut one_more).await.is_err());
     outcomes.next().await.unwrap();
     tokio::time::timeout(PLENTY, one_more).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_endless_linger_still_gives_every_transfer_an_outcome() {
+    let stage = Stage::new(&[Honest]).await;
+    let policy = Policy { linger: Duration::MAX, timeout: BRIEF, ..Policy::default() };
+    let (intake, mut outcomes) = stage.client().pipeline(policy);
+    for tag in 0..2 {
+        intake.send([(tag, stage.payment(1, PLENTY))]).await;
+        assert_eq!(outcomes.next().await.expect("the driver has died")[0].tag, tag);
+    }
+}
+
+/// Each such certificate keeps its own copy of the headers, up to a megabyte for a row.
+#[tokio::test]
+#[should_panic(expected = "later headers")]
+async fn known_bug_a_liar_cannot_pad_the_certificates_that_a_caller_keeps() {
+    let stage = Stage::new(&[Honest]).await;
+    let signed = stage.payment(1, PLENTY);
+    assert_certified(&stage, &[signed], &stage.client().deliver(&[signed], PLENTY).await);
+    let chain = &mut stage.world().chain;
+    let mut inclusion = chain.certificate(chain.position(&signed).unwrap()).inclusion;
+    for _ in 0..100 {
+        chain.commit(chain.tip().time.plus(Duration::from_millis(100)), vec![]);
+    }
+    let later = inclusion.finality.header.height.next().0..=chain.tip().height.0;
+    let header = |height| chain.block(Height(height)).1.header.clone();
+    inclusion.finality.descendants = later.map(header).collect();
+    inclusion.finality.finalization = chain.block(chain.tip().height).1.finalization.clone();
+
+    let padded = Event::Certified { rows: vec![0], inclusion: inclusion.into() };
+    if let Ok(Answer::Certified { certificate, .. }) =
+        AnswerChecker::new(chain.spec.clone(), vec![signed]).check(padded)
+    {
+        let kept = certificate.inclusion.finality.descendants.len();
+        assert!(kept < 100, "it keeps {kept} later headers");
+    }
 }

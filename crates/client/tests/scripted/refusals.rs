@@ -231,13 +231,25 @@ async fn one_liars_account_does_not_cut_short_the_wait_for_a_top_up() {
     }
 }
 
-/// Nodes of 0.4.0 look the same. From protocol version 7 only signatures count.
 #[tokio::test]
-#[should_panic(expected = "Declined")]
-async fn known_bug_below_version_7_a_liar_that_signs_nothing_counts_once_under_two_names() {
-    let stage = Stage::new(&[Script::Decline(Code::Frozen); 4]).await;
-    stage.world().unsigning.insert(0);
-    assert_undecided(&stage, Call::Gate, &stage.client_with_aliases(&[0, 0])).await;
+async fn a_liar_that_signs_nothing_under_two_names_declines_nothing_beside_a_slow_node() {
+    for call in [Call::Gate, Call::GateOrCancel, Call::PayOrCancel] {
+        let liar = Script::Decline(Code::Frozen);
+        let stage = Stage::new(&[liar, Script::Paused, Script::Honest, Script::Honest]).await;
+        stage.world().unsigning.insert(0);
+        assert_undecided(&stage, call, &stage.client_with_aliases(&[0, 0, 1])).await;
+    }
+}
+
+#[tokio::test]
+async fn a_liar_that_signs_nothing_declines_nothing_by_answering_first_behind_two_balancers() {
+    for_each_case(&[Code::Frozen], |code, call| async move {
+        let stage = Stage::new(&[Script::FirstRefuses(code); 4]).await;
+        stage.world().unsigning.extend(0..4);
+        let client = stage.client_at([stage.proxy().await, stage.proxy().await].into_iter());
+        assert_eq!(answer(call, &client, fare(&stage), PLENTY).await, Answer::Paid, "{call:?}");
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -181,6 +181,10 @@ impl Stage {
 
     /// With one address, which deals requests over the nodes: each gets three in a row.
     pub async fn client_through_proxy(&self) -> Client {
+        self.client_at([self.proxy().await].into_iter())
+    }
+
+    pub async fn proxy(&self) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, nodes) =
             (format!("http://{}", listener.local_addr().unwrap()), self.urls.clone());
@@ -195,10 +199,10 @@ impl Stage {
             }
         };
         tokio::spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
-        self.client_at([url].into_iter())
+        url
     }
 
-    fn client_at(&self, urls: impl Iterator<Item = String>) -> Client {
+    pub fn client_at(&self, urls: impl Iterator<Item = String>) -> Client {
         let spec = ChainSpec::new(self.world().chain.spec.genesis().clone()).unwrap();
         Client::new(spec.into(), urls).unwrap()
     }
