@@ -177,6 +177,9 @@ pub fn explain(error: Error) -> anyhow::Error {
             credentials::advise(error.into(), "--key and --credential")
         }
         Some(_) => anyhow::Error::new(error).context("no node proved an answer, and the last said"),
+        None if matches!(error, Error::Disputed(_)) => {
+            anyhow::anyhow!("{error}: name it with --follower").context(Exit::Unproven)
+        }
         None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
         None => error.into(),
     }

@@ -41,6 +41,9 @@ pub enum Error {
     Epochs(#[from] BoundaryError),
     #[error("the node's answer is false: {0}")]
     Contradiction(&'static str),
+    /// The listed nodes do not bear out a statement, and nothing shows which of them is honest.
+    #[error("{0}. Read it from your own follower alone")]
+    Disputed(String),
 }
 
 impl Error {

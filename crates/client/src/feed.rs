@@ -72,37 +72,6 @@ impl Client {
         Ok(page)
     }
 
-    /// A page of an account's statement, on one node's word. It fails with [`Code::NotFound`] if no node
-    /// keeps statements.
-    ///
-    /// It needs a quorum, to show that the node follows the running chain. [`Node::statement`] reads a closed
-    /// period without one.
-    pub async fn statement(
-        &self,
-        account: AccountId,
-        query: api::StatementQuery,
-        timeout: Duration,
-    ) -> Result<api::Statement, Error> {
-        let began_at = Instant::now();
-        // For a query with no last block, the node itself asks a quorum.
-        let last = if query.newest_first { query.height } else { query.until_height };
-        let latest = match last {
-            Some(_) => Some(self.latest_block(timeout).await?),
-            None => None,
-        };
-        let read = |node: Node| {
-            let latest = latest.clone();
-            async move {
-                let page = node.statement(account, query).await?;
-                if let Some(latest) = latest {
-                    node.require_block(&latest).await?;
-                }
-                Ok(page)
-            }
-        };
-        self.reader.page(timeout.saturating_sub(began_at.elapsed()), Code::NotFound, read).await
-    }
-
     fn note_page(&self, entries: usize, began_at: Instant) {
         let interval = Timing::new(self.spec().newest_epoch().rules()).interval;
         self.page_size.note(entries, began_at.elapsed().div_duration_f64(interval));

@@ -60,6 +60,7 @@ mod reader;
 mod resolver;
 mod search;
 mod signer;
+mod statements;
 pub mod submitter;
 mod threads;
 mod timing;
@@ -77,6 +78,7 @@ pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use search::{Included, Sought, Unpaid};
 pub use signer::Signer;
+pub use statements::Keepers;
 #[doc(hidden)]
 pub use threads::off_thread;
 pub use updates::{Update, Updates};

@@ -14,8 +14,8 @@ from tollway import Certified, ChainSpec, Client
 
 pytestmark = pytest.mark.anyio
 
-EMPTY = b'"account": 1, "first_height": 1, "last_height": 1, "lines": [], "next": null'
-PAGE = b'{"network": "%s", %s}' % (SPEC.id.hex().encode(), EMPTY)
+# An answer that needs no proof, and that one node gives.
+PAGE = b'{"payer": 1, "payee": 2, "height": 1, "mandate": null, "left": "0"}'
 HEAD = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: %d\r\n\r\n" % len(PAGE)
 
 GENESIS = VECTORS["genesis"]
@@ -72,7 +72,7 @@ async def test_a_read_that_is_arriving_has_few_copies_at_once() -> None:
             await read_head(reader, writer)
             writer.write(HEAD)
             arriving += 1
-            for byte in PAGE.replace(SPEC.id.hex().encode(), SLOW_SPEC.id.hex().encode()):
+            for byte in PAGE:
                 if reader.at_eof() or reader.exception():
                     break
                 most = max(most, arriving)
@@ -84,7 +84,7 @@ async def test_a_read_that_is_arriving_has_few_copies_at_once() -> None:
     async with await asyncio.start_server(trickle, "127.0.0.1") as listener:
         url = f"http://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
         async with Client(SLOW_SPEC, [f"{url}/{n}" for n in range(8)]) as client:
-            await client.statement(1)
+            await client.mandate(1, 2)
     # One for each interval would be six.
     assert most <= 3
 
@@ -98,10 +98,10 @@ async def test_reads_that_are_given_up_at_any_moment_leave_no_socket_open() -> N
         return len(os.listdir("/proc/self/fd"))
 
     async with server(answer) as url, Client(SPEC, [url]) as client:
-        await client.statement(1)
+        await client.mandate(1, 2)
         before = open_files()
         for steps in range(80):
-            read = asyncio.create_task(client.statement(1))
+            read = asyncio.create_task(client.mandate(1, 2))
             for _ in range(steps):
                 await asyncio.sleep(0)
             read.cancel()
@@ -128,7 +128,7 @@ async def test_a_node_that_answers_just_in_time_does_not_keep_every_read() -> No
             asked = 0
             async with Client(SPEC, [slow, *quick]) as client:
                 for _ in range(12):
-                    await client.statement(1)
+                    await client.mandate(1, 2)
             assert asked < 6
 
 
@@ -145,6 +145,6 @@ async def test_a_series_of_reads_waits_at_a_silent_node_only_once() -> None:
         Client(SPEC, [silent, *honest]) as client,
     ):
         for _ in range(20):
-            await client.statement(1)
+            await client.mandate(1, 2)
     # Taken in turn it would be ten. A busy machine may draw a few.
     assert asked <= 5

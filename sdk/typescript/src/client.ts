@@ -290,7 +290,7 @@ export class Client {
     }
   }
 
-  /** A page of an account's statement, on the word of a follower, which may trail the chain. */
+  /** A page of an account's statement, if all listed followers that keep it agree. They may trail the chain. */
   statement(account: number, query: StatementQuery = {}, options: CallOptions = {}) {
     return this.#session.ask<Statement>({ statement: { account, query } }, options);
   }

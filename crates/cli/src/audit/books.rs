@@ -2,24 +2,28 @@
 //!
 //! Nodes keep no old balances. So this starts from a recent one that is proved, and undoes the change since.
 
-use std::{
-    ops::RangeInclusive,
-    time::{Duration, Instant},
-};
+use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use tollway_client::{Client, Node};
+use clap::Args;
+use tollway_client::{Client, Error, Keepers, Node};
 use tollway_protocol::{
     AccountId, Amount, Code, Header, Height, Position, Reference, Timestamp,
     api::{Balance, StatementLine, StatementQuery, SumQuery},
 };
 
-use super::{
-    from_follower,
-    period::{self, Period},
-    until,
-};
+use super::period::{self, Period};
 use crate::{connection::explain, exit::Exit, output::note};
+
+/// Whose lines are read, and for when.
+#[derive(Args)]
+pub struct Reading {
+    #[command(flatten)]
+    period: Period,
+    /// Your own follower, whose word alone is then taken [default: every listed node that offers the statement]
+    #[arg(long, env = "TOLLWAY_FOLLOWER", value_name = "URL")]
+    follower: Option<String>,
+}
 
 /// The start or the end of a period.
 #[derive(Clone, Copy)]
@@ -33,6 +37,8 @@ pub struct Edge {
 /// A period's blocks, which are the same for every account.
 pub struct Books<'a> {
     client: &'a Client,
+    /// The nodes that are asked for what has no proof.
+    source: Client,
     /// For each request.
     timeout: Duration,
     latest: Header,
@@ -46,10 +52,15 @@ impl<'a> Books<'a> {
     pub async fn open(
         client: &'a Client,
         first: AccountId,
-        period: &Period,
+        Reading { period, follower }: &Reading,
         timeout: Duration,
     ) -> Result<Self> {
         let (from, to) = period.times()?;
+        let source = match follower {
+            Some(url) => Client::new(client.spec().clone(), [url])?
+                .with_signer(client.nodes()[0].signer().cloned()),
+            None => client.clone(),
+        };
         let latest = client.latest_block(timeout).await.map_err(explain)?;
         let first = proved_balance(client, first, latest.height, timeout).await?;
         let edge = async |row, time: Option<Timestamp>, default| {
@@ -59,11 +70,11 @@ impl<'a> Books<'a> {
         };
         let opening = edge("opening", from, Height::GENESIS).await?;
         let closing = edge("closing", to, first.height).await?;
-        Ok(Self { client, timeout, latest, first, opening, closing })
+        Ok(Self { client, source, timeout, latest, first, opening, closing })
     }
 
-    /// Finds a follower that has the account's lines.
-    pub async fn of(&self, account: AccountId) -> Result<Book<'a>> {
+    /// Finds the followers that have the account's lines.
+    pub async fn of(&self, account: AccountId) -> Result<Book> {
         let Self { client, timeout, opening, closing, .. } = *self;
         let proved = if account == self.first.account {
             self.first
@@ -76,12 +87,12 @@ impl<'a> Books<'a> {
             limit: Some(1),
             ..StatementQuery::default()
         };
-        let has_period = async |node: &Node| {
+        let has_period = |node: Node| async move {
             node.statement(account, probe).await?;
             node.require_block(&self.latest).await
         };
-        let (_, follower) = from_follower(client.nodes(), timeout, has_period).await?;
-        Ok(Book { follower, timeout, proved, period: opening.height.next()..=closing.height })
+        let keepers = self.source.keepers(timeout, has_period).await.map_err(explain)?;
+        Ok(Book { keepers, timeout, proved, period: opening.height.next()..=closing.height })
     }
 }
 
@@ -115,33 +126,41 @@ pub fn as_balance(sum: i128) -> Result<Amount> {
 }
 
 /// One account's part of the books.
-pub struct Book<'a> {
-    pub follower: &'a Node,
+pub struct Book {
+    pub keepers: Keepers,
     pub timeout: Duration,
     proved: Balance,
     period: RangeInclusive<Height>,
 }
 
-impl Book<'_> {
+impl Book {
     pub async fn opening_balance(&self) -> Result<i128> {
-        let Balance { account, balance, height: until_height } = self.proved;
-        let (mut balance, mut height) = (i128::from(balance.0), *self.period.start());
-        while height <= until_height {
-            let query = SumQuery { height, until_height };
-            let read = async |node: &Node| node.statement_sum(account, query).await;
-            match until(Instant::now() + self.timeout, self.follower, &read).await {
-                Ok(sum) => (balance, height) = (balance - sum.change(), sum.last_height.next()),
-                // A follower of 0.3.0 gives no sums.
-                Err(error) if error.code() == Some(Code::NotFound) => break,
-                Err(error) => return Err(explain(error)),
-            }
+        let (mut balance, heights) =
+            (i128::from(self.proved.balance.0), *self.period.start()..=self.proved.height);
+        match self.keepers.agreed(async |node| self.change_since_opening(node).await).await {
+            Ok(change) => return Ok(balance - change),
+            // A follower of 0.3.0 gives no sums.
+            Err(error) if error.code() == Some(Code::NotFound) => {}
+            Err(error) => return Err(explain(error)),
         }
         let undo = async |lines: &[StatementLine]| {
             balance -= lines.iter().map(|line| line.movement.change()).sum::<i128>();
             Ok(())
         };
-        self.read(height..=until_height, None, undo).await?;
+        self.read(heights, None, undo).await?;
         Ok(balance)
+    }
+
+    async fn change_since_opening(&self, keeper: &Node) -> Result<i128, Error> {
+        let Balance { account, height: until_height, .. } = self.proved;
+        let (mut change, mut height) = (0, *self.period.start());
+        while height <= until_height {
+            let query = SumQuery { height, until_height };
+            let read = |node: Node| async move { node.statement_sum(account, query).await };
+            let sum = keeper.insist(self.timeout, read).await?;
+            (change, height) = (change + sum.change(), sum.last_height.next());
+        }
+        Ok(change)
     }
 
     /// Gives the period's lines, a page at a time.
@@ -176,8 +195,9 @@ impl Book<'_> {
                 reference,
                 ..StatementQuery::default()
             };
-            let read = async |node: &Node| node.statement(self.proved.account, query).await;
-            let page = until(Instant::now() + self.timeout, self.follower, &read)
+            let page = self
+                .keepers
+                .page(self.proved.account, query, self.timeout)
                 .await
                 .map_err(explain)?;
             // With no `next`, the page ends where the follower's statements do for now.
@@ -187,7 +207,7 @@ impl Book<'_> {
             };
             let fits =
                 page.first_height == next.height && end > next && page.lines.iter().all(is_inside);
-            ensure!(fits, "{} gave another page than the one asked for", self.follower.url());
+            ensure!(fits, "the follower gave another page than the one asked for");
             take(&page.lines).await?;
             next = end;
         }

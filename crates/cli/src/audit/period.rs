@@ -1,6 +1,6 @@
 //! Dates, and the blocks that they stand for.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -9,7 +9,6 @@ use jiff::{civil::Date, tz::TimeZone};
 use tollway_client::{Client, Node};
 use tollway_protocol::{Code, Height, Timestamp};
 
-use super::until;
 use crate::{connection::explain, dated::format};
 
 const FORMS: &str = "write a date such as 2027-01-31, or a time such as 2027-01-31T18:00:00+01:00";
@@ -100,10 +99,11 @@ pub async fn last_before(
 ) -> Result<Height> {
     let (mut low, mut high, mut is_low_dated) = (Height::GENESIS, top.next(), true);
     while high.above(low) > 1 {
-        let (middle, deadline) = (Height(low.0.midpoint(high.0)), Instant::now() + timeout);
-        let read = async |node: &Node| node.block(middle).await;
-        let ask = async |node: &Node| until(deadline, node, &read).await;
-        match select_ok(client.nodes().iter().map(|node| Box::pin(ask(node)))).await {
+        let middle = Height(low.0.midpoint(high.0));
+        let read = |node: Node| async move { node.block(middle).await };
+        match select_ok(client.nodes().iter().map(|node| Box::pin(node.insist(timeout, read))))
+            .await
+        {
             Ok((block, _)) if block.time_ms >= time => high = middle,
             Ok(_) => (low, is_low_dated) = (middle, true),
             Err(error) if error.code() == Some(Code::Pruned) => {

@@ -14,7 +14,7 @@ use tollway_protocol::{
     api::{Hex, Stage, TransferReport},
 };
 
-use super::{Audited, from_follower};
+use super::Audited;
 use crate::{
     connection::{Connection, explain},
     exit::Exit,
@@ -69,9 +69,10 @@ pub async fn prove(options: Options) -> Result<Verified> {
         (audited.client(&connection)?, audited.account, *connection.timeout);
     let report = match (height.zip(index), id) {
         (Some((height, index)), _) => {
-            let read =
-                async |node: &Node| node.statement_line(account, Position { height, index }).await;
-            from_follower(client.nodes(), timeout, read).await?.0
+            let read = |node: Node| async move {
+                node.statement_line(account, Position { height, index }).await
+            };
+            client.ask_any_keeper(timeout, read).await.map_err(explain)?
         }
         (None, id) => {
             let id = id.context("give a line's height and index, or --id")?;

@@ -1,6 +1,6 @@
 //! `tollway report`: a period's statement, added up by counterparty.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -13,10 +13,8 @@ use tollway_protocol::{
 };
 
 use super::{
-    books::{Book, Books, Edge, as_balance},
-    period::Period,
+    books::{Book, Books, Edge, Reading, as_balance},
     table::Table,
-    until,
 };
 use crate::{
     connection::{Connection, explain},
@@ -33,7 +31,7 @@ pub struct Options {
     #[arg(required = true, value_name = "ACCOUNT")]
     accounts: Vec<AccountId>,
     #[command(flatten)]
-    period: Period,
+    reading: Reading,
     #[command(flatten)]
     key: KeyOptions,
     #[command(flatten)]
@@ -114,9 +112,9 @@ impl Flows {
 }
 
 pub async fn run(options: Options, output: Output) -> Result<()> {
-    let Options { accounts, period, key, connection } = options;
+    let Options { accounts, reading, key, connection } = options;
     let client = connection.client_as(&key)?;
-    let books = Books::open(&client, accounts[0], &period, *connection.timeout).await?;
+    let books = Books::open(&client, accounts[0], &reading, *connection.timeout).await?;
     let mut table = Table::new(output);
     for account in accounts {
         let rows = rows(&books, account).await.with_context(|| format!("account {account}"))?;
@@ -165,11 +163,12 @@ async fn rows(books: &Books<'_>, account: AccountId) -> Result<impl IntoIterator
     Ok([first].into_iter().chain(payments).chain(end))
 }
 
-async fn entry_at(book: &Book<'_>, account: AccountId, position: Position) -> Result<FeedEntry> {
-    let read = async |node: &Node| node.statement_line(account, position).await;
-    let report =
-        until(Instant::now() + book.timeout, book.follower, &read).await.map_err(explain)?;
-    let found = report.transfer.zip(report.receipt);
+async fn entry_at(book: &Book, account: AccountId, position: Position) -> Result<FeedEntry> {
+    let read = |node: Node| async move { node.statement_line(account, position).await };
+    let ask = async |keeper: &Node| {
+        keeper.insist(book.timeout, read).await.map(|report| report.transfer.zip(report.receipt))
+    };
+    let found = book.keepers.agreed(ask).await.map_err(explain)?;
     let (transfer, receipt) = found.context("the follower has no transfer for one of its lines")?;
     ensure!(receipt.position == position, "the follower gave the receipt of another transfer");
     Ok(FeedEntry { transfer, receipt })

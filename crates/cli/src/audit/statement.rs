@@ -10,8 +10,7 @@ use tollway_protocol::{
 
 use super::{
     Audited,
-    books::{Books, Edge, as_balance},
-    period::Period,
+    books::{Books, Edge, Reading, as_balance},
     table::Table,
 };
 use crate::{connection::Connection, dated, output::Output, reference_cell};
@@ -21,7 +20,7 @@ pub struct Options {
     #[command(flatten)]
     audited: Audited,
     #[command(flatten)]
-    period: Period,
+    reading: Reading,
     #[command(flatten)]
     connection: Connection,
 }
@@ -95,9 +94,9 @@ impl Row {
     }
 }
 
-pub async fn run(Options { audited, period, connection }: Options, output: Output) -> Result<()> {
+pub async fn run(Options { audited, reading, connection }: Options, output: Output) -> Result<()> {
     let client = audited.client(&connection)?;
-    let books = Books::open(&client, audited.account, &period, *connection.timeout).await?;
+    let books = Books::open(&client, audited.account, &reading, *connection.timeout).await?;
     let book = books.of(audited.account).await?;
     let mut balance = book.opening_balance().await?;
 
@@ -120,9 +119,9 @@ pub async fn run(Options { audited, period, connection }: Options, output: Outpu
 }
 
 pub async fn find(Search { options, reference, hex }: Search, output: Output) -> Result<()> {
-    let Options { audited, period, connection } = options;
+    let Options { audited, reading, connection } = options;
     let (client, reference) = (audited.client(&connection)?, reference.or(hex).unwrap_or_default());
-    let books = Books::open(&client, audited.account, &period, *connection.timeout).await?;
+    let books = Books::open(&client, audited.account, &reading, *connection.timeout).await?;
     let (mut table, mut is_found) = (Table::new(output), false);
     let print = async |lines: &[StatementLine]| {
         is_found |= !lines.is_empty();

@@ -22,6 +22,7 @@ mod durability;
 mod export;
 mod fares;
 mod foreign_folders;
+mod forged_statements;
 mod former_validators;
 mod gaps;
 mod gates;

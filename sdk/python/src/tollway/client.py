@@ -328,8 +328,9 @@ class Client:
         until_height: int | None = None,
         reference: bytes | None = None,
     ) -> Statement:
-        """A page of an account's statement, on the word of a follower, which may trail the chain.
+        """A page of an account's statement, on the word of all listed followers that keep it.
 
+        It raises `NodeError` if they differ. They may trail the chain.
         It ends with block `until_height` at the latest. Waits while followers lack blocks that the
         page needs, and raises `RefusedError` if no node keeps statements of them. With a
         `reference` it has only such lines, and may be empty though it has a `next`.

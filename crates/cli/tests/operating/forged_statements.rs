@@ -1,0 +1,186 @@
+//! A validator that offers statements of its own making, beside the reader's follower.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use axum::{Json, body::to_bytes, http::StatusCode, response::IntoResponse};
+use serde_json::{Value, json};
+use tempfile::{TempDir, tempdir};
+use tollway_client::{Client, Error};
+use tollway_protocol::{
+    AccountId, Code, Height,
+    api::{Problem, StatementQuery},
+};
+use tollway_rig::local::{LocalNetwork, TIMEOUT};
+
+use crate::{
+    gateway,
+    program::{UNPROVEN, eventually, exit_with, running_network, succeed},
+};
+
+const SHOP: AccountId = AccountId(2);
+const COMMANDS: [&str; 3] = ["statement 2", "report 2", "find 2 --reference invoice"];
+
+/// Nodes 4 and 5 are followers. Account 1 has paid the shop 70 and 25, and both have the lines.
+async fn paid_shop() -> (TempDir, LocalNetwork) {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "--followers 2").await;
+    for amount in [70, 25] {
+        succeed(
+            root.path(),
+            &format!("pay --dir network --from 1 --to 2 --amount {amount} --reference invoice"),
+        );
+    }
+    for follower in client(&network, &network.folder().apis()[4..]).nodes() {
+        let has_both = async || {
+            let page = follower.statement(SHOP, StatementQuery::default()).await.ok()?;
+            (page.lines.len() == 2).then_some(())
+        };
+        eventually("the follower has both lines", has_both).await;
+    }
+    (root, network)
+}
+
+fn client(network: &LocalNetwork, urls: &[String]) -> Client {
+    Client::new(network.folder().spec().unwrap().into(), urls).unwrap()
+}
+
+/// Stands for validator 3. It answers as a follower does, but for what `forge` does to a page.
+async fn liar(network: &LocalNetwork, forge: fn(&mut Value)) -> String {
+    let follower = network.folder().api(5).to_owned();
+    gateway::serve(move |asked| {
+        let follower = follower.clone();
+        async move {
+            // The commands' probe gets the truth.
+            let is_page = asked.path.contains("/statement?") && !asked.path.contains("limit=1");
+            let answer = asked.pass_to(&follower).await;
+            if !is_page || !answer.status().is_success() {
+                return answer;
+            }
+            let body = to_bytes(answer.into_body(), usize::MAX).await.unwrap();
+            let mut page = serde_json::from_slice(&body).unwrap();
+            forge(&mut page);
+            Json(page).into_response()
+        }
+    })
+    .await
+}
+
+fn hide_all(page: &mut Value) {
+    page["lines"] = json!([]);
+}
+
+/// Follower 4, but it refuses so many reads of statements first.
+async fn own_follower(network: &LocalNetwork, code: Code, refusals: usize) -> String {
+    let (follower, reads) = (network.folder().api(4).to_owned(), Arc::new(AtomicUsize::new(0)));
+    gateway::serve(move |asked| {
+        let follower = follower.clone();
+        let refuses = asked.path.contains("/statement") && reads.fetch_add(1, Relaxed) < refusals;
+        async move {
+            if !refuses {
+                return asked.pass_to(&follower).await;
+            }
+            let problem = Problem::new(code, 0);
+            (StatusCode::from_u16(problem.status).unwrap(), Json(problem)).into_response()
+        }
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_writes_no_statement_beside_a_follower_that_is_behind_or_lacks_the_period() {
+    let (root, network) = paid_shop().await;
+    let forgeries: [fn(&mut Value); 2] = [hide_all, |page| {
+        if let Some(line) = page["lines"].get_mut(0) {
+            line["movement"]["counterparty"] = json!(66);
+        }
+    }];
+    for forge in forgeries {
+        let liar = liar(&network, forge).await;
+        for (code, refusals) in [(Code::NotReady, 3), (Code::Pruned, usize::MAX)] {
+            let listed = async || {
+                let own = own_follower(&network, code, refusals).await;
+                [&network.folder().apis()[..3], &[liar.clone(), own]].concat()
+            };
+            for command in COMMANDS {
+                let command =
+                    format!("{command} --dir network --node {}", listed().await.join(","));
+                exit_with(root.path(), &command, UNPROVEN, "name it with --follower");
+                let named = format!("{command} --follower {}", network.folder().api(4));
+                let rows = succeed(root.path(), &named).to_string();
+                assert!(
+                    rows.contains(r#""counterparty":1,"#) && !rows.contains(r#""counterparty":66"#),
+                    "{rows}"
+                );
+            }
+            let client = client(&network, &listed().await);
+            let page = client.statement(SHOP, StatementQuery::default(), TIMEOUT).await;
+            assert!(matches!(page, Err(Error::Disputed(_))), "{page:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_hides_no_line_by_claiming_fewer_blocks() {
+    let (_root, network) = paid_shop().await;
+    let start_late: fn(&mut Value) = |page| {
+        hide_all(page);
+        page["first_height"] = page["last_height"].clone();
+    };
+    let end_early: fn(&mut Value) = |page| {
+        hide_all(page);
+        page["last_height"] = page["first_height"].clone();
+    };
+    for (forge, newest_first) in
+        [(start_late, false), (start_late, true), (end_early, false), (end_early, true)]
+    {
+        let urls = [liar(&network, forge).await, network.folder().api(4).to_owned()];
+        let query = StatementQuery { newest_first, ..StatementQuery::default() };
+        match client(&network, &urls).statement(SHOP, query, TIMEOUT).await {
+            Ok(page) => assert!(page.next.is_some(), "{page:?} passes for the whole"),
+            Err(error) => assert!(matches!(error, Error::Disputed(_)), "{error}"),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn honest_followers_need_no_naming_though_one_lacks_the_period_or_nodes_are_down() {
+    let (root, mut network) = paid_shop().await;
+    let all = network.folder().apis();
+    let is_read = |urls: &[String]| {
+        for command in COMMANDS {
+            let rows =
+                succeed(root.path(), &format!("{command} --dir network --node {}", urls.join(",")));
+            assert!(rows.to_string().contains(r#""counterparty":1,"#), "{command}: {rows}");
+        }
+    };
+    is_read(&all);
+    let both = client(&network, &all);
+    for newest_first in [false, true].repeat(5) {
+        let mut query =
+            StatementQuery { newest_first, limit: Some(1), ..StatementQuery::default() };
+        let first = both.statement(SHOP, query, TIMEOUT).await.unwrap();
+        (query.height, query.index) = first.next.map(|it| (it.height, it.index)).unzip();
+        let second = both.statement(SHOP, query, TIMEOUT).await.unwrap();
+        assert_eq!((first.lines.len(), second.lines.len(), second.next), (1, 1, None));
+        assert_eq!(first.first_height.min(second.first_height), Height(1));
+    }
+    let pruned = own_follower(&network, Code::Pruned, usize::MAX).await;
+    is_read(&[&all[..4], &[pruned, all[5].clone()]].concat());
+    network.kill(3);
+    network.kill(4);
+    is_read(&all);
+}
+
+/// Nothing tells such a list from one with a dead validator and an honest follower.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the liar's page")]
+async fn known_bug_a_validator_writes_no_statement_while_the_unnamed_follower_is_down() {
+    let (_root, mut network) = paid_shop().await;
+    let urls = [liar(&network, hide_all).await, network.folder().api(4).to_owned()];
+    network.kill(4);
+    let page = client(&network, &urls).statement(SHOP, StatementQuery::default(), TIMEOUT).await;
+    assert!(page.is_err(), "the liar's page was taken: {page:?}");
+}
