@@ -36,7 +36,7 @@ A liar that signs nothing still counts twice if every listed address that is up 
 
 **What it costs.**
 
-- A gate that reaches only one node, or only unsigning nodes through one address, gets `Unknown` with the refusal, and no `Declined`. The promise of two nodes' word demands that.
+- A gate that lists one address, and finds one node there in ten requests, takes that node's word. It first got `Unknown`, and opened for 30 of 30 blocked cards.
 - A decline with no signatures takes eleven requests or more, in three rounds at a gate. One listed address that is silent, or accepts, prevents it.
 - Every decline takes a second request. One that no second node confirms takes nine more, and is then passed on as provisional away from a gate.
 - A gate's payment always names its key, so it has terms: it is 30 to 40 bytes longer, and a statement shows it as `pay`.

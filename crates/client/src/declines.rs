@@ -33,7 +33,8 @@ pub(crate) enum Backing {
     /// Too few to act on. At a gate this is the first refusal. Elsewhere it comes from two nodes, or from the
     /// only one that answers however often the client asks.
     Short,
-    /// Two nodes, or for a cancel f + 1, which include an honest one.
+    /// Two nodes, or for a cancel f + 1, which include an honest one. At a gate that lists one address, also
+    /// the only node that answers there.
     Enough,
 }
 

@@ -164,6 +164,12 @@ impl Node {
         Self { single_use: permit.ok().map(Arc::new), ..self.clone() }
     }
 
+    /// The same, but it waits until another may be opened.
+    pub(crate) async fn once_connected_anew(self) -> Self {
+        let permit = Arc::<Semaphore>::clone(&self.single_use_permits).acquire_owned().await;
+        Self { single_use: permit.ok().map(Arc::new), ..self }
+    }
+
     pub fn spec(&self) -> &ChainSpec {
         &self.verifier.spec
     }

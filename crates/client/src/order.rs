@@ -95,7 +95,8 @@ impl Client {
     ///
     /// It returns [`Update::Declined`] as soon as two nodes have turned the order away. With `or_cancel` it first
     /// tries for the rest of the time to make that final, and waits for no top-up that does not count yet. If only
-    /// one node refuses, it returns [`OrderOutcome::Unknown`] with that refusal.
+    /// one node refuses, it returns [`OrderOutcome::Unknown`] with that refusal, unless the client lists one address
+    /// and ten requests there find no other node.
     ///
     /// After a decline or [`OrderOutcome::Unknown`] the order may yet be paid. Finish it later, with [`Self::pay`]
     /// if the rider was let through and with [`Self::cancel`] if not.

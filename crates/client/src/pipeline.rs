@@ -323,17 +323,24 @@ impl Driver {
                     connection,
                     counts_refusals,
                 } => {
-                    let node = match connection {
-                        Connection::Shared => self.nodes[node].clone(),
-                        Connection::New => self.nodes[node].over_new_connection(),
-                    };
+                    let node = self.nodes[node].clone();
                     let errand = match kind {
                         Kind::Submit if counts_refusals => Errand::SubmitAndAskWho,
                         Kind::Submit => Errand::Submit,
                         Kind::LookUp => Errand::LookUp(question),
                     };
                     let responses = self.responses.clone();
-                    let task = tokio::spawn(request(id, node, errand, transfers, wait, responses));
+                    let task = tokio::spawn(async move {
+                        let node = match (connection, &errand) {
+                            (Connection::Shared, _) => node,
+                            // Over the shared one, a liar that has it would confirm its own refusal.
+                            (Connection::New, Errand::SubmitAndAskWho) => {
+                                node.once_connected_anew().await
+                            }
+                            (Connection::New, _) => node.over_new_connection(),
+                        };
+                        request(id, node, errand, transfers, wait, responses).await;
+                    });
                     self.tasks.insert(id, task.abort_handle());
                 }
                 Action::Cancel(id) => self.tasks.remove(&id).iter().for_each(AbortHandle::abort),

@@ -32,6 +32,7 @@ from tollway import (
 
 FARE, TAP_LIFETIME_MS = 250, 6 * 24 * 3600 * 1000
 SETTLING_SECONDS, CRASHED_AFTER_MS = 20, 60_000
+BLOCKED = "insufficient_reserve", "frozen", "wrong_key", "bad_signature", "tap_used"
 
 #: A tap is `waiting`, and then `let in` or `refused`. Whoever decides that first holds.
 TABLE = """CREATE TABLE IF NOT EXISTS taps (
@@ -67,6 +68,9 @@ class Gate:
 
         order, left = self.order(name, terms, placed_at), ends_at - time.monotonic()
         answer = await self.client.pay_within(order, self.key, left, or_cancel=True)
+        # Time ran out before a second node confirmed it. That is no outage.
+        if isinstance(answer, Unknown) and answer.last_refusal in BLOCKED:
+            answer = Declined(answer.last_refusal)
         # Offline, the operator bears the risk of one fare for each card.
         is_offline = isinstance(answer, Unknown) and not self.is_owed_by(tap.card)
         verdict = "let in" if is_offline or isinstance(answer, Paid) else "refused"

@@ -1,6 +1,7 @@
 """The examples, run as their readers would run them."""
 
 import asyncio
+import json
 import os
 import signal
 import sqlite3
@@ -101,6 +102,24 @@ async def test_a_gate_opens_refuses_and_falls_back_to_the_offline_tap(tmp_path: 
         assert gate("", "--settle") == ["0 left open"]
         balances = [await final_balance(Folder(network), card) for card in (2, 3, 4, PAUPER)]
     assert balances == [BALANCE - 500, BALANCE - 250, BALANCE - 250, 0]
+
+
+async def test_a_gate_that_reaches_one_node_refuses_an_empty_card(tmp_path: Path) -> None:
+    funding = f"first_account,count,balance\n0,30,{BALANCE}\n{PAUPER},1,0\n"
+    (tmp_path / "funding.csv").write_text(funding)
+    network, options = tmp_path / "network", ["--funding", str(tmp_path / "funding.csv")]
+    words = command("gate.py", "--dir", network, "--account", 1, "--database", tmp_path / "taps")
+    with running_nodes(network, *options, "--burn-us", "0"):
+        cluster = json.loads((network / "cluster.json").read_text())
+        (network / "cluster.json").write_text(json.dumps(cluster | {"nodes": cluster["nodes"][:1]}))
+        # On a busy machine the refusal may miss a short deadline.
+        said = (
+            subprocess.check_output(
+                [*words, "--deadline", str(2**n)], input=f"{PAUPER} {n + 1}\n", text=True
+            )
+            for n in range(7)
+        )
+        assert "refuse: declined\n" in said
 
 
 async def test_each_fare_is_charged_once_across_crashes(folder: Folder, tmp_path: Path) -> None:

@@ -83,7 +83,7 @@ async fn a_replaced_key_is_declined_with_no_read_and_its_heir_pays() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_gate_that_lists_only_followers_declines_an_empty_card_even_with_one_of_them_down() {
+async fn a_gate_that_lists_only_followers_or_one_node_declines_an_empty_card() {
     let root = tempdir().unwrap();
     let mut network = running_network(root.path(), "--followers 3").await;
     let (spec, key) =
@@ -95,6 +95,12 @@ async fn a_gate_that_lists_only_followers_declines_an_empty_card_even_with_one_o
         let answer = client.pay_within(&order, &key, None, TIMEOUT).await;
         assert_eq!(answer, Update::Declined(Code::InsufficientReserve), "{id}");
         network.kill(6);
+    }
+    for node in [0, 4] {
+        let client = Client::new(client.spec().clone(), [network.folder().api(node)]).unwrap();
+        let order = Order::new("alone", now(), RIDER, Payee::Account(GATE), Amount(2 * BALANCE));
+        let answer = client.pay_within(&order.unwrap(), &key, None, TIMEOUT).await;
+        assert_eq!(answer, Update::Declined(Code::InsufficientReserve), "node {node} alone");
     }
 }
 

@@ -117,7 +117,10 @@ impl Tally {
     fn judge(&mut self, code: Code) -> Option<Backing> {
         let nodes = self.nodes_giving(code);
         self.agreeing = self.agreeing.max(nodes);
-        let backing = if nodes >= self.enough {
+        // A gate that can reach no second node would otherwise open for every blocked card.
+        let is_only_word =
+            self.stakes == Stakes::Gate && self.listed == 1 && self.has_found_no_other();
+        let backing = if nodes >= self.enough || is_only_word {
             Some(Backing::Enough)
         } else if nodes >= self.declining
             || self.has_found_no_other()

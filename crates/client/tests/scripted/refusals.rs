@@ -201,13 +201,27 @@ async fn assert_undecided(stage: &Stage, call: Call, client: &Client) {
 }
 
 #[tokio::test]
-async fn a_liar_under_several_names_or_alone_turns_no_rider_away_and_cancels_no_order() {
-    for call in [Call::Gate, Call::GateOrCancel, Call::PayOrCancel] {
-        for names in [1, 4] {
-            let stage = Stage::new(&[Script::Decline(Code::InsufficientReserve); 4]).await;
-            assert_undecided(&stage, call, &stage.client_with_aliases(&vec![0; names])).await;
-        }
+async fn a_liar_under_several_names_turns_no_rider_away_and_alone_cancels_no_order_away_from_a_gate()
+ {
+    let several = [Call::Gate, Call::GateOrCancel, Call::PayOrCancel].map(|call| (call, 4));
+    for (call, names) in several.into_iter().chain([(Call::PayOrCancel, 1)]) {
+        let stage = Stage::new(&[Script::Decline(Code::InsufficientReserve); 4]).await;
+        assert_undecided(&stage, call, &stage.client_with_aliases(&vec![0; names])).await;
     }
+}
+
+#[tokio::test]
+async fn a_liar_that_has_the_gates_connection_turns_none_of_many_riders_away() {
+    let stage = Stage::new(&[Script::FirstRefuses(Code::Frozen); 4]).await;
+    let (client, placed_at) =
+        (stage.client_through_balancer().await, stage.world().chain.tip().time);
+    let ride = async |number: u64| {
+        tokio::time::sleep(Duration::from_millis(2 * number)).await;
+        let to = Payee::Account(AccountId(2));
+        let order = Order::new(&number.to_string(), placed_at, RIDER, to, Amount(1)).unwrap();
+        answer(Call::Gate, &client, order, PLENTY).await
+    };
+    assert_eq!(futures::future::join_all((0..20).map(ride)).await, [Answer::Paid; 20]);
 }
 
 #[tokio::test]
@@ -258,13 +272,7 @@ async fn a_client_of_one_node_hears_its_decline_and_cancels_on_a_proved_balance(
     let stage = Stage::new(&[Script::Decline(code); 4]).await;
     let (client, dear) = (stage.client_of([0]), fare_of(&stage, OPENING_BALANCE));
     assert_eq!(answer(Call::Pay, &client, dear, PLENTY).await, Answer::Declined(code));
-    let (key, soon) = (SEED.account_key(RIDER), Duration::from_millis(200));
-    let unknown = |last_refusal| Update::Done(OrderOutcome::Unknown { last_refusal });
-    let mut at_gate = unknown(None);
-    while at_gate == unknown(None) {
-        at_gate = client.pay_within(&dear, &key, None, soon).await;
-    }
-    assert_eq!(at_gate, unknown(Some(code)));
+    assert_eq!(answer(Call::Gate, &client, dear, PLENTY).await, Answer::Declined(code));
     assert_eq!(answer(Call::PayOrCancel, &client, dear, PLENTY).await, Answer::Cancelled);
 }
 
