@@ -647,13 +647,13 @@ Each verdict is by a model that wrote none of the change, and read it without ru
 
 | Test | Old | New | Reason | Verdict and state |
 |---|---|---|---|---|
-| `a_command_that_is_typed_again_pays_anew_only_if_it_had_finished`, `an_unfinished_opening_is_noticed_from_another_folder`, `an_unfinished_payment_that_has_expired_unpaid_is_signed_anew`, `a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment`, `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes`, `an_unfinished_payment_is_found_once_with_any_copy_of_genesis`, `a_payment_that_is_resolved_while_its_run_hangs_is_finished`, `a_run_that_is_typed_again_makes_no_payment_of_its_own_beside_resolve`, `a_cancelled_payment_is_not_signed_anew_and_a_cancelled_freeze_is`, `a_cancel_is_reported_before_its_payment_counts_as_finished`, `known_bug_an_interrupted_pay_that_is_retyped_without_its_notes_pays_once`, `a_run_that_stalls_while_it_saves_its_claim_gets_none_once_its_twin_has_finished` | A retyped command with no order finds its note | Deleted. With a given key it sends nothing, and its printed flags pay once: the two `…_moves_money_only_by_order_and_then_once`, `the_printed_flags_pay_once_…`, `an_old_note_is_named_wherever_it_is_and_whatever_key_is_given`. With a test key each run pays | No notes are written (C8, C15) | As strict for real keys. That `resolve` prints before it ends a note had lost its test |
-| `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing`, `a_run_that_begins_after_its_payments_whole_folder_was_moved_sends_nothing`, `a_run_that_begins_after_another_users_payment_was_moved_sends_nothing`, `a_used_name_stops_another_users_run_and_confirms_no_guess_at_its_terms`, `a_run_that_is_still_saving_sends_nothing_once_another_has_called_the_payment_unpaid`, `a_run_that_stalls_while_it_confirms_saves_nothing_once_the_payment_is_called_unpaid`, `a_run_that_stalls_before_its_file_has_a_name_saves_nothing_once_another_has_finished`, Python's `test_a_saved_name_pays_once_across_a_key_file_and_a_signing_command` (now `test_an_order_pays_once_across_…`) | Marks and drafts stop a late run | Deleted. A late run has an order, and reports the one payment | No marks (C14, C36) | As strict for orders. Nothing covered the marks of 0.4.0 |
-| `a_change_of_control_is_made_again_only_if_it_was_undone`, `control_that_was_handed_on_is_not_handed_on_again_for_want_of_witnesses`, `an_own_change_stays_unfinished_while_too_few_nodes_show_it`, `an_unfinished_freeze_is_finished_though_the_node_is_not_ready_at_first`, `a_hold_is_made_again_only_if_it_has_ended` | A retyped control command or hold is skipped while the first is in force | It is always made again: C15's two tests | A repeat is a new act | Weaker: an account's own repeated change went untested |
+| `a_command_that_is_typed_again_pays_anew_only_if_it_had_finished`, `an_unfinished_opening_is_noticed_from_another_folder`, `an_unfinished_payment_that_has_expired_unpaid_is_signed_anew`, `a_run_that_waits_for_its_gateway_and_an_equal_one_make_one_payment`, `an_unfinished_payment_is_found_though_the_home_folder_comes_and_goes`, `an_unfinished_payment_is_found_once_with_any_copy_of_genesis`, `a_payment_that_is_resolved_while_its_run_hangs_is_finished`, `a_run_that_is_typed_again_makes_no_payment_of_its_own_beside_resolve`, `a_cancelled_payment_is_not_signed_anew_and_a_cancelled_freeze_is`, `a_cancel_is_reported_before_its_payment_counts_as_finished`, `known_bug_an_interrupted_pay_that_is_retyped_without_its_notes_pays_once`, `a_run_that_stalls_while_it_saves_its_claim_gets_none_once_its_twin_has_finished` | A retyped command with no order finds its note | Deleted. With a given key it sends nothing, and its printed flags pay once: the two `…_moves_money_only_by_order_and_then_once`, `the_printed_flags_pay_once_…`, `an_old_note_is_named_wherever_it_is_and_whatever_key_is_given`. With a test key each run pays | No notes are written (C8, C15) | As strict for real keys. That `resolve` prints before it ends a note had lost its test. **Closed:** that test is back |
+| `a_run_that_begins_after_its_payments_file_was_moved_sends_nothing`, `a_run_that_begins_after_its_payments_whole_folder_was_moved_sends_nothing`, `a_run_that_begins_after_another_users_payment_was_moved_sends_nothing`, `a_used_name_stops_another_users_run_and_confirms_no_guess_at_its_terms`, `a_run_that_is_still_saving_sends_nothing_once_another_has_called_the_payment_unpaid`, `a_run_that_stalls_while_it_confirms_saves_nothing_once_the_payment_is_called_unpaid`, `a_run_that_stalls_before_its_file_has_a_name_saves_nothing_once_another_has_finished`, Python's `test_a_saved_name_pays_once_across_a_key_file_and_a_signing_command` (now `test_an_order_pays_once_across_…`) | Marks and drafts stop a late run | Deleted. A late run has an order, and reports the one payment | No marks (C14, C36) | As strict for orders. Nothing covered the marks of 0.4.0. **Closed:** `a_file_that_0_4_0_saved_is_named_after_it_has_been_moved` |
+| `a_change_of_control_is_made_again_only_if_it_was_undone`, `control_that_was_handed_on_is_not_handed_on_again_for_want_of_witnesses`, `an_own_change_stays_unfinished_while_too_few_nodes_show_it`, `an_unfinished_freeze_is_finished_though_the_node_is_not_ready_at_first`, `a_hold_is_made_again_only_if_it_has_ended` | A retyped control command or hold is skipped while the first is in force | It is always made again: C15's two tests | A repeat is a new act | Weaker: an account's own repeated change went untested. **Closed:** `a_refused_repeat_of_a_change_of_control_says_that_an_earlier_run_may_have_made_it` |
 | `what_a_run_prints_before_it_sends_finishes_its_payment_where_none_of_its_files_are` | A run prints a code, which finishes it | C35's test, with codes that 0.4.0 printed | No codes are printed | Adequate, though the case with a change of fees is gone |
 | `each_payment_that_0_3_0_left_unfinished_is_paid_once`, and 0_4_0 | The retyped command finishes it | It names the note with exit code 4, and `resolve` settles it. Same balances | C8 | As strict |
-| `a_payment_that_was_saved_during_an_outage_is_paid_once_with_the_right_fee_and_key` (now `…_begun_…`), `a_payment_that_was_signed_before_its_key_was_put_in_does_not_bar_the_command`, the eight `learning::all_works_…`, `the_pages_on_paying_work_on_a_real_network`, `the_readme_and_the_pages_on_paying_work_on_a_test_network`, Python's `test_every_command_that_signs_takes_a_signing_command` | Payments with a key and no order, and `cancel FILE` of them | The same by order, and `--cancel` | C8 | Weaker: the outage with a risen fee was tested only by order |
-| `another_version_of_a_saved_payment_is_that_payment`, `a_payment_that_was_saved_during_an_outage_can_be_cancelled_by_its_payee_and_resolved`, `a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired`, `a_payment_from_an_account_that_does_not_exist_is_proved_unpaid`, `a_payment_that_was_in_flight_at_a_change_of_key_is_resolved_by_the_present_key_or_a_credential`, `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key` | The command makes the file or transfer with a given key | The test, the library or a test key makes it. The same is demanded of it | The command no longer can | Nearly as strict. The test of a wrong key lost its first check for exit code 4, and that of an unknown account gained a timeout of two minutes |
+| `a_payment_that_was_saved_during_an_outage_is_paid_once_with_the_right_fee_and_key` (now `…_begun_…`), `a_payment_that_was_signed_before_its_key_was_put_in_does_not_bar_the_command`, the eight `learning::all_works_…`, `the_pages_on_paying_work_on_a_real_network`, `the_readme_and_the_pages_on_paying_work_on_a_test_network`, Python's `test_every_command_that_signs_takes_a_signing_command` | Payments with a key and no order, and `cancel FILE` of them | The same by order, and `--cancel` | C8 | Weaker: the outage with a risen fee was tested only by order. **Closed:** `what_was_signed_with_no_order_during_an_outage_is_made_once_at_the_risen_fee` |
+| `another_version_of_a_saved_payment_is_that_payment`, `a_payment_that_was_saved_during_an_outage_can_be_cancelled_by_its_payee_and_resolved`, `a_payment_with_the_wrong_key_is_proved_unpaid_once_it_has_expired`, `a_payment_from_an_account_that_does_not_exist_is_proved_unpaid`, `a_payment_that_was_in_flight_at_a_change_of_key_is_resolved_by_the_present_key_or_a_credential`, `a_plain_payment_is_exported_as_one_whether_or_not_it_names_its_key` | The command makes the file or transfer with a given key | The test, the library or a test key makes it. The same is demanded of it | The command no longer can | Nearly as strict. The test of a wrong key lost its first check for exit code 4, and that of an unknown account gained a timeout of two minutes. The first check is back |
 | `a_sponsored_account_pays_with_its_own_key_and_no_more_than_it_has`, `controllers_freezes_holds_mandates_and_tap_counters_outlast_a_new_genesis_and_lost_disks`, the tests through `opens_whole_and_goes_on` | Exit code 3 after 15 s, with the reason | By order: 8 with the same reason, or in the first 3 by `--or-cancel`, with no reason | An order stays open for ten minutes | Slightly weaker. The sponsored test dropped the reason, which the new test of an empty account covers |
 | Python's `test_a_faulty_signing_command_is_named_and_nothing_is_paid` | Exit code 1 from `pay` with no order | From `freeze` | C8 | As strict |
 | `blackbox/commands.py`, C8 | A retyped `pay` pays once (never reached) | A key with no order exits with 2 and pays nothing. With the printed flags, a run that is killed while the validators are stopped, and retyped twice without its files, pays once | C8 | Stricter |
@@ -671,7 +671,8 @@ Each verdict is by a model that wrote none of the change, and read it without ru
 | `inbound::tests::a_peer_that_floods_a_stalled_engine_takes_no_other_peers_places` | The honest peer's message is read, last | It is read third, behind one of each flooder | Peers are read in turns | Stricter: the count and that nobody is blocked remain |
 | Two assertions on `open_votes` in node `sync::fence::tests` | The block | The block and the vote's view | Its return type | Stricter, though neither covers a repeated block |
 | `known_bug_the_status_of_a_follower_that_hears_nobody_does_not_say_how_far_behind_it_is`, now without `known_bug_` | That it fails | The same body passes | Fixed | It is no longer expected to fail, so it needs no verdict |
-| `a_payment_that_is_made_never_ends_as_failed` | Two runs with no order raced for one `--save` file | It has an order | C8 | Weaker, since that code remains for test keys |
+| `a_payment_that_is_made_never_ends_as_failed` | Two runs with no order raced for one `--save` file | It has an order | C8 | Weaker, since that code remains for test keys. **Closed:** `two_runs_with_no_order_that_race_for_one_file_make_one_transfer` |
 | The checker's verdict on conflicting votes | The f of genesis, and plain votes | Each committee's f, each validator's own finalizations, and sealed votes | [It blamed an honest validator](bugs/bug-checker-takes-f-from-genesis.md) | Stricter, but after a committee grows, where the old check was unsound. The new part trusts a node's own word, and excuses one that is starting |
 | The black box's `partitions`, `open-block`, `lone-follower` and `combined` | The recorder shared the nodes' cores | It has one more of its own | It starved, and the runs failed on time | Limits, seeds and workloads are unchanged. It is slightly easier, since nodes no longer compete with the recorder |
 | The manual's budget of words | 41,000 for all pages | 33,400, without the promises and the known issues | No budget may be a reason to leave out a promise or a bug | As strict for the counted pages. The two lists are now unbounded |
+| `a_refused_repeat_of_a_change_of_control_says_that_an_earlier_run_may_have_made_it`, `a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next_network` | A change of control that is not made exits with 3 | It exits with 4 and the same reason, and `resolve` then exits with 3 | [An earlier run may have made it](bugs/bug-retyped-new-key-is-called-refused.md) | Accepted, as a changed rule. The reason and the final no are both still demanded, and the first test has three more commands |

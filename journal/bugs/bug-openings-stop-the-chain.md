@@ -29,6 +29,8 @@ The independent test of this fix saw no eviction under floods of openings, key c
 That was on crowded cores, and is not traced. No budget counts the time of `derive` itself.
 
 **Cost.** A node now checks the keys of openings that a block goes on to refuse, which it used to skip. So a liar's unfunded openings cost each node about a signature each, within the bounds on a lane's junk.
+The first version checked a copy's key again, though its signature is remembered. `batches_that_are_never_named_cost_their_victim_little` then failed, with 1.4 cores where 1 is allowed. Sound keys are now remembered as signatures are.
+A liar that signs new openings for every batch, or repeats weak keys, still costs a check for each.
 A plain transfer costs one more look at its payee.
 
 **Tests.** `new_keys_are_checked_before_a_batch_is_claimed_and_so_before_any_view_needs_them` and `a_new_key_is_judged_by_what_its_batch_knows_and_is_not_checked_again`.

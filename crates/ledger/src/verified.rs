@@ -5,12 +5,16 @@
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tollway_protocol::{Batch, ChainSpec, Hash};
+use tollway_protocol::{Batch, ChainSpec, Hash, PublicKey};
 
 use crate::{DamagedKey, State, limits::VERIFIED_TRANSFERS};
 
 #[derive(Debug, Default)]
-pub struct Verified(Mutex<Generations>);
+pub struct Verified {
+    transfers: Mutex<Generations>,
+    /// The new keys of such transfers, which take as long to check.
+    sound_keys: Mutex<Generations>,
+}
 
 #[derive(Debug, Default)]
 struct Generations {
@@ -46,20 +50,36 @@ impl Verified {
             new.extend(hashed.filter(|&(hash, _)| distinct.insert(hash)));
         }
         assert!(new.iter().all(|(_, signed)| signed.transfer.last_signer().0 < keys.accounts()));
-        let known = self.0.lock();
-        new.retain(|(hash, _)| !known.newer.contains(hash) && !known.older.contains(hash));
+        let known = self.transfers.lock();
+        new.retain(|(hash, _)| !known.contains(hash));
         drop(known);
 
         if !keys.are_signed(spec, new.iter().map(|&(_, signed)| signed))? {
             return Ok(Verification::Forged);
         }
-        let mut known = self.0.lock();
+        let mut known = self.transfers.lock();
         new.iter().for_each(|&(&hash, _)| known.insert(hash));
         Ok(Verification::Signed { copies: count - new.len() })
+    }
+
+    /// [`PublicKey::is_weak`], at no cost for a sound key that was checked lately.
+    pub fn is_weak(&self, key: &PublicKey) -> bool {
+        if self.sound_keys.lock().contains(&Hash(key.0)) {
+            return false;
+        }
+        let is_weak = key.is_weak();
+        if !is_weak {
+            self.sound_keys.lock().insert(Hash(key.0));
+        }
+        is_weak
     }
 }
 
 impl Generations {
+    fn contains(&self, hash: &Hash) -> bool {
+        self.newer.contains(hash) || self.older.contains(hash)
+    }
+
     fn insert(&mut self, hash: Hash) {
         if self.newer.len() == VERIFIED_TRANSFERS {
             std::mem::swap(&mut self.newer, &mut self.older);
@@ -72,6 +92,16 @@ impl Generations {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_sound_key_is_remembered() {
+        let (verified, sound) =
+            (Verified::default(), tollway_protocol::SecretKey::generate().public());
+        for _ in 0..2 {
+            assert!(verified.is_weak(&PublicKey([0; 32])) && !verified.is_weak(&sound));
+        }
+        assert_eq!(verified.sound_keys.lock().newer, HashSet::from_iter([Hash(sound.0)]));
+    }
 
     #[test]
     fn only_the_latest_transfers_are_remembered() {

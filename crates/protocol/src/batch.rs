@@ -82,9 +82,14 @@ impl Batch {
     /// Each new key takes as long to check as a signature, so the answer is kept. Lanes ask as the batch
     /// arrives, and no view's deadline runs while they do.
     pub fn weak_keys(&self) -> &[PublicKey] {
+        self.weak_keys_by(PublicKey::is_weak)
+    }
+
+    /// The same, for a caller that remembers keys from other batches.
+    pub fn weak_keys_by(&self, is_weak: impl Fn(&PublicKey) -> bool) -> &[PublicKey] {
         self.weak_keys.get_or_init(|| {
             let new_keys = self.transfers.iter().filter_map(|signed| signed.transfer.new_key());
-            new_keys.filter(|key| key.is_weak()).copied().collect()
+            new_keys.filter(|key| is_weak(key)).copied().collect()
         })
     }
 

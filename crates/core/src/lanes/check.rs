@@ -82,7 +82,7 @@ impl Check {
             let batch = job.opened.clone().or_else(|| job.decode().filter(|_| is_signed()));
             let stage = batch.map(|batch| {
                 // A batch is claimed only after this, so a cut names no keys that a quorum has yet to check.
-                batch.weak_keys();
+                batch.weak_keys_by(|key| verified.is_weak(key));
                 let senders = batch.transfers().iter().map(|signed| signed.transfer.last_signer());
                 match senders.max() {
                     Some(sender) if sender.0 >= keys.accounts() => Stage::UnknownSender(sender),
