@@ -6,6 +6,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
 | [bug-restore-without-an-index-drops-long-files.md](bug-restore-without-an-index-drops-long-files.md) | With its index lost, `restore` drops the end of a long file |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
 | [bug-new-genesis-loses-uncollected-taps.md](bug-new-genesis-loses-uncollected-taps.md) | A new genesis loses every tap that was not collected |
@@ -44,6 +45,13 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-validator-writes-the-statement.md](bug-validator-writes-the-statement.md) | A lying validator wrote the statement, though the reader's follower was listed |
+| [bug-retyped-new-key-is-called-refused.md](bug-retyped-new-key-is-called-refused.md) | A retyped `replace-key` that had worked exited with 3 |
+| [bug-old-note-is-passed-over.md](bug-old-note-is-passed-over.md) | An order paid again what an old release had left |
+| [bug-liar-freezes-a-web-page.md](bug-liar-freezes-a-web-page.md) | One answer froze a web page |
+| [bug-gate-of-followers-opens.md](bug-gate-of-followers-opens.md) | A gate that listed only followers, or one node, opened for blocked cards |
+| [bug-freeze-is-lost-after-a-rise.md](bug-freeze-is-lost-after-a-rise.md) | A freeze during an outage was lost after a rise in the fee |
+| [bug-endless-linger-panics.md](bug-endless-linger-panics.md) | `linger: Duration::MAX` ended a pipeline with no outcomes |
 | [bug-two-holds-share-a-name.md](bug-two-holds-share-a-name.md) | After a new genesis two holds shared a name |
 | [bug-stale-read-after-a-repeat.md](bug-stale-read-after-a-repeat.md) | After a handover, old validators proved a spent balance fresh |
 | [bug-spreadsheet-rounds-references.md](bug-spreadsheet-rounds-references.md) | A spreadsheet turned different references into one number |

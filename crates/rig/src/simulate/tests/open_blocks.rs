@@ -128,12 +128,19 @@ impl Scene {
 fn any_node_proves_a_transfer_of_an_open_block_to_a_look_up_or_a_second_submission() {
     Scene::play(sliced(0), async |scene| {
         let paid = scene.open_a_block().await;
+        // It is a duplicate, as after the close, and the same node has the proof.
+        let submit_again = async |node| {
+            let events =
+                scene.gateway(node).submit(CALLER, vec![paid.signed], scene.0.wait()).await;
+            assert_eq!(Said::last_of(events).await, Said::Refused(Code::Duplicate), "node {node}");
+            scene.find(node, paid.signed).await
+        };
         let found = futures::join!(
             scene.find(1, paid.signed),
             scene.find(FOLLOWER, paid.signed),
-            scene.pay(0, paid.signed),
-            scene.pay(2, paid.signed),
-            scene.pay(FOLLOWER, paid.signed),
+            submit_again(0),
+            submit_again(2),
+            submit_again(FOLLOWER),
         );
         for (case, found) in <[_; 5]>::from(found).into_iter().enumerate() {
             let found = found.unwrap_or_else(|| panic!("case {case}"));
