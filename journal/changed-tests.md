@@ -676,3 +676,9 @@ Each verdict is by a model that wrote none of the change, and read it without ru
 | The black box's `partitions`, `open-block`, `lone-follower` and `combined` | The recorder shared the nodes' cores | It has one more of its own | It starved, and the runs failed on time | Limits, seeds and workloads are unchanged. It is slightly easier, since nodes no longer compete with the recorder |
 | The manual's budget of words | 41,000 for all pages | 33,400, without the promises and the known issues | No budget may be a reason to leave out a promise or a bug | As strict for the counted pages. The two lists are now unbounded |
 | `a_refused_repeat_of_a_change_of_control_says_that_an_earlier_run_may_have_made_it`, `a_stolen_key_can_neither_spend_nor_read_nor_get_the_account_on_the_next_network` | A change of control that is not made exits with 3 | It exits with 4 and the same reason, and `resolve` then exits with 3 | [An earlier run may have made it](bugs/bug-retyped-new-key-is-called-refused.md) | Accepted, as a changed rule. The reason and the final no are both still demanded, and the first test has three more commands |
+| `a_liar_under_several_names_or_alone_turns_no_rider_away_and_cancels_no_order`, now `a_liar_under_several_names_turns_no_rider_away_and_alone_cancels_no_order_away_from_a_gate` | No decline or cancel at a gate from one node under one name or four | Under four names only. Under one name, only away from a gate | Such a gate opened for every blocked card | **Eased.** A liar that is a gate's only address can now decline a rider, and have `or_cancel` cancel a funded order. C27 is marked as broken for that |
+| `a_client_of_one_node_hears_its_decline_and_cancels_on_a_proved_balance` | `Unknown` with the refusal at a gate | `Declined` | The same | As strict for the new rule. It no longer checks that a gate's `Unknown` carries a lone node's refusal |
+| `known_bug_below_version_7_a_liar_that_signs_nothing_counts_once_under_two_names`, replaced by `a_liar_that_signs_nothing_under_two_names_declines_nothing_beside_a_slow_node` | Failed: a liar's two names alone declined | No decline while a third address is listed | With nothing else listed it still declines, and now at version 7 too: two followers look the same | A sound new test, but no replacement. **Closed:** the expected failure is back, as `known_bug_a_liar_that_signs_nothing_counts_once_under_two_names` |
+| `one_node_is_never_counted_twice_once_every_validator_signs`, `until_then_an_address_without_signatures_counts_as_one_node`, now `one_node_is_never_counted_twice_while_a_listed_address_could_contradict_it`, `an_address_without_signatures_counts_as_one_node_once_the_refusal_is_unopposed` | The rules on each side of version 7 | The one rule that replaces them | The switch is gone | As strict for the new rule, and wider. They no longer check that unsigned words stay under a cancel's f + 1 |
+| Python `test_a_read_that_is_arriving_has_few_copies_at_once`, `test_reads_that_are_given_up_at_any_moment_leave_no_socket_open`, `test_a_node_that_answers_just_in_time_does_not_keep_every_read`, `test_a_series_of_reads_waits_at_a_silent_node_only_once` | Those properties, of `statement` | The same numbers, of `mandate` | `statement` now asks every node, so it has lost all but the second | **Accepted only in part.** As strict for `mandate`, but that `statement` leaves no socket open is now untested |
+| `any_node_proves_a_transfer_of_an_open_block_to_a_look_up_or_a_second_submission` | A second submission got the certificate | It gets `duplicate`, and a look-up at that node gets the certificate. It was changed after it had failed | [A node answers in an open block as after its close](bugs/bug-open-block-answers-differ.md) | As strict, given the rule. A plain HTTP caller needs a second request for the proof |

@@ -245,6 +245,15 @@ async fn one_liars_account_does_not_cut_short_the_wait_for_a_top_up() {
     }
 }
 
+/// Two followers look the same.
+#[tokio::test]
+#[should_panic(expected = "Declined")]
+async fn known_bug_a_liar_that_signs_nothing_counts_once_under_two_names() {
+    let stage = Stage::new(&[Script::Decline(Code::Frozen); 4]).await;
+    stage.world().unsigning.insert(0);
+    assert_undecided(&stage, Call::Gate, &stage.client_with_aliases(&[0, 0])).await;
+}
+
 #[tokio::test]
 async fn a_liar_that_signs_nothing_under_two_names_declines_nothing_beside_a_slow_node() {
     for call in [Call::Gate, Call::GateOrCancel, Call::PayOrCancel] {

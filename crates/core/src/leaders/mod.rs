@@ -78,6 +78,8 @@ pub struct Watchdog {
     review_at: Option<SystemTime>,
     /// By when this node has read what came during its last stall.
     caught_up_at: SystemTime,
+    /// Whether it was reading no frames at the last review.
+    was_deaf: bool,
     backoff: Backoff,
     waits: Waits,
     /// The last review, if this node was then waiting for its own execution.
@@ -154,6 +156,7 @@ impl Watchdog {
             started_at: now,
             review_at: None,
             caught_up_at: now,
+            was_deaf: false,
             backoff: Backoff::new(rules, (validators - 1) / 3, now),
             waits: Waits::default(),
             waiting_since: None,
@@ -339,10 +342,15 @@ impl Watchdog {
         // A node that has stopped reading frames would take every leader for silent, though its timers are on time.
         // If the others really have stopped, there is no majority to complain with.
         let peers_heard_at = facts.peers_heard_at.unwrap_or(self.started_at).max(self.started_at);
-        if now > peers_heard_at + heartbeat(facts.may_slice) + FRAME_PAUSE_MAX {
+        let is_deaf = now > peers_heard_at + heartbeat(facts.may_slice) + FRAME_PAUSE_MAX;
+        if is_deaf {
             self.waits.add(peers_heard_at, now);
             self.caught_up_at = self.caught_up_at.max(now + FRAME_PAUSE_MAX);
+        } else if self.was_deaf {
+            // The leader's next frame may come a whole heartbeat after the others'.
+            self.caught_up_at = self.caught_up_at.max(now + heartbeat(facts.may_slice));
         }
+        self.was_deaf = is_deaf;
 
         self.waits.add(self.waiting_since.unwrap_or(now), now);
         // Otherwise a leader could slow the chain with huge valid blocks, and keep its term.

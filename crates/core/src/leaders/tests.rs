@@ -264,7 +264,8 @@ fn a_validator_that_hears_from_under_f_plus_one_blames_nobody_until_it_hears_aga
         let (ms, grievance) = validator.complains_at().unwrap();
         let (expected, span) = match is_leader_up {
             true => (NoCommit, 1400 + INTERVAL_MS + PART_MS..1500 + INTERVAL_MS + PART_MS),
-            false => (Silent, 1500..1541),
+            // A live leader would have been heard within a heartbeat.
+            false => (Silent, 1750..1751),
         };
         assert!(grievance == expected && span.contains(&ms), "{grievance:?} at {ms} ms");
     }
