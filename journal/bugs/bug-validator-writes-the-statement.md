@@ -24,7 +24,9 @@
 **Still open.** With no follower named, a liar is believed while the reader's follower is down or silent, or when both are behind one balancer.
 So is a liar that is a follower, or is listed twice, for a period that the reader's follower lacks. Only a root of each account's lines in the headers would end these.
 
-**Cost.** Every listed node is asked, and every follower sends each page. While a listed node is silent, each command, and each page in a library, waits a tenth of its timeout.
+**Cost.** Every listed node is asked, and every follower sends each page. While a listed node is silent, each account of a command, and each page in a library, waits a tenth of its timeout.
 A liar can force a refusal until the follower is named. Followers that keep different periods must be named unless all validators are listed and up.
+The independent test of this fix met that among honest followers that keep the same: one refused the reader's credential, or was cut off, and `statement` exited with 5 where 0.4.0 answered.
+To pass over such a follower would let the liar write again, so that stays [open](../../docs/known-issues.md#several-followers). Its exit code should be 4.
 
 **Tests.** Those in `operating/forged_statements.rs`, with `known_bug_a_validator_writes_no_statement_while_the_unnamed_follower_is_down`.

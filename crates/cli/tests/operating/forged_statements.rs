@@ -184,3 +184,15 @@ async fn known_bug_a_validator_writes_no_statement_while_the_unnamed_follower_is
     let page = client(&network, &urls).statement(SHOP, StatementQuery::default(), TIMEOUT).await;
     assert!(page.is_err(), "the liar's page was taken: {page:?}");
 }
+
+/// The dead validator could be the node that offers the statement, for all that the reader can tell.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "does not confirm the statement")]
+async fn known_bug_a_statement_is_read_beside_a_dead_validator_and_a_follower_that_refuses() {
+    let (root, mut network) = paid_shop().await;
+    let refusing = own_follower(&network, Code::Pruned, usize::MAX).await;
+    network.kill(3);
+    let all = network.folder().apis();
+    let urls = [&all[..4], &[refusing, all[5].clone()]].concat().join(",");
+    succeed(root.path(), &format!("statement 2 --dir network --node {urls}"));
+}
