@@ -89,7 +89,10 @@ class Trial:
         self.found("first", "accounts.csv", ["accounts.csv"] * len(NODES), "--lifetime-ms 10000")
         for node in NODES:
             scope = f"--name books --scope ledger --out books-{node}.json"
-            self.tollway(f"credential issue --dir net/node-{node} {scope}")
+            holder = self.tollway(f"credential issue --dir net/node-{node} {scope}")["holder"]
+            # A node that starts alone takes no other credential.
+            config, allowed = Path(f"net/node-{node}/node.toml"), f'outage_holders = ["{holder}"]'
+            config.write_text(config.read_text().replace("# outage_holders = []", allowed))
 
     def ask(self, node: int, path: str, body: Any = None) -> Any:
         data = None if body is None else json.dumps(body).encode()

@@ -683,3 +683,4 @@ Each verdict is by a model that wrote none of the change, and read it without ru
 | Python `test_a_read_that_is_arriving_has_few_copies_at_once`, `test_reads_that_are_given_up_at_any_moment_leave_no_socket_open`, `test_a_node_that_answers_just_in_time_does_not_keep_every_read`, `test_a_series_of_reads_waits_at_a_silent_node_only_once` | Those properties, of `statement` | The same numbers, of `mandate` | `statement` now asks every node, so it has lost all but the second | **Accepted only in part.** As strict for `mandate`, but that `statement` leaves no socket open is now untested |
 | `any_node_proves_a_transfer_of_an_open_block_to_a_look_up_or_a_second_submission` | A second submission got the certificate | It gets `duplicate`, and a look-up at that node gets the certificate. It was changed after it had failed | [A node answers in an open block as after its close](bugs/bug-open-block-answers-differ.md) | As strict, given the rule. A plain HTTP caller needs a second request for the proof |
 | `a_validator_that_hears_from_under_f_plus_one_blames_nobody_until_it_hears_again` | It called a dead leader silent within 40 ms of hearing others again | It does so after exactly one heartbeat. It was changed after it had failed | [A live leader may take that long to be heard](bugs/bug-complaint-just-after-deafness.md) | Accepted. The old bound was wrong, and the new one is exact. It checks only the heartbeat without slices |
+| The black box: `read_votes`, and `disasters` | It read five kinds of record, and asked a lone node with any credential | It passes over the new record of a known finalization, and lists its credentials in `outage_holders` | It follows a changed format, and the recipe's new step | No verdict or bound changed. Nobody else has checked it |
