@@ -93,7 +93,7 @@ pub struct Second {
     /// Of the rows due in this second, in whichever group fared worst.
     pub p99_ms: Wait,
     pub lag: Option<u64>,
-    /// The longest time between two commits that ended in this second.
+    /// The longest time between two commits, of slices or blocks, that ended in this second.
     pub gap_ms: u64,
 }
 
@@ -118,13 +118,12 @@ impl Report {
         let groups: Vec<_> = record.groups.iter().map(of_group).collect();
         let declines: Waits = record.declines.range(seconds.clone()).map(|(_, it)| it).sum();
         let offered: u64 = within.iter().map(|second| second.offered).sum();
-        let commits_ms: Vec<_> = record.commits.values().copied().collect();
         let rate = rate(record, &seconds);
         Self {
             validators: record.validators,
             offered: offered as f64 / seconds.len().max(1) as f64,
             p99_ms: groups.iter().map(|group| group.p99_ms).max().unwrap_or(Wait::Ms(0)),
-            fifo_worst_ms: fifo_worst_ms(&timeline, &commits_ms, &seconds),
+            fifo_worst_ms: fifo_worst_ms(&timeline, &record.commits_ms(), &seconds),
             longest_gap_ms: within.iter().map(|second| second.gap_ms).max().unwrap_or(0),
             declines: (declines.count() > 0).then(|| waits("declines", declines)),
             lag_max: within.iter().filter_map(|second| second.lag).max().unwrap_or(0),
@@ -206,8 +205,7 @@ fn timeline(record: &Record) -> Vec<Second> {
 
     // The trace's end closes the last gap, or a chain that halted for good would show none.
     let end_ms = record.seconds as u64 * 1000 - 1;
-    let mut moments: Vec<_> = record.commits.values().copied().chain([0]).collect();
-    moments.sort_unstable();
+    let mut moments = Vec::from_iter([0].into_iter().chain(record.commits_ms()));
     moments.extend((moments.last() < Some(&end_ms)).then_some(end_ms));
     for pair in moments.windows(2) {
         let second = &mut timeline[(pair[1] / 1000) as usize];
@@ -231,7 +229,26 @@ fn load_cost(record: &Record) -> LoadCost {
 
 #[cfg(test)]
 mod tests {
+    use tollway_protocol::Height;
+
     use super::*;
+    use crate::outcomes::Outcome;
+
+    #[test]
+    fn a_gap_runs_from_the_last_slices_certificate_whatever_comes_late_or_to_another_shard() {
+        let shard = |certificates: &[(u64, u32, u64)]| {
+            let mut record = Record::new(999_999, 4);
+            for &(height, index, at_ms) in certificates {
+                let (height, wait_us) = (Height(height), at_ms * 1000);
+                record.add(Class::Unfunded, 0, Outcome::Certified { height, index, wait_us });
+            }
+            record
+        };
+        let mut record = shard(&[(1, 0, 60), (1, 20, 490), (2, 0, 990)]);
+        record.merge(shard(&[(1, 10, 280), (1, 1, 700)])).unwrap();
+        assert_eq!(record.commits_ms(), [60, 280, 490, 990]);
+        assert_eq!(timeline(&record)[0].gap_ms, 500);
+    }
 
     #[test]
     fn first_in_first_out_keeps_the_last_of_a_burst_waiting_for_the_whole_backlog() {

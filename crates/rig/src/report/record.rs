@@ -19,8 +19,8 @@ pub struct Record {
     pub declines: BTreeMap<usize, Waits>,
     /// Payments certified in each second, whenever they were due.
     pub certified: Vec<u64>,
-    /// When the first certificate from each block was verified, in milliseconds.
-    pub commits: BTreeMap<Height, u64>,
+    /// By millisecond: the last position in the ledger whose certificate was verified in it.
+    pub reached: BTreeMap<u64, (Height, u32)>,
     /// Rows by class, and then by outcome.
     pub outcomes: BTreeMap<String, BTreeMap<String, u64>>,
     /// Funded rows whose bytes expired, even if they were signed again and then certified.
@@ -106,11 +106,11 @@ impl Record {
 
         if let (
             Class::Funded { .. } | Class::Unfunded,
-            Outcome::Certified { height, wait_us, .. },
+            Outcome::Certified { height, index, wait_us },
         ) = (class, outcome)
         {
             self.count_certified(second(due_us + wait_us), 1);
-            self.note_commit(height, (due_us + wait_us) / 1000);
+            self.note_certificate((due_us + wait_us) / 1000, (height, index));
         }
         if let Class::Funded { group } = class {
             let waits = &mut self.groups[group].waits[second(due_us)];
@@ -130,7 +130,20 @@ impl Record {
     }
 
     pub fn last_height(&self) -> Option<Height> {
-        self.commits.keys().next_back().copied()
+        self.reached.values().map(|&(height, _)| height).max()
+    }
+
+    /// Each millisecond in which a certificate reached further into the ledger than any before. So every slice
+    /// counts, and a straggler's certificate from an earlier one hides no pause.
+    pub fn commits_ms(&self) -> Vec<u64> {
+        let (mut furthest, mut moments) = (None, Vec::new());
+        for (&at_ms, &position) in &self.reached {
+            if Some(position) > furthest {
+                furthest = Some(position);
+                moments.push(at_ms);
+            }
+        }
+        moments
     }
 
     /// Adds another shard of the same trace.
@@ -151,7 +164,9 @@ impl Record {
         for (second, count) in other.certified.into_iter().enumerate() {
             self.count_certified(second, count);
         }
-        other.commits.into_iter().for_each(|(height, at_ms)| self.note_commit(height, at_ms));
+        for (at_ms, position) in other.reached {
+            self.note_certificate(at_ms, position);
+        }
         for (class, outcomes) in other.outcomes {
             for (outcome, count) in outcomes {
                 *entry(entry(&mut self.outcomes, &class), &outcome) += count;
@@ -171,9 +186,9 @@ impl Record {
         self.certified[second] += count;
     }
 
-    fn note_commit(&mut self, height: Height, at_ms: u64) {
-        let first = self.commits.entry(height).or_insert(at_ms);
-        *first = at_ms.min(*first);
+    fn note_certificate(&mut self, at_ms: u64, position: (Height, u32)) {
+        let last = self.reached.entry(at_ms).or_insert(position);
+        *last = position.max(*last);
     }
 }
 
