@@ -34,9 +34,11 @@ pub fn check(model: &Model, diary: &Diary, findings: &mut Findings) {
         let cuts: Vec<_> =
             diary.cuts.iter().filter(|cut| cut.from == node || cut.to == node).collect();
         let its = diary.exchanges.iter().filter(|exchange| exchange.node == Some(node));
+        let kills = its.clone().filter(|exchange| matches!(exchange.heard, Heard::Killed));
+        let kills = Vec::from_iter(kills.map(|kill| kill.began));
         for exchange in its.filter(|exchange| admits_something_new(diary, exchange)) {
             let (whence, since) = (|| exchange.whence(), exchange.began.saturating_sub(grace));
-            let seen = around(&statuses, exchange);
+            let seen = around(&statuses, &kills, exchange);
             // Whether at most f are among these, in some committee that the node may have worked with.
             let are_few = |is_among: &dyn Fn(&NodeNumber) -> bool| {
                 let (low, high) = seen
@@ -91,14 +93,22 @@ fn cut_off_from(node: NodeNumber, cuts: &[&Cut], span: Range<Moment>) -> BTreeSe
 }
 
 /// The statuses just before and just after an exchange, unless the node may have started anew.
-fn around<'a>(statuses: &'a [Status], exchange: &Exchange) -> Option<(&'a Status, &'a Status)> {
+///
+/// Heights cannot show every new start: a node that is wiped twice is at block 0 both times, and can catch
+/// up in between with no status to show it.
+fn around<'a>(
+    statuses: &'a [Status],
+    kills: &[Moment],
+    exchange: &Exchange,
+) -> Option<(&'a Status, &'a Status)> {
     let (earlier, later) =
         statuses.split_at(statuses.partition_point(|status| status.began < exchange.ended));
     let before = earlier.iter().rfind(|status| status.ended <= exchange.began)?;
     let after = later.first()?;
     let is_one_life = after.ended - before.began <= moment(STATUS_GAP_MAX)
         && after.executed >= before.executed
-        && after.ordered >= before.ordered;
+        && after.ordered >= before.ordered
+        && !kills.iter().any(|kill| (exchange.began..after.ended).contains(kill));
     is_one_life.then_some((before, after))
 }
 

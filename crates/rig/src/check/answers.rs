@@ -109,6 +109,7 @@ impl<'a> Answers<'a> {
             | Heard::NoBlock(_)
             | Heard::Pending(_)
             | Heard::Declined(_)
+            | Heard::Killed
             | Heard::Feed(_)
             | Heard::Statement(_) => {}
         }

@@ -169,6 +169,8 @@ pub enum Heard {
     Withholds(String),
     /// They expired unordered, and so did every copy of their ids that would have been a duplicate.
     Vacant(Vec<Ticket>),
+    /// The run ended the node's process. Noted before the next one starts.
+    Killed,
 }
 
 impl Heard {

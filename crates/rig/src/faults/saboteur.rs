@@ -113,11 +113,16 @@ impl<'a> Saboteur<'a> {
             if let Some(exit) = self.network.process(node)?.exit()? {
                 let heard = Heard::Stopped(format!("{exit}\n{}", self.network.log_tail(node)));
                 self.recorder.notebook.hear(node as NodeNumber, self.now(), heard);
-                self.network.kill(node);
+                self.kill(node);
                 self.conditions[node].is_impaired = true;
             }
         }
         Ok(())
+    }
+
+    fn kill(&mut self, node: usize) {
+        self.network.kill(node);
+        self.recorder.notebook.note_killed(node as NodeNumber);
     }
 
     fn now(&self) -> Moment {
@@ -177,7 +182,7 @@ impl<'a> Saboteur<'a> {
         self.conditions[node].is_impaired = true;
         self.conditions[node].has_lost_data |= kind.loses_data();
         if kind.stops_victims() {
-            self.network.kill(node);
+            self.kill(node);
         }
         let data = self.network.data_path(node);
         match kind {
@@ -200,7 +205,7 @@ impl<'a> Saboteur<'a> {
         let due: Vec<_> = self.in_force.extract_if(.., |strike| strike.during.end <= now).collect();
         for mut strike in due {
             for &node in strike.victims.iter().filter(|_| strike.kind == Kind::OldDisk) {
-                self.network.kill(node);
+                self.kill(node);
                 disk::remove(&self.network.data_path(node))?;
                 std::fs::rename(self.backup_path(node), self.network.data_path(node))?;
             }

@@ -41,6 +41,11 @@ impl Notebook {
         self.note(Exchange { node: Some(node), began, ended: self.now(), heard });
     }
 
+    /// Call it once the node's process is gone, and before the next one starts.
+    pub fn note_killed(&self, node: NodeNumber) {
+        self.hear(node, self.now(), Heard::Killed);
+    }
+
     /// Notes a refused read or a false answer. Silence says nothing.
     pub(super) fn hear_error(&self, node: NodeNumber, began: Moment, error: &Error) {
         if let Some(code) = error.code() {

@@ -231,6 +231,25 @@ fn a_node_may_admit_nothing_long_after_more_than_f_validators_left_it_behind() {
 }
 
 #[test]
+fn an_admission_is_judged_only_by_a_status_of_the_process_that_made_it() {
+    const MS: u64 = SECOND / 1000;
+    for (case, killed, killed_ms, broken) in [
+        ("wiped before its next status", 1, 3100, &[][..]),
+        ("wiped before the admission", 1, 2950, &[Fresh]),
+        ("wiped after its next status", 1, 3300, &[Fresh]),
+        ("another is wiped", 0, 3100, &[Fresh]),
+    ] {
+        let (mut story, _) = story();
+        story.diary().sent[UNPAID as usize].at = 3000 * MS;
+        story.hear(2, 0, status(10, 10, true)).hear(3, 0, status(10, 10, true));
+        story.hear(1, 2900 * MS, status(0, 0, false)).hear(1, 3200 * MS, status(0, 0, false));
+        story.hear(killed, killed_ms * MS, Heard::Killed);
+        println!("{case}");
+        story.hear(1, 3000 * MS, Heard::Accepted(vec![UNPAID])).breaks(broken);
+    }
+}
+
+#[test]
 fn a_node_out_of_touch_with_a_quorum_for_k_intervals_may_admit_nothing_new() {
     const MS: u64 = SECOND / 1000;
     type Links<'a> = &'a [(u16, u16)];

@@ -81,6 +81,7 @@ impl Trial {
 
     pub async fn wipe(&mut self, node: usize) -> Result<()> {
         self.network.kill(node);
+        self.recording.recorder.notebook.note_killed(node as NodeNumber);
         fs::remove_dir_all(self.network.data_path(node))?;
         self.network.start(node)?;
         self.network.wait_for(node, |status| status.voting).await.map(drop)
