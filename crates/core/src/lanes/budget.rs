@@ -35,11 +35,10 @@ impl Budget {
         Self { shared: self.shared + extra, executable: self.executable + extra }
     }
 
-    /// What a block may hold after this slice. Lanes get more than their equal parts only as time passes, and
-    /// one slice's part is left for the close to give to the lanes that have had least.
+    /// The part of it that is due by this slice.
     pub(super) fn of_slice(self, slice: u8) -> Self {
-        let part = |budget: u64, slices: u8| budget * u64::from(slices) / u64::from(SLICES);
-        Self { shared: part(self.shared, SLICES - 1), executable: part(self.executable, slice) }
+        let part = |budget: u64| budget * u64::from(slice) / u64::from(SLICES);
+        Self { shared: part(self.shared), executable: part(self.executable) }
     }
 
     /// Whether a block of this weight leaves less room than a slice's part.

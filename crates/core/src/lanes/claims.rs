@@ -23,6 +23,8 @@ pub struct Claims {
     pace: Bucket,
     /// Ascending: the numbers up to which a quorum has called batches ready, and since when.
     owed: VecDeque<(u64, SystemTime)>,
+    /// None counts as owed from before this.
+    restarted_at: SystemTime,
     /// How many times in a row owed batches were dropped, since the present leader last made up for that.
     pub lapses: u32,
     /// The weight of the owed batches that the last block left out.
@@ -88,6 +90,7 @@ impl Claims {
             spread: 0,
             pace: Bucket::new(CATCH_UP_FACTOR * limits.rate(), limits.burst()),
             owed: VecDeque::new(),
+            restarted_at: SystemTime::UNIX_EPOCH,
             lapses: 0,
             left_weight: 0,
             dropped_weight: 0,
@@ -168,8 +171,13 @@ impl Claims {
         }
     }
 
-    /// When the oldest batch numbered above `after` became owed.
+    /// When the clock of the oldest owed batch numbered above `after` last started.
     pub fn owed_since(&self, after: u64) -> Option<SystemTime> {
+        self.first_owed_at(after).map(|at| at.max(self.restarted_at))
+    }
+
+    /// When that batch became owed.
+    pub fn first_owed_at(&self, after: u64) -> Option<SystemTime> {
         let open = self.owed.iter().find(|&&(number, _)| number > after);
         open.map(|&(_, since)| since)
     }
@@ -186,8 +194,7 @@ impl Claims {
     }
 
     pub fn restart_clock(&mut self, now: SystemTime) {
-        self.owed.iter_mut().for_each(|(_, since)| *since = now);
-        self.lapses = 0;
+        self.restarted_at = now;
     }
 
     /// The last batch that this node may put in a cut: it is checked here, and ready here or for so many

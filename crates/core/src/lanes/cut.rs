@@ -1,11 +1,17 @@
 //! A cut from both ends: how a leader chooses one, and how any node finds the batches that it names.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::SystemTime};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use tollway_protocol::{Batch, BatchHeader, CompactBlock};
 
 use super::{
     Budget, Cut, Lanes, Reach, Salt,
+    allotment::{Allotment, Demand},
     log::{Slot, Stage},
 };
 use crate::chain::Stem;
@@ -22,8 +28,7 @@ impl Lanes {
     /// How far a cut goes along each lane from `stem`, if its block is to keep to `budget`.
     ///
     /// The next batch always comes from the lane that has had least, so each gets an equal part of a
-    /// full block, and whatever the others leave of what a quorum can execute. The first is taken
-    /// whatever its length, so that no small budget stops the chain.
+    /// full block, and whatever the others leave of what a quorum can execute.
     ///
     /// A batch that is longer than an equal part, which an honest gateway would not write now, counts in
     /// part before it is taken. That part goes round with the height, so such a batch gets into only as
@@ -56,17 +61,20 @@ impl Lanes {
             let is_usable = !lane.is_closed_at(self.time) && lane.log.passes_through(start);
             let last = if is_usable { lane.claims.cuttable(&lane.log, faults + 1) } else { 0 };
             let slots = lane.log.between(start.number, last.min(self.vouched_for_a_cut(lane, now)));
-            slots
+            let slots = slots
                 .take_while(|slot| rules.is_batch_live(slot.birth(), parent.header.time))
-                .take_while(|slot| !slot.checked().is_some_and(|batch| is_held_back(batch)))
-                .peekable()
+                .take_while(|slot| !slot.checked().is_some_and(|batch| is_held_back(batch)));
+            VecDeque::from_iter(slots)
+        }));
+        let demands = Vec::from_iter(sliced.iter().zip(&waiting).map(|(&sliced, slots)| Demand {
+            sliced,
+            waiting: slots.iter().map(|slot| slot.batch.weight()).sum(),
         }));
 
         let first_lane = parent.header.height.next().0 as usize % count;
         let equal_part = budget.shared.div_ceil(self.sharers(now));
-        // What earlier slices refused takes no room.
         let refused = sliced.iter().sum::<u64>() - stem.weight();
-        let budget = slice.map_or(budget, |slice| budget.of_slice(slice)).beside_junk(refused);
+        let mut allotment = Allotment::new(budget, equal_part, slice, &demands, refused);
         let turn = |rank: usize, taken: u64, next: Option<&&Slot>| {
             let too_long = next.map(|slot| slot.batch.weight()).filter(|&it| it > equal_part);
             let counted = too_long.map_or(0, |weight| (weight * rank as u64 / count as u64).max(1));
@@ -74,21 +82,19 @@ impl Lanes {
         };
         let first_turn = |rank| {
             let lane = (first_lane + rank) % count;
-            turn(rank, sliced[lane], waiting[lane].peek())
+            turn(rank, sliced[lane], waiting[lane].front())
         };
         let mut turns: BinaryHeap<_> = (0..count).map(first_turn).collect();
-        let (mut reaches, mut total) = (vec![Reach::default(); count], sliced.iter().sum::<u64>());
+        let mut reaches = vec![Reach::default(); count];
         let mut lane_max = u64::MAX;
         while let Some(Reverse((_, rank, taken))) = turns.pop() {
             let lane = (first_lane + rank) % count;
-            let Some(slot) = waiting[lane].next() else { continue };
+            let Some(slot) = waiting[lane].pop_front() else { continue };
             let weight = slot.batch.weight();
-            let most = if taken < equal_part { budget.shared } else { budget.executable };
-            if total == 0 || (total + weight <= most && taken + weight <= lane_max) {
+            if taken + weight <= lane_max && allotment.take(taken, weight) {
                 let batches = reaches[lane].batches + 1;
                 reaches[lane] = Reach { batches, tag: salt.tag(slot.tip.hash) };
-                total += weight;
-                turns.push(turn(rank, taken + weight, waiting[lane].peek()));
+                turns.push(turn(rank, taken + weight, waiting[lane].front()));
             } else {
                 // Voters take it for censorship if another lane gets more than a batch beyond this one.
                 lane_max = lane_max.min(taken + self.limits.batch_length);

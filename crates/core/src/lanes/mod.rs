@@ -12,7 +12,7 @@
 //! | Return | While catching up, keep what gateways send, and fetch only the rest of each block | `log`, `copies` |
 //! | Repair | Ask for what f + 1 hold, its gateway holds, or a cut names | `repair` |
 //! | Ready | A batch is ready once a quorum holds it, at no more than an honest lane's pace | `frames`, `claims` |
-//! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut`, `ahead` |
+//! | Cut | Take ready batches up to the budget, always from the lane that has had least | `cut`, `allotment`, `ahead` |
 //! | Waste | Keep a lane of junk to its equal part of the cores | `junk` |
 //! | Expire | Drop a lane back to its committed tip when its oldest batch has expired | `log`, `writer` |
 //! | Close | Ignore a lane that is proved to have forked | `repair` |
@@ -24,6 +24,7 @@
 //! depends on none of these rules but expiry. Every `now` is read from a clock that never jumps.
 
 mod ahead;
+mod allotment;
 mod budget;
 mod check;
 mod checking;

@@ -10,7 +10,7 @@ use tollway_ledger::throttle;
 use tollway_protocol::{Block, CompactBlock, Header, ValidatorIndex};
 
 use super::{
-    Budget, Lanes,
+    Budget, Lane, Lanes,
     limits::{LAPSES_MAX, OVERFULL_BUDGETS},
 };
 use crate::term::Term;
@@ -34,8 +34,8 @@ pub(super) struct Expectation {
     least_budget: u32,
     /// The validators' budget then.
     budget: u64,
-    /// Whether the last block filled it.
-    was_filled: bool,
+    /// The last block's time, by this node's clock. Every slice of the next is cut after it.
+    began_at: SystemTime,
     overfilled_in: Term,
     /// That of the last committed block.
     term: Term,
@@ -48,7 +48,7 @@ impl Expectation {
             committed_at: now,
             least_budget: 0,
             budget: 0,
-            was_filled: false,
+            began_at: now,
             overfilled_in: term,
             term,
         }
@@ -89,7 +89,7 @@ impl Lanes {
     /// When the oldest batch became owed that any honest leader's next slice would take. The last committed block
     /// has this `weight`, and `slice` is the last final one of its child.
     ///
-    /// A leader cuts no slice after a full block, and may leave a lane that has had its equal part for later. Its
+    /// A leader of 0.4.0 cuts no slice after a full block, and any may leave a lane that has had its equal part. Its
     /// budget is at least the floor or what more than f report here, since one of those has told it too.
     pub fn slice_owed_since(
         &self,
@@ -144,8 +144,8 @@ impl Lanes {
     /// Takes a block that has just been committed, while the logs still have its batches.
     ///
     /// A leader cannot do better than a full block that is fair to every lane. So a full block restarts
-    /// the clock of each lane that got no less than any other, give or take a batch. The first full block
-    /// restarts every clock, since its slices may have given out the room before anyone knew that it would be short.
+    /// the clock of each lane that got no less than any other, give or take a batch. So it does if what
+    /// it left of a lane became owed only after its slices began, since those may have given the room to others.
     pub(super) fn settle(&mut self, block: &Block, now: SystemTime) {
         let taken = Vec::from_iter(self.lanes.iter().enumerate().map(|(number, lane)| {
             let slots = lane.log.between(0, block.compact().lane(number).number);
@@ -164,11 +164,14 @@ impl Lanes {
         let full = u64::from(floor.min(self.expectation.least_budget));
         let is_full = taken.iter().sum::<u64>() + batch >= full;
         let most = taken.iter().max().copied().unwrap_or(0);
-        let is_filled = self.budget(now).is_filled_by(block.weight());
-        let is_onset = is_filled && !self.expectation.was_filled && self.slice_spacing().is_some();
-        for (lane, taken) in self.lanes.iter_mut().zip(taken) {
-            if is_onset || (is_full && taken + batch >= most) {
-                lane.claims.restart_clock(now);
+        let slices_from = self.slice_spacing().map(|_| self.expectation.began_at);
+        for (number, Lane { claims, .. }) in self.lanes.iter_mut().enumerate().filter(|_| is_full) {
+            let left_at = claims.first_owed_at(block.compact().lane(number).number);
+            if taken[number] + batch >= most {
+                claims.lapses = 0;
+                claims.restart_clock(now);
+            } else if left_at.zip(slices_from).is_some_and(|(at, from)| at >= from) {
+                claims.restart_clock(now);
             }
         }
 
@@ -184,7 +187,7 @@ impl Lanes {
             committed_at: now,
             least_budget: self.own_budget,
             budget,
-            was_filled: is_filled,
+            began_at: self.began_at,
             overfilled_in,
             term,
         };

@@ -8,7 +8,7 @@ use tollway_protocol::{Hash, Header, Height, Rules, StateSummary, Timestamp};
 
 pub use self::schedule::Schedule;
 use crate::{
-    chain::{Chain, Stem},
+    chain::Chain,
     lanes::{Budget, Cut, CutKind, Reach, Salt},
     leaders::limits::ALLOWANCE,
     term::Term,
@@ -35,14 +35,16 @@ pub(crate) const EXTENSION_DIVISOR: u32 = 8;
 /// could then put paid transfers behind their junk, and overfill the block.
 pub struct Extension {
     budget: Budget,
+    /// What the block's slices have admitted.
+    sliced: u64,
     /// The longest cut that is known to keep to the budget.
     pub best: Vec<Reach>,
 }
 
 impl Extension {
     /// `first` names no more than `budget`.
-    pub fn new(budget: Budget, first: Vec<Reach>) -> Self {
-        Self { budget, best: first }
+    pub fn new(budget: Budget, sliced: u64, first: Vec<Reach>) -> Self {
+        Self { budget, sliced, best: first }
     }
 
     /// Whether the `longest` cut would take more than the `first` from so many lanes that one is honest. The
@@ -61,7 +63,7 @@ impl Extension {
         tried: Vec<Reach>,
         Weights { admitted, refused }: Weights,
     ) -> Option<Budget> {
-        if admitted > self.budget.shared {
+        if self.sliced + admitted > self.budget.shared {
             return None;
         }
         self.best = tried;
@@ -123,10 +125,9 @@ impl Turn {
         self.rules.slices() > 1 && last.view + 1 == self.view && is_in_step
     }
 
-    /// `None` if the leader is to close the block. After a full one the wait is in the queues, and the cores are needed for executing.
-    pub fn schedule(&self, stem: &Stem, budget: Budget, now: Timestamp) -> Option<Schedule> {
-        let may_slice = self.keeps_pace(now) && !budget.is_filled_by(stem.parent.weight());
-        may_slice.then(|| Schedule { rules: self.rules, time: self.time(now) })
+    /// `None` if the leader is to close the block.
+    pub fn schedule(&self, now: Timestamp) -> Option<Schedule> {
+        self.keeps_pace(now).then(|| Schedule { rules: self.rules, time: self.time(now) })
     }
 
     /// Whether to close a block that has begun with nothing more. After an outage its date would let in

@@ -112,7 +112,7 @@ impl Proposer {
         let Voter { host, chain, lanes, standing, .. } = &self.voter;
         let (stem, mut passed) = (chain.snapshot().stem(last)?, turn.last_slice());
         let budget = || lanes.read(|machine, now| machine.budget(now));
-        let schedule = || turn.schedule(&stem, budget(), standing.now());
+        let schedule = || turn.schedule(standing.now());
         loop {
             let planned = schedule()?;
             let wait = planned.due(planned.next(passed, standing.now())?).since(standing.now());
@@ -161,12 +161,13 @@ impl Proposer {
         let (time, halvings) = (turn.time(standing.now()), turn.halvings(standing.now()));
         let budget = lanes.read(|machine, now| machine.budget(now)).halved(halvings);
         let mut reaches = self.choose(&reserve, &stem, (time, None), budget, salt).reaches;
-        if turn.adds_nothing(standing.now()) {
+        let adds_nothing = turn.adds_nothing(standing.now());
+        if adds_nothing {
             reaches.fill(Reach::default());
         }
         let mut cut = turn.cut(time, *reserve.base().summary(), salt, reaches);
         cut.kind = self.voter.epochs.to_record(stem.parent.compact(), time).into();
-        if stem.open.is_none() && lanes.read(|machine, _| machine.has_junk()) {
+        if !adds_nothing && lanes.read(|machine, _| machine.has_junk()) {
             cut.reaches = self.extend(cut.clone(), budget, &reserve, &stem).await;
         }
         if spec.k() == 0 {
@@ -221,7 +222,7 @@ impl Proposer {
         if !Extension::is_worthwhile(&cut.reaches, &longest, spec.sitting().faults()) {
             return cut.reaches;
         }
-        let mut extension = Extension::new(budget, cut.reaches.clone());
+        let mut extension = Extension::new(budget, stem.weight(), cut.reaches.clone());
         let search = async {
             loop {
                 let named =

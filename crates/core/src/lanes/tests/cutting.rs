@@ -136,21 +136,29 @@ fn a_cut_gives_each_lane_an_equal_part_of_the_budget_and_what_the_others_leave()
 }
 
 #[test]
-fn a_slice_takes_a_lane_past_its_equal_part_as_time_passes_and_leaves_room_for_the_close() {
-    let mut network = Network::new(4, 1);
-    network.fill(1, 24, 20);
-    let slice = |network: &mut Network, number| {
-        network.run(1000);
+fn a_slice_takes_a_lane_past_its_equal_part_only_while_the_block_has_room_for_all_that_waits() {
+    // How many batches of 20 wait in each lane, the slice, and what it takes. Three lanes share 480, or all four.
+    for (waiting, slice, taken) in [
+        ([0, 10, 0, 0], Some(1), [0, 10, 0, 0]),
+        ([0, 12, 0, 0], Some(1), [0, 8, 0, 0]),
+        ([0, 12, 0, 0], Some(2), [0, 12, 0, 0]),
+        ([0, 22, 0, 0], Some(7), [0, 22, 0, 0]),
+        ([0, 30, 1, 0], Some(7), [0, 8, 1, 0]),
+        ([0, 30, 1, 0], None, [0, 23, 1, 0]),
+        ([30, 30, 30, 1], Some(1), [6, 6, 6, 1]),
+        ([30, 30, 30, 1], Some(7), [6, 6, 6, 1]),
+    ] {
+        let mut network = Network::new(4, 1);
+        for (lane, count) in waiting.into_iter().enumerate().filter(|&(_, count)| count > 0) {
+            network.fill(lane, count, 20);
+        }
+        network.run(1100);
         let (stem, budget, now) = (network.top().into(), Budget::of(480), network.now());
         let machine = &mut network.peers[0].machine;
-        let reaches = machine.choose_before(|_| false, &stem, Some(number), budget, Salt(0), now);
-        Vec::from_iter(reaches.iter().map(|reach| reach.batches))
-    };
-    for (number, batches) in [(1, 8), (4, 12), (7, 21)] {
-        assert_eq!(slice(&mut network, number), [0, batches, 0, 0], "in slice {number}");
+        let reaches = machine.choose_before(|_| false, &stem, slice, budget, Salt(0), now);
+        let reaches = Vec::from_iter(reaches.iter().map(|reach| reach.batches));
+        assert_eq!(reaches, taken, "of {waiting:?} in slice {slice:?}");
     }
-    [0, 2, 3].into_iter().for_each(|lane| drop(network.fill(lane, 24, 20)));
-    assert_eq!(slice(&mut network, 1), [5, 6, 5, 5]);
 }
 
 #[test]

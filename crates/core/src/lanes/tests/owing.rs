@@ -131,6 +131,25 @@ fn with_slices_the_first_full_block_may_be_unfair_and_the_second_may_not() {
     }
 }
 
+/// Liars could otherwise let one lane take the room of each block's first slices, and then flood another.
+#[test]
+fn any_full_block_may_give_less_to_a_lane_that_filled_only_after_its_slices_began() {
+    let (version, block_transfers_max, block_transfers_floor) = (Version::SLICES, 1024, 100);
+    let rules = Rules { version, block_transfers_max, block_transfers_floor, ..Rules::default() };
+    let mut network = Network::with_rules(4, 1, 0, rules);
+    for late in [1, 0] {
+        let [one, other] = [2, 3].map(|lane| tip(&network.owe(lane, 7, 64)[6]));
+        network.run(300);
+        let first = tip(&network.owe(late, 2, 16)[0]);
+        network.run(150);
+        let cut = network.cut_to(&[(late, first), (2, one), (3, other)]);
+        let overdue = network.left_by(&cut);
+        assert_eq!(overdue, if late == 1 { None } else { Some(1) });
+        let owed_since = network.peers[0].machine.lanes[late].claims.owed_since(1);
+        assert_eq!(owed_since, Some(network.now()), "lane {late}");
+    }
+}
+
 #[test]
 fn a_leader_that_keeps_a_lane_to_its_equal_part_of_a_block_with_room_owes_the_rest() {
     let mut network = Network::new(4, 1);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tollway_core::term::Term;
+use tollway_core::{lanes::Lanes, term::Term};
 use tollway_node::limits::JOURNAL_SAVED_WITHIN;
 use tollway_p2p::Channel;
-use tollway_protocol::{Edit, Header, Rules, Version, limits::BATCH_TRANSFERS_MAX};
+use tollway_protocol::{Edit, Header, Height, Rules, Version, limits::BATCH_TRANSFERS_MAX};
 
 use super::{
     between, calm_network,
@@ -129,7 +129,7 @@ fn slices_thin_out_within_a_block_of_views_slowing_and_come_back_with_their_spee
 }
 
 #[test]
-fn no_slice_follows_a_full_block() {
+fn full_blocks_have_slices_and_are_shared_fairly() {
     let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
     let plan = calm_network(0, rules);
     let addresses = [0, 1, 2];
@@ -139,10 +139,52 @@ fn no_slice_follows_a_full_block() {
     assert_eq!(outcome.failures, [""; 0]);
     let after_full = outcome.headers.array_windows().filter(|[parent, _]| parent.transfers > 960);
     let views = Vec::from_iter(after_full.map(|[parent, child]| child.view - parent.view));
-    assert!(views.len() >= 5 && views.iter().all(|&views| views == 1), "{views:?}");
+    assert!(views.len() >= 5 && views.iter().all(|&views| views >= 4), "{views:?}");
 }
 
-/// The fares leave blocks just empty enough to have slices, and the junk would more than fill the rest.
+/// Two of seven keep their lanes deep with paid transfers, and lead after so many honest validators.
+fn flooded(lies: Vec<Lie>, honest_first: usize) -> Plan {
+    let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
+    let plan = Plan { validators: 7, lies, flood_rate: 1600, ..calm_network(0, rules) };
+    Plan { liars: plan.leaders().skip(honest_first).take(2).collect(), ..plan }
+}
+
+#[test]
+fn under_a_flood_fares_wait_only_for_a_slice_and_a_lane_keeps_its_part_until_the_close() {
+    Scene::play(flooded(vec![PaidFlood, NoCapacity], 5), async |scene @ Scene(world)| {
+        let [_, gateway, ..] = scene.by_turn();
+        scene.warm_up(gateway).await;
+        scene.views_and_blocks(gateway, 1, ms(2000)).await;
+        let first = scene.last_final(gateway);
+        let load = scene.gateway(gateway).node.lanes().read(Lanes::load);
+        let liars_parts = 2 * (load.equal_part() + load.limits.batch_length);
+        for pause in 0..20 {
+            world.sleep(ms(37 * pause % 100)).await;
+            let took = scene.time_fare(gateway).await;
+            assert!(took < GATE_WAIT, "fare {pause} took {took:?}");
+            let last = scene.last_final(gateway);
+            assert!(!last.is_slice() || u64::from(last.count()) <= liars_parts, "{last:?}");
+        }
+
+        let store = scene.gateway(gateway).node.store.clone();
+        for height in first.height.0..scene.height(gateway) {
+            let header = store.block_at(Height(height)).await.unwrap().header().clone();
+            assert!(header.transfers > 960, "{header:?}");
+            assert_eq!(Term::of(header.view), Term::of(first.view), "the leader was replaced");
+        }
+    });
+}
+
+#[test]
+fn full_blocks_do_not_save_a_leader_that_censors() {
+    let plan = flooded(vec![PaidFlood, Censor], 0);
+    let outcome = run(Plan { lies_from: Some(ms(6000)), storm: ms(14_000), ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    assert_eq!(outcome.events["lying_leader_replaced"], 2);
+    assert!(outcome.headers.iter().any(|header| header.transfers > 960));
+}
+
+/// The fares nearly fill the blocks, and the junk would more than fill the rest.
 #[test]
 fn junk_takes_no_room_from_fares_in_blocks_that_have_slices() {
     let rules = Rules { block_transfers_max: BATCH_TRANSFERS_MAX as u32, ..Rules::default() };
