@@ -19,6 +19,8 @@ pub(super) struct Slicing {
     unsliced_blocks: u8,
     /// How long after their times the leader's slices arrive.
     distance: Delay,
+    /// When the last cut arrived.
+    cut_at: Option<SystemTime>,
 }
 
 impl Lanes {
@@ -27,6 +29,7 @@ impl Lanes {
         let is_unsliced = has_work && cut.slice().is_none() && !parent.header().is_slice();
         let unsliced = &mut self.slicing.unsliced_blocks;
         *unsliced = if is_unsliced { unsliced.saturating_add(1) } else { 0 };
+        self.slicing.cut_at = Some(now);
         // A block's first slice may have waited for a commit.
         if let Some(spacing) = self.slice_spacing().filter(|_| parent.header().is_slice()) {
             self.slicing.distance.record(spacing - self.next_cut_in(now));
@@ -47,6 +50,18 @@ impl Lanes {
                 until_next(self.next_block_at, spacing, now)
             }
             _ => self.next_block_at.duration_since(now).unwrap_or_default(),
+        }
+    }
+
+    /// Until the next cut may arrive. A slice that is late may come at any moment, though the one after it is not
+    /// due for long.
+    pub(super) fn cut_expected_in(&self, now: SystemTime) -> Duration {
+        let due_in = self.next_cut_in(now);
+        match self.slicing.cut_at.zip(self.slice_spacing()) {
+            Some((at, spacing)) => {
+                due_in.min((at + spacing).duration_since(now).unwrap_or_default())
+            }
+            None => due_in,
         }
     }
 

@@ -154,7 +154,7 @@ impl Lanes {
             _ if self.is_vouch_slow() => {
                 self.next_cut_in(now).saturating_sub(self.last_call_lead())
             }
-            _ => self.next_cut_in(now),
+            _ => self.cut_expected_in(now),
         }
     }
 
@@ -189,8 +189,10 @@ impl Lanes {
     }
 
     fn is_cut_near(&self, now: SystemTime) -> bool {
-        let left = self.next_cut_in(now);
-        !left.is_zero() && left <= self.limits.leader_rush()
+        match self.cut_expected_in(now) {
+            Duration::ZERO => self.slice_spacing().is_some(),
+            left => left <= self.limits.leader_rush(),
+        }
     }
 
     /// Whether the next cut may name a batch that arrives at this time, before its vouches can come. Voters would
