@@ -91,19 +91,22 @@ impl Lanes {
         let spared = if self.is_leading { faults / FAULTS_A_SPARED_HOLDER } else { 0 };
         // Voters may have to repair a burst for each of f liars, however few of those are still heard.
         let room_if_heard = burst * faults as u64 / (faults - silent).max(1) as u64;
+        // An older batch would have spread by now, if the others had it.
+        let is_new = |slot: &Slot| now < slot.arrived_at + self.limits.vouch_patience();
+        let can_supply = |slot: &Slot| may_supply && is_new(slot) && is_known(slot);
+        let mut depths = Vec::with_capacity(self.lanes.len());
         for (id, Lane { log, claims, .. }) in (0..).map(ValidatorIndex).zip(&mut self.lanes) {
             let held =
                 if spared > 0 { claims.held_by(self.epoch.quorum() - 1 - spared) } else { 0 };
             let room = if heard.contains(&id) { room_if_heard } else { burst };
             claims.spread = last_within(log.between(claims.ready(), held), room, is_known);
-
-            // An older batch would have spread by now, if the others had it.
-            let is_new = |slot: &Slot| now < slot.arrived_at + self.limits.vouch_patience();
-            let can_supply = |slot: &Slot| may_supply && is_new(slot) && is_known(slot);
             let newest = log.between(claims.ready().max(claims.spread), log.checked().number);
-            let supplied =
-                last_within(newest, ANSWER_TRANSFERS_MAX / self.limits.lanes, can_supply);
-            claims.ahead = supplied.max(claims.spread);
+            depths.push(newest.take_while(|slot| can_supply(slot)).map(length_in_answer).sum());
+        }
+        let room = room_ahead(depths, faults);
+        for Lane { log, claims, .. } in &mut self.lanes {
+            let newest = log.between(claims.ready().max(claims.spread), log.checked().number);
+            claims.ahead = last_within(newest, room, can_supply).max(claims.spread);
         }
     }
 
@@ -134,7 +137,7 @@ impl Lanes {
                 continue;
             };
             for slot in log.between(sought.ready, sought.number.min(log.held().number)) {
-                let weight = slot.batch.weight() + HEADER_TRANSFERS;
+                let weight = length_in_answer(slot);
                 if length + weight > ANSWER_TRANSFERS_MAX {
                     break;
                 }
@@ -189,6 +192,32 @@ impl Lanes {
     }
 }
 
+/// How far a cut may go ahead in any one lane, where the lanes have so much that it could.
+///
+/// All of it fits in one answer, and what any f lanes get fits in their equal parts of one. So busy lanes get the room
+/// that quiet ones leave, and liars can make the leader supply no more for it.
+pub(super) fn room_ahead(mut depths: Vec<u64>, faults: usize) -> u64 {
+    depths.sort_unstable();
+    let (part, deepest) = (ANSWER_TRANSFERS_MAX / depths.len() as u64, depths.len() - faults);
+    level(&depths, ANSWER_TRANSFERS_MAX).min(level(&depths[deepest..], part * faults as u64))
+}
+
+/// The most that each of `depths`, which ascend, may take of `room`.
+fn level(depths: &[u64], mut room: u64) -> u64 {
+    for (filled, &depth) in depths.iter().enumerate() {
+        let each = room / (depths.len() - filled) as u64;
+        if depth > each {
+            return each;
+        }
+        room -= depth;
+    }
+    u64::MAX
+}
+
+fn length_in_answer(slot: &Slot) -> u64 {
+    slot.batch.weight() + HEADER_TRANSFERS
+}
+
 /// The number of the last of `slots` within so many transfers, of which each `fits`. 0 if there is none.
 fn last_within<'a>(
     slots: impl Iterator<Item = &'a Slot>,
@@ -197,7 +226,7 @@ fn last_within<'a>(
 ) -> u64 {
     let mut length = 0;
     let is_within = |slot: &&Slot| {
-        length += slot.batch.weight() + HEADER_TRANSFERS;
+        length += length_in_answer(slot);
         length <= room && fits(slot)
     };
     slots.take_while(is_within).last().map_or(0, |slot| slot.tip.number)

@@ -1,6 +1,9 @@
 //! What a leader cuts before it is ready, and what liars can make of that.
 
+use rand::RngExt;
+
 use super::*;
+use crate::lanes::{ahead::room_ahead, limits::ANSWER_TRANSFERS_MAX};
 
 impl Network {
     fn led_by_the_first(validators: usize, running: usize) -> Self {
@@ -207,5 +210,30 @@ fn with_f_silent_a_cut_takes_several_bursts_without_the_last_holder_and_leaves_o
         network.seek(0, 0, &cut);
         network.apply(0, Event::Repair(peer(6), Repair::Lacking(vec![lane as u16])));
         assert_eq!(network.repairs, []);
+    }
+}
+
+#[test]
+fn a_busy_lane_is_cut_ahead_into_the_room_that_quiet_ones_leave() {
+    let mut network = Network::led_by_the_first(31, 1);
+    let batches = network.batches(1, 4, LONGEST);
+    assert!(4 * LONGEST as u64 > ANSWER_TRANSFERS_MAX / 31);
+    network.send(1, 0, &batches);
+    network.run(9);
+    assert_eq!((network.ready(0, 1), network.choose(0, 100_000).reaches[1].batches), (0, 4));
+}
+
+#[test]
+fn no_f_lanes_are_cut_further_ahead_than_their_equal_parts_of_an_answer() {
+    let (mut rng, part) = (ChaCha8Rng::seed_from_u64(0), ANSWER_TRANSFERS_MAX / 100);
+    for busy in 0..=100 {
+        let depth = |lane| rng.random_range(0..if lane < busy { 600 } else { 40 });
+        let depths = Vec::from_iter((0..100).map(depth));
+        let room = room_ahead(depths.clone(), 33);
+        let mut cut = Vec::from_iter(depths.iter().map(|&depth| depth.min(room)));
+        cut.sort_unstable();
+        assert!(room >= part, "{busy} busy lanes");
+        assert!(cut[67..].iter().sum::<u64>() <= 33 * part, "{busy} busy lanes");
+        assert!(cut.iter().sum::<u64>() <= ANSWER_TRANSFERS_MAX, "{busy} busy lanes");
     }
 }
