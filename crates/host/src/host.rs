@@ -252,11 +252,13 @@ impl Host {
     }
 
     /// Runs `job` on up to so many `threads` that get only time which nothing else wants. They may start
-    /// late or never, and stall for any time, so nothing may wait for them.
-    pub fn offer_to_idle_cores(&self, threads: usize, job: impl FnOnce() + Clone + Send + 'static) {
-        if let Workers::Pools(pools) = &self.0.workers {
-            pools.offer_to_idle_cores(threads, job);
-        }
+    /// late or never, and stall for any time, so nothing may depend on them. False if none was asked.
+    pub fn offer_to_idle_cores(
+        &self,
+        threads: usize,
+        job: impl FnOnce() + Clone + Send + 'static,
+    ) -> bool {
+        matches!(&self.0.workers, Workers::Pools(pools) if pools.offer_to_idle_cores(threads, job))
     }
 
     async fn run<T: Send + 'static>(

@@ -81,6 +81,12 @@ impl Burns {
         self.tasks.len()
     }
 
+    /// The part of the tasks that some thread has taken. It ends at 1.
+    pub fn taken(&self) -> f64 {
+        let left = self.tasks.len().saturating_sub(self.next_task.load(Relaxed));
+        1.0 - left as f64 / self.tasks.len().max(1) as f64
+    }
+
     /// Takes tasks until none is left. Nobody waits for this thread, so it may be kept off the cores for any time.
     pub fn help(&self) {
         self.take_tasks(&|| ControlFlow::Continue(()));

@@ -24,7 +24,7 @@ use tollway_protocol::{
     Block, ChainSpec, CompactBlock, Epoch, Finality, Hash, Header, Height, Rules, Transfer, Version,
 };
 
-pub use self::delay::execution_delay;
+pub use self::delay::{burn_pause, execution_delay};
 use self::slices::Slices;
 pub use self::slices::{FinalSlice, Stem, Valid, ValidSlice};
 pub use self::update::{Commit, Settled, Tip, Update};

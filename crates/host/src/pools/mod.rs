@@ -69,10 +69,10 @@ impl Pools {
         &self,
         threads: usize,
         job: impl FnOnce() + Clone + Send + 'static,
-    ) {
-        if let Some(idle) = &self.idle {
-            std::iter::repeat_n(job, threads.min(self.threads)).for_each(|job| idle.offer(job));
-        }
+    ) -> bool {
+        let Some(idle) = &self.idle else { return false };
+        std::iter::repeat_n(job, threads.min(self.threads)).for_each(|job| idle.offer(job));
+        threads > 0
     }
 
     pub(crate) fn give_way(&self) {

@@ -72,24 +72,27 @@ impl State {
     /// Once it breaks, the burns that remain are left out, and there is no result.
     ///
     /// `call_helpers` may hand the burns to threads outside the pool, which then fill the cores that it leaves idle.
+    /// The pool takes what is left of them once that returns.
     pub fn execute_giving_way(
         &self,
         rules: &Rules,
         time: Timestamp,
         transfers: &[&Transfer],
         give_way: &(dyn Fn() -> ControlFlow<()> + Sync),
-        call_helpers: impl FnOnce(&Arc<Burns>),
+        call_helpers: impl FnOnce(&Arc<Burns>) + Send,
     ) -> Result<Result<Self, Breach>, Abandoned> {
         if give_way().is_break() {
             return Err(Abandoned { done: 0 });
         }
         let earlier_burn = self.0.hidden.map_or(self.summary().burn, |hidden| hidden.burn);
         let burns = Arc::new(Burns::new(earlier_burn, rules.burn_rounds, transfers));
-        call_helpers(&burns);
         // The burns run alongside, so that other cores are busy during the single-threaded steps.
         let (parts, burn) = rayon::join(
             || self.pay(rules, time, transfers, &|| _ = give_way()),
-            || burns.finish(give_way),
+            || {
+                call_helpers(&burns);
+                burns.finish(give_way)
+            },
         );
         let burn = burn?;
         Ok(parts.map(|parts| {

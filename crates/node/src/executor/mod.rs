@@ -22,7 +22,7 @@ use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
 use tollway_core::{
     adoption::{Adopted, Adoption, Endorsement, Timing, WriteSetId},
-    chain::{Chain, Event, Job, execution_delay},
+    chain::{Chain, Event, Job, burn_pause, execution_delay},
     lanes::Checked,
 };
 use tollway_host::{Host, Priority, watch::or_never};
@@ -156,6 +156,9 @@ impl Executor {
         let endorses = self.write_sets.is_validator()
             && Adoption::is_possible(&rules)
             && self.chain.snapshot().is_current();
+        let chain = self.chain.snapshot();
+        let is_behind = !chain.is_current() || chain.unexecuted().count() > 1;
+        drop(chain);
         let (host, started) = (self.host.clone(), self.host.clock());
         let work = move |is_abandoned: &AtomicBool| {
             let give_way = || {
@@ -170,9 +173,15 @@ impl Executor {
             let weight: u32 = transfers.iter().map(|transfer| transfer.weight()).sum();
             let call_helpers = |burns: &Arc<Burns>| {
                 // A helper that starts late must not keep them alive.
-                let (tasks, burns) = (burns.tasks(), Arc::downgrade(burns));
-                let help = move || burns.upgrade().iter().for_each(|burns| burns.help());
-                host.offer_to_idle_cores(tasks.saturating_sub(host.parallelism()), help);
+                let weak = Arc::downgrade(burns);
+                let help = move || weak.upgrade().iter().for_each(|burns| burns.help());
+                let helpers = burns.tasks().saturating_sub(host.parallelism());
+                let pause = || burn_pause(&rules, weight, burns.taken(), host.since(started));
+                if host.offer_to_idle_cores(helpers, help) && !is_behind {
+                    while let Some(pause) = pause().filter(|_| give_way().is_continue()) {
+                        std::thread::sleep(pause);
+                    }
+                }
             };
             let result =
                 before.execute_giving_way(&rules, time, &transfers, &give_way, call_helpers);
