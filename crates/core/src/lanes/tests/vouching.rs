@@ -1,5 +1,7 @@
 //! Who verifies which signatures, and what it takes for a node to leave them to others.
 
+use tollway_protocol::{Rules, Version};
+
 use super::*;
 
 impl Network {
@@ -409,5 +411,20 @@ fn with_slices_a_large_committee_shares_the_verifying_only_where_that_is_costly(
         network.verifiers_of_a_block();
         network.seek(0, 0, &network.cut_to(&[]));
         assert_eq!(network.verifiers_of_a_block(), verifiers);
+    }
+}
+
+#[test]
+fn a_batch_that_comes_while_a_slice_is_late_is_verified_at_once_by_the_leader_and_by_voters() {
+    let rules = Rules { version: Version::SLICES, ..Rules::default() };
+    for leader in [0, 1] {
+        let mut network = Network::with_rules(16, 1, 0, rules);
+        network.apply(0, Event::BlockDue(rules.block_interval()));
+        network.seek(0, leader, &network.cut_to(&[]));
+        network.run(rules.slice_spacing().as_millis() as u64 + 2);
+        let batches = network.batches(2, 1, 10);
+        network.send(2, 0, &batches);
+        network.run(DELAY_MS + 2);
+        assert_eq!(network.log(0, 2).checked().number, 1, "led by {leader}");
     }
 }
