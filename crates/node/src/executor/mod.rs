@@ -179,6 +179,10 @@ impl Executor {
                 let pause = || burn_pause(&rules, weight, burns.taken(), host.since(started));
                 if host.offer_to_idle_cores(helpers, help) && !is_behind {
                     while let Some(pause) = pause().filter(|_| give_way().is_continue()) {
+                        #[expect(
+                            clippy::disallowed_methods,
+                            reason = "a simulation has no helpers"
+                        )]
                         std::thread::sleep(pause);
                     }
                 }
