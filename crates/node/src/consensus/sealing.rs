@@ -5,14 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc};
 use parking_lot::Mutex;
-use tollway_core::sync::{
-    SealedVote, Sealer,
-    limits::{SEALING_VALIDATORS_MAX, SEALS_ALONE_VALIDATORS_MIN},
-};
+use tollway_core::sync::{SealedVote, Sealer, limits::SEALING_VALIDATORS_MAX};
 use tollway_host::Host;
 use tollway_p2p::{Channel, Inbox, PeerId, Peers, To};
 use tollway_protocol::{Hash, Rules, ValidatorIndex, decode, encode};
 
+use super::relay::is_large;
 use crate::sync::Witness;
 
 #[derive(Clone)]
@@ -49,8 +47,7 @@ impl Sealing {
 
     /// Whether sealed votes are left to commit a view by themselves. Where there are slices, every validator seals.
     pub fn is_enough(&self, rules: &Rules) -> bool {
-        let is_large = self.peers.epoch().validators().len() >= SEALS_ALONE_VALIDATORS_MIN;
-        self.state.is_some() && is_large && rules.slices() > 1
+        self.state.is_some() && is_large(&self.peers) && rules.slices() > 1
     }
 
     /// Call it once the vote is saved, and the witness has seen this validator leave its view.

@@ -63,8 +63,9 @@ pub const CHANGE_WAIT_BLOCKS_MAX: u64 = 16;
 /// How many uncommitted views have the times of their steps kept, for the metrics.
 pub const TIMED_VIEWS_MAX: usize = 16;
 
-/// A validator sends each certificate to at least so many others. Sending to fewer would save too little.
-pub const CERTIFICATE_RECEIVERS_MIN: usize = 16;
+/// In a large committee, what nearly all validators know anyway goes at once only to so many. With f faulty, one of
+/// them is honest in all but 1 view of 6,000. See `journal/fewer-messages.md`.
+pub const FEW_RECEIVERS: usize = 8;
 
 /// How soon a node asks again when validators that are handing over were not ready to answer.
 pub const HANDOVER_RETRY: Duration = Duration::from_millis(20);
