@@ -150,6 +150,12 @@ impl Support {
         heard.is_some_and(|heard| heard.votes.count((block, parent_view)) >= self.majority)
     }
 
+    /// Whether so many have voted in this view that a quorum can leave out the slowest f / 2 of them.
+    pub fn had_votes_to_spare(&self, view: u64, epoch: &Epoch) -> bool {
+        let voters = self.by_view.get(&view).map_or(0, |heard| heard.votes.heard.len());
+        voters >= epoch.quorum() + epoch.faults().div_ceil(2)
+    }
+
     /// The block's header, if a majority have it on disk.
     pub fn saved(&self, view: u64, block: Hash) -> Option<&Header> {
         let heard = self.by_view.get(&view)?;

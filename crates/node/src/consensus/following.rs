@@ -53,6 +53,10 @@ impl Following {
         self.support.read(|support| support.has_votes(proposal))
     }
 
+    pub fn had_votes_to_spare(&self, view: u64) -> bool {
+        self.support.read(|support| support.had_votes_to_spare(view, self.peers.epoch()))
+    }
+
     /// The header of a view's block or slice, if this node has derived it or been told of it.
     pub fn header(&self, view: u64, block: Hash) -> Option<Header> {
         let told = self.support.read(|support| support.header(view, block).cloned());

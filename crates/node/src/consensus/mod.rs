@@ -12,6 +12,7 @@
 //! A node that is not current says yes to nothing. Whatever a quorum finalizes is then committed by
 //! `sync`, on validators and followers alike.
 
+mod announcer;
 mod deriver;
 mod engine;
 mod following;
@@ -30,6 +31,7 @@ mod voter;
 mod watchdog;
 
 pub use self::{
+    announcer::Announcer,
     deriver::Deriver,
     engine::Consensus,
     proposer::Proposer,

@@ -3,15 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
-use tollway_core::{
-    chain::Chain,
-    voter::{Saved, can_follow},
-};
+use tollway_core::{chain::Chain, voter::Saved};
 use tollway_host::{Host, Watch};
-use tollway_p2p::{Channel, Peers, To};
 use tollway_protocol::{Block, Hash, Prefix, Proposed};
 use tollway_store::Store;
 
+use super::Announcer;
 use crate::{chain::ChainHandle, epochs::Epochs, limits};
 
 #[derive(Clone)]
@@ -20,7 +17,7 @@ pub struct Saver {
     chain: ChainHandle,
     epochs: Epochs,
     store: Store,
-    peers: Peers,
+    announcer: Announcer,
     /// The block that [`Self::start_saving`] is writing.
     saving: Watch<Option<Hash>>,
     /// The blocks with transfers that it has written and that were not seen notarized, and their weights.
@@ -30,9 +27,15 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub fn new(host: Host, chain: ChainHandle, epochs: Epochs, store: Store, peers: Peers) -> Self {
+    pub fn new(
+        host: Host,
+        chain: ChainHandle,
+        epochs: Epochs,
+        store: Store,
+        announcer: Announcer,
+    ) -> Self {
         let (saving, unclaimed, announced) = Default::default();
-        Self { host, chain, epochs, store, peers, saving, unclaimed, announced }
+        Self { host, chain, epochs, store, announcer, saving, unclaimed, announced }
     }
 
     /// Writes a block of the tree while the votes to notarize it travel. It stops once lying leaders have
@@ -105,14 +108,11 @@ impl Saver {
     /// Nothing is said of a committee's last block. Whoever votes to finalize that has to know that it is the
     /// last, after a restart too, and its header does not show it.
     fn announce(&self, block: &Prefix) {
-        let Self { peers, epochs, announced, .. } = self;
-        if can_follow(peers.epoch())
-            && !epochs.ends_committee(block.compact())
+        let Self { announcer, epochs, announced, .. } = self;
+        if !epochs.ends_committee(block.compact())
             && announced.replace(Some(block.hash())) != Some(block.hash())
         {
-            let others = peers.validators().filter(|&peer| peer != peers.me());
-            let word = Saved(block.header().clone());
-            peers.send(To::Some(others.collect()), Channel::Cuts, word.to_bytes());
+            announcer.announce(Saved(block.header().clone()));
         }
     }
 }

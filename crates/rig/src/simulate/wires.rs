@@ -70,7 +70,8 @@ struct State {
     last_arrivals: BTreeMap<(usize, usize, usize), SystemTime>,
     /// For a machine on a thin link: how long each byte takes to reach it, and when the link is next free.
     downlinks: BTreeMap<usize, (Duration, SystemTime)>,
-    sent: u64,
+    /// By channel.
+    sent: [u64; Channel::ALL.len()],
 }
 
 type Socket = mpsc::UnboundedSender<(PeerId, Bytes)>;
@@ -96,7 +97,7 @@ impl Wires {
             under_way,
             last_arrivals,
             downlinks,
-            sent: 0,
+            sent: [0; _],
         });
         Arc::new(Self { clock, identities, latency, state, posted: Notify::new() })
     }
@@ -127,6 +128,11 @@ impl Wires {
     pub fn narrow(&self, machine: usize, bits_a_second: u32) {
         let byte_time = Duration::from_secs(8) / bits_a_second;
         self.state.lock().downlinks.insert(machine, (byte_time, self.clock.current()));
+    }
+
+    #[cfg(test)]
+    pub fn sent_on(&self, channel: Channel) -> u64 {
+        self.state.lock().sent[channel as usize]
     }
 
     pub async fn deliver(self: Arc<Self>) {
@@ -180,9 +186,9 @@ impl Wires {
             arrival += free_at.duration_since(now).unwrap_or_default();
         }
         if let Some(sockets) = sockets.get(&to) {
-            *sent += 1;
+            sent[channel as usize] += 1;
             let socket = sockets[channel as usize].clone();
-            under_way.insert((arrival, *sent), (socket, sender, bytes.clone()));
+            under_way.insert((arrival, sent.iter().sum()), (socket, sender, bytes.clone()));
             self.posted.notify_one();
         }
     }

@@ -47,7 +47,7 @@ fn by_turn(plan: &Plan) -> [usize; VALIDATORS] {
 }
 
 impl Scene {
-    fn slow_down(&self, node: usize, delay: Duration) {
+    pub fn slow_down(&self, node: usize, delay: Duration) {
         self.0.machines[node].ailments.lock().derivation_delay = delay;
     }
 
@@ -65,7 +65,7 @@ impl Scene {
     }
 
     /// How long after its date the next block is committed.
-    async fn next_commit(&self, node: usize) -> Duration {
+    pub async fn next_commit(&self, node: usize) -> Duration {
         // The status shows a commit a moment before the tip does.
         let height = self.height(node);
         assert!(self.within(PATIENCE, || self.top(node).height.0 > height).await);

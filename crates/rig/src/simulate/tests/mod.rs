@@ -14,6 +14,7 @@ mod forks;
 mod full_disks;
 mod handovers;
 mod ids;
+mod large_committees;
 mod leaders;
 mod lying_voters;
 mod nullifying;
