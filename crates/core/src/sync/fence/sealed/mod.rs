@@ -144,13 +144,18 @@ impl Sealer {
         }
         let mut new = Received { sealed, passed: BTreeMap::new() };
         let mut completed = Vec::new();
-        if new.take_share(sender, new.sealed.shares[sender], self.quorum) {
-            completed.push(sender);
-        }
-        for (number, peer) in self.peers.iter_mut().enumerate() {
-            let Some(other) = peer.latest.as_mut().filter(|other| other.sealed.view == view) else {
+        // A vote that comes after the quorum's then opens as theirs did, and needs no new interpolation.
+        let openers = &self.last_openers.0;
+        let rest = (0..validators).filter(|number| openers.binary_search(number).is_err());
+        for number in openers.iter().copied().chain(rest) {
+            if number == sender {
+                if new.take_share(sender, new.sealed.shares[sender], self.quorum) {
+                    completed.push(sender);
+                }
                 continue;
-            };
+            }
+            let latest = self.peers[number].latest.as_mut();
+            let Some(other) = latest.filter(|other| other.sealed.view == view) else { continue };
             if other.take_share(sender, new.sealed.shares[number], self.quorum) {
                 completed.push(number);
             }
