@@ -7,12 +7,14 @@ use std::{
     collections::HashSet,
     io::{self, ErrorKind},
     net::{IpAddr, Shutdown, SocketAddr},
+    pin::{Pin, pin},
     sync::Arc,
     time::Duration,
 };
 
 use bytes::{Buf, BufMut};
 use commonware_runtime::{Error, IoBufMut, IoBufs};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
@@ -21,7 +23,7 @@ use tokio::{
         TcpListener, TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    time::{sleep, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 use tollway_names::{LookupError, Names};
 
@@ -72,7 +74,8 @@ impl Sockets {
         let silence_max = self.silence_max;
         let sink =
             Sink { socket: Arc::new(writer), silence_max, sends: 0, is_torn: false, place: None };
-        Ok((sink, Stream { reader, silence_max, is_torn: false }))
+        let deadline = Box::pin(sleep(silence_max));
+        Ok((sink, Stream { reader, silence_max, deadline, is_torn: false }))
     }
 }
 
@@ -171,13 +174,12 @@ impl commonware_runtime::Sink for Sink {
         }
         let mut bytes = bytes.into();
         while bytes.has_remaining() {
-            let writable = timeout(self.silence_max, self.socket.writable()).await;
-            match writable
-                .map_err(|_| Error::Timeout)?
-                .and_then(|()| self.socket.try_write(bytes.chunk()))
-            {
+            match self.socket.try_write(bytes.chunk()) {
                 Ok(written) => bytes.advance(written),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    let writable = timeout(self.silence_max, self.socket.writable()).await;
+                    writable.map_err(|_| Error::Timeout)?.map_err(|_| Error::SendFailed)?;
+                }
                 Err(_) => return Err(Error::SendFailed),
             }
         }
@@ -189,6 +191,8 @@ impl commonware_runtime::Sink for Sink {
 pub struct Stream {
     reader: BufReader<OwnedReadHalf>,
     silence_max: Duration,
+    /// Putting one timer off takes no lock. A timer for each read would take the runtime's twice.
+    deadline: Pin<Box<Sleep>>,
     /// Whether a read failed or was cancelled, and so may have taken part of a message.
     is_torn: bool,
 }
@@ -201,10 +205,13 @@ impl commonware_runtime::Stream for Stream {
         let mut bytes = IoBufMut::with_capacity(length);
         let mut room = (&mut bytes).limit(length);
         while room.has_remaining_mut() {
-            match timeout(self.silence_max, self.reader.read_buf(&mut room)).await {
-                Ok(Ok(1..)) => {}
-                Ok(Ok(0) | Err(_)) => return Err(Error::RecvFailed),
-                Err(_) => return Err(Error::Timeout),
+            if self.reader.buffer().is_empty() {
+                self.deadline.as_mut().reset(Instant::now() + self.silence_max);
+            }
+            match select(pin!(self.reader.read_buf(&mut room)), self.deadline.as_mut()).await {
+                Either::Left((Ok(1..), _)) => {}
+                Either::Left((Ok(0) | Err(_), _)) => return Err(Error::RecvFailed),
+                Either::Right(_) => return Err(Error::Timeout),
             }
         }
         self.is_torn = false;
