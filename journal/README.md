@@ -94,6 +94,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | Clients | |
 |---|---|
 | [orders-for-real-money.md](orders-for-real-money.md) | Real money moves only by order |
+| [whose-statement.md](whose-statement.md) | A statement is the word of the follower that its reader names |
 | [counting-refusals.md](counting-refusals.md) | One tally judges a transfer's refusals |
 | [backpressure-and-fairness.md](backpressure-and-fairness.md) | What a gateway takes in under overload, and from whom |
 | [fair-queue.md](fair-queue.md) | One fair queue and a paced lane, so that a backlog drains in order and a light client hardly waits |

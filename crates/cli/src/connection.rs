@@ -180,6 +180,9 @@ pub fn explain(error: Error) -> anyhow::Error {
         None if matches!(error, Error::Disputed(_)) => {
             anyhow::anyhow!("{error}: name it with --follower").context(Exit::Unproven)
         }
+        None if matches!(error, Error::Unconfirmed(_)) => {
+            anyhow::anyhow!("{error}: name it with --follower").context(Exit::Unknown)
+        }
         None if error.is_lie() => anyhow::Error::new(error).context(Exit::Unproven),
         None => error.into(),
     }

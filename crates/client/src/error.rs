@@ -1,6 +1,9 @@
 //! Why a node gave no usable answer.
 
-use tollway_protocol::{BoundaryError, Code, Malformed, ProofError, api::Problem};
+use tollway_protocol::{
+    BoundaryError, Code, Malformed, ProofError,
+    api::{NO_STATEMENTS, Problem},
+};
 
 use crate::SigningError;
 
@@ -41,9 +44,12 @@ pub enum Error {
     Epochs(#[from] BoundaryError),
     #[error("the node's answer is false: {0}")]
     Contradiction(&'static str),
-    /// The listed nodes do not bear out a statement, and nothing shows which of them is honest.
+    /// Two nodes give different statements, and nothing shows which of them is honest.
     #[error("{0}. Read it from your own follower alone")]
     Disputed(String),
+    /// A statement is offered, but only by so few nodes that all may be liars.
+    #[error("{0}. Read it from your own follower alone")]
+    Unconfirmed(String),
 }
 
 impl Error {
@@ -68,6 +74,11 @@ impl Error {
             Some(Code::UnknownAccount) => Self::TimedOut,
             _ => self,
         }
+    }
+
+    /// Whether the node says that it keeps no account's statements.
+    pub(crate) fn keeps_no_statements(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.detail.as_deref() == Some(NO_STATEMENTS))
     }
 
     /// Whether the node said something that no honest node would.

@@ -78,7 +78,7 @@ pub use outcome::{Holder, Outcome};
 pub use pipeline::{Delivered, Intake, Outcomes, Policy, Tag};
 pub use search::{Included, Sought, Unpaid};
 pub use signer::Signer;
-pub use statements::Keepers;
+pub use statements::{Keepers, Listed};
 #[doc(hidden)]
 pub use threads::off_thread;
 pub use updates::{Update, Updates};

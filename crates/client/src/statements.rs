@@ -1,5 +1,5 @@
-//! Statements, which have no proofs. They are taken only if all listed nodes that offer them agree, so no liar can
-//! speak in place of the reader's own follower.
+//! Statements, which have no proofs. They are the word of the reader's own follower, and [`Listed`] says how the
+//! reader knows that it has heard that follower or another honest node.
 
 mod hearing;
 mod pages;
@@ -12,16 +12,17 @@ use tollway_protocol::{
     api::{Statement, StatementQuery},
 };
 
-use self::hearing::{Wanted, hear};
+pub use self::hearing::Listed;
+use self::hearing::hear;
 use crate::{Client, Error, Node};
 
 /// The listed nodes that offer some statement. There is at least one.
 pub struct Keepers(Vec<Node>);
 
 impl Client {
-    /// A page of an account's statement, on the word of all listed nodes that keep it. It fails with
-    /// [`Error::Disputed`] if they differ, and with `not_found` if there is none. A client that lists only your own
-    /// follower hears no other node.
+    /// A page of an account's statement, on your follower's word. Read it through a client that lists only that
+    /// follower. Any other client goes by [`Listed::Mixed`]: it fails with [`Error::Disputed`] if nodes differ, and
+    /// with [`Error::Unconfirmed`] if one that may be your follower is down or refuses.
     ///
     /// It needs a quorum, to show that the nodes follow the running chain. [`Node::statement`] reads a closed
     /// period without one.
@@ -34,13 +35,15 @@ impl Client {
         let began_at = Instant::now();
         // For a query with no last block, the node itself asks a quorum.
         let last = if query.newest_first { query.height } else { query.until_height };
-        let latest = match last {
-            Some(_) => Some(self.latest_block(timeout).await?),
-            None => None,
+        // It also shows how many liars the present committee may have.
+        let latest = if last.is_some() || self.nodes().len() > 1 {
+            Some(self.latest_block(timeout).await?)
+        } else {
+            None
         };
         loop {
             let read = |node: Node| {
-                let latest = latest.clone();
+                let latest = latest.clone().filter(|_| last.is_some());
                 async move {
                     let page = node.statement(account, query).await?;
                     if let Some(latest) = latest {
@@ -50,7 +53,7 @@ impl Client {
                 }
             };
             let time_left = timeout.saturating_sub(began_at.elapsed());
-            let offers = hear(self.nodes(), time_left, Wanted::All, read).await?;
+            let offers = hear(self.nodes(), Listed::Mixed, time_left, read).await?;
             let Some(start) = start_to_name(query, &offers) else {
                 return pages::common(query, offers);
             };
@@ -58,13 +61,14 @@ impl Client {
         }
     }
 
-    /// Hears every listed node out, and returns those that pass `probe`. It waits for a follower that is up and behind.
+    /// Enough nodes that pass `probe` for one of them to be honest. It waits for a follower that is down or behind.
     pub async fn keepers<Probing: Future<Output = Result<(), Error>>>(
         &self,
+        listed: Listed,
         timeout: Duration,
         probe: impl Fn(Node) -> Probing,
     ) -> Result<Keepers, Error> {
-        let offers = hear(self.nodes(), timeout, Wanted::All, probe).await?;
+        let offers = hear(self.nodes(), listed, timeout, probe).await?;
         Ok(Keepers(offers.into_iter().map(|(node, ())| node).collect()))
     }
 
@@ -74,7 +78,7 @@ impl Client {
         timeout: Duration,
         read: impl Fn(Node) -> Reading,
     ) -> Result<T, Error> {
-        Ok(hear(self.nodes(), timeout, Wanted::First, read).await?.swap_remove(0).1)
+        Ok(hear(self.nodes(), Listed::Trusted, timeout, read).await?.swap_remove(0).1)
     }
 }
 

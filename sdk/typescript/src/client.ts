@@ -290,7 +290,10 @@ export class Client {
     }
   }
 
-  /** A page of an account's statement, if all listed followers that keep it agree. They may trail the chain. */
+  /**
+   * A page of an account's statement, which may trail the chain. Read it through a client that lists
+   * only your follower. Any other needs every listed node up, or f + 1 followers that agree.
+   */
   statement(account: number, query: StatementQuery = {}, options: CallOptions = {}) {
     return this.#session.ask<Statement>({ statement: { account, query } }, options);
   }

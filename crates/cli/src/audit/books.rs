@@ -6,23 +6,51 @@ use std::{ops::RangeInclusive, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tollway_client::{Client, Error, Keepers, Node};
+use tollway_client::{Client, Error, Keepers, Listed, Node};
 use tollway_protocol::{
     AccountId, Amount, Code, Header, Height, Position, Reference, Timestamp,
     api::{Balance, StatementLine, StatementQuery, SumQuery},
 };
 
 use super::period::{self, Period};
-use crate::{connection::explain, exit::Exit, output::note};
+use crate::{
+    connection::{Connection, Trust, explain},
+    exit::Exit,
+    output::note,
+};
 
 /// Whose lines are read, and for when.
 #[derive(Args)]
 pub struct Reading {
     #[command(flatten)]
     period: Period,
-    /// Your own follower, whose word alone is then taken [default: every listed node that offers the statement]
+    /// Your own follower, whose word alone is then taken [default: those of --dir, or else every listed node
+    /// that may be it]
     #[arg(long, env = "TOLLWAY_FOLLOWER", value_name = "URL")]
     follower: Option<String>,
+}
+
+impl Reading {
+    /// The nodes that are asked for what has no proof.
+    fn source(&self, client: &Client, trust: &Trust) -> Result<(Client, Listed)> {
+        let own = match self.follower.as_deref().map(str::trim) {
+            Some(url) if !url.is_empty() => vec![url.to_owned()],
+            _ => followers_in_folder(client, trust),
+        };
+        if own.is_empty() {
+            return Ok((client.clone(), Listed::Mixed));
+        }
+        let signer = client.nodes()[0].signer().cloned();
+        Ok((Client::new(client.spec().clone(), own)?.with_signer(signer), Listed::Trusted))
+    }
+}
+
+/// The listed addresses that a test network's folder gives to its followers.
+fn followers_in_folder(client: &Client, trust: &Trust) -> Vec<String> {
+    let cluster = trust.folder().and_then(|folder| folder.cluster().ok());
+    let nodes = cluster.into_iter().flat_map(|cluster| cluster.nodes);
+    let followers = nodes.skip(client.spec().genesis().validators.len()).map(|node| node.api);
+    followers.filter(|api| client.nodes().iter().any(|node| node.url() == api)).collect()
 }
 
 /// The start or the end of a period.
@@ -37,8 +65,8 @@ pub struct Edge {
 /// A period's blocks, which are the same for every account.
 pub struct Books<'a> {
     client: &'a Client,
-    /// The nodes that are asked for what has no proof.
     source: Client,
+    listed: Listed,
     /// For each request.
     timeout: Duration,
     latest: Header,
@@ -52,15 +80,11 @@ impl<'a> Books<'a> {
     pub async fn open(
         client: &'a Client,
         first: AccountId,
-        Reading { period, follower }: &Reading,
-        timeout: Duration,
+        reading: &Reading,
+        connection: &Connection,
     ) -> Result<Self> {
-        let (from, to) = period.times()?;
-        let source = match follower {
-            Some(url) => Client::new(client.spec().clone(), [url])?
-                .with_signer(client.nodes()[0].signer().cloned()),
-            None => client.clone(),
-        };
+        let ((from, to), timeout) = (reading.period.times()?, *connection.timeout);
+        let (source, listed) = reading.source(client, &connection.trust)?;
         let latest = client.latest_block(timeout).await.map_err(explain)?;
         let first = proved_balance(client, first, latest.height, timeout).await?;
         let edge = async |row, time: Option<Timestamp>, default| {
@@ -70,7 +94,7 @@ impl<'a> Books<'a> {
         };
         let opening = edge("opening", from, Height::GENESIS).await?;
         let closing = edge("closing", to, first.height).await?;
-        Ok(Self { client, source, timeout, latest, first, opening, closing })
+        Ok(Self { client, source, listed, timeout, latest, first, opening, closing })
     }
 
     /// Finds the followers that have the account's lines.
@@ -91,7 +115,8 @@ impl<'a> Books<'a> {
             node.statement(account, probe).await?;
             node.require_block(&self.latest).await
         };
-        let keepers = self.source.keepers(timeout, has_period).await.map_err(explain)?;
+        let keepers =
+            self.source.keepers(self.listed, timeout, has_period).await.map_err(explain)?;
         Ok(Book { keepers, timeout, proved, period: opening.height.next()..=closing.height })
     }
 }

@@ -114,7 +114,7 @@ impl Flows {
 pub async fn run(options: Options, output: Output) -> Result<()> {
     let Options { accounts, reading, key, connection } = options;
     let client = connection.client_as(&key)?;
-    let books = Books::open(&client, accounts[0], &reading, *connection.timeout).await?;
+    let books = Books::open(&client, accounts[0], &reading, &connection).await?;
     let mut table = Table::new(output);
     for account in accounts {
         let rows = rows(&books, account).await.with_context(|| format!("account {account}"))?;

@@ -96,7 +96,7 @@ impl Row {
 
 pub async fn run(Options { audited, reading, connection }: Options, output: Output) -> Result<()> {
     let client = audited.client(&connection)?;
-    let books = Books::open(&client, audited.account, &reading, *connection.timeout).await?;
+    let books = Books::open(&client, audited.account, &reading, &connection).await?;
     let book = books.of(audited.account).await?;
     let mut balance = book.opening_balance().await?;
 
@@ -121,7 +121,7 @@ pub async fn run(Options { audited, reading, connection }: Options, output: Outp
 pub async fn find(Search { options, reference, hex }: Search, output: Output) -> Result<()> {
     let Options { audited, reading, connection } = options;
     let (client, reference) = (audited.client(&connection)?, reference.or(hex).unwrap_or_default());
-    let books = Books::open(&client, audited.account, &reading, *connection.timeout).await?;
+    let books = Books::open(&client, audited.account, &reading, &connection).await?;
     let (mut table, mut is_found) = (Table::new(output), false);
     let print = async |lines: &[StatementLine]| {
         is_found |= !lines.is_empty();

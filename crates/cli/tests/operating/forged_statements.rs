@@ -1,8 +1,11 @@
 //! A validator that offers statements of its own making, beside the reader's follower.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use axum::{Json, body::to_bytes, http::StatusCode, response::IntoResponse};
@@ -17,10 +20,12 @@ use tollway_rig::local::{LocalNetwork, TIMEOUT};
 
 use crate::{
     gateway,
-    program::{UNPROVEN, eventually, exit_with, running_network, succeed},
+    program::{UNKNOWN, UNPROVEN, eventually, exit_with, running_network, succeed, tollway},
 };
 
 const SHOP: AccountId = AccountId(2);
+const BY_GENESIS: &str = "--genesis network/genesis.json";
+const PATIENCE: Duration = Duration::from_secs(3);
 const COMMANDS: [&str; 3] = ["statement 2", "report 2", "find 2 --reference invoice"];
 
 /// Nodes 4 and 5 are followers. Account 1 has paid the shop 70 and 25, and both have the lines.
@@ -99,7 +104,12 @@ async fn a_validator_writes_no_statement_beside_a_follower_that_is_behind_or_lac
     }];
     for forge in forgeries {
         let liar = liar(&network, forge).await;
-        for (code, refusals) in [(Code::NotReady, 3), (Code::Pruned, usize::MAX)] {
+        for (code, refusals, exit) in [
+            (Code::NotReady, 3, UNPROVEN),
+            (Code::Pruned, usize::MAX, UNKNOWN),
+            (Code::NotFound, usize::MAX, UNKNOWN),
+            (Code::Unauthorized, usize::MAX, UNKNOWN),
+        ] {
             let listed = async || {
                 let own = own_follower(&network, code, refusals).await;
                 [&network.folder().apis()[..3], &[liar.clone(), own]].concat()
@@ -107,7 +117,7 @@ async fn a_validator_writes_no_statement_beside_a_follower_that_is_behind_or_lac
             for command in COMMANDS {
                 let command =
                     format!("{command} --dir network --node {}", listed().await.join(","));
-                exit_with(root.path(), &command, UNPROVEN, "name it with --follower");
+                exit_with(root.path(), &command, exit, "name it with --follower");
                 let named = format!("{command} --follower {}", network.folder().api(4));
                 let rows = succeed(root.path(), &named).to_string();
                 assert!(
@@ -117,7 +127,11 @@ async fn a_validator_writes_no_statement_beside_a_follower_that_is_behind_or_lac
             }
             let client = client(&network, &listed().await);
             let page = client.statement(SHOP, StatementQuery::default(), TIMEOUT).await;
-            assert!(matches!(page, Err(Error::Disputed(_))), "{page:?}");
+            match page {
+                Err(Error::Disputed(_)) => assert_eq!(exit, UNPROVEN),
+                Err(Error::Unconfirmed(_)) => assert_eq!(exit, UNKNOWN),
+                other => panic!("{other:?}"),
+            }
         }
     }
 }
@@ -176,23 +190,85 @@ async fn honest_followers_need_no_naming_though_one_lacks_the_period_or_nodes_ar
 
 /// Nothing tells such a list from one with a dead validator and an honest follower.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the liar's page")]
-async fn known_bug_a_validator_writes_no_statement_while_the_unnamed_follower_is_down() {
-    let (_root, mut network) = paid_shop().await;
-    let urls = [liar(&network, hide_all).await, network.folder().api(4).to_owned()];
+async fn a_validator_writes_no_statement_while_the_unnamed_follower_is_down() {
+    let (root, mut network) = paid_shop().await;
+    let (all, liar) = (network.folder().apis(), liar(&network, hide_all).await);
+    let own = own_follower(&network, Code::NotReady, 0).await;
     network.kill(4);
-    let page = client(&network, &urls).statement(SHOP, StatementQuery::default(), TIMEOUT).await;
-    assert!(page.is_err(), "the liar's page was taken: {page:?}");
+    // The liar is heard at some try, however slow the machine.
+    for own in [all[4].clone(), own] {
+        let urls = [&all[..3], &[liar.clone(), own]].concat();
+        let is_refused = async || {
+            let client = client(&network, &urls);
+            let page = client.statement(SHOP, StatementQuery::default(), PATIENCE).await;
+            matches!(page.expect_err("the liar's page was taken"), Error::Unconfirmed(_))
+                .then_some(())
+        };
+        eventually("the library names the doubt", is_refused).await;
+    }
+    let urls = [&all[..3], &[liar, all[4].clone()]].concat().join(",");
+    for command in COMMANDS {
+        let command = format!("{command} {BY_GENESIS} --node {urls} --timeout 3s");
+        let is_refused = async || {
+            let output = tollway(root.path(), &command).output().unwrap();
+            assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+            (output.status.code() == Some(UNKNOWN)).then_some(())
+        };
+        eventually("the command names the doubt", is_refused).await;
+    }
 }
 
-/// The dead validator could be the node that offers the statement, for all that the reader can tell.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "does not confirm the statement")]
-async fn known_bug_a_statement_is_read_beside_a_dead_validator_and_a_follower_that_refuses() {
+async fn a_statement_is_read_beside_a_dead_validator_and_a_follower_that_refuses() {
     let (root, mut network) = paid_shop().await;
     let refusing = own_follower(&network, Code::Pruned, usize::MAX).await;
     network.kill(3);
     let all = network.folder().apis();
     let urls = [&all[..4], &[refusing, all[5].clone()]].concat().join(",");
     succeed(root.path(), &format!("statement 2 --dir network --node {urls}"));
+    succeed(root.path(), &format!("statement 2 {BY_GENESIS} --node {urls} --follower {}", all[5]));
+}
+
+/// The timeout is a day, so a command that waited for any part of it would not end.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_report_waits_for_no_silent_node_once_its_follower_or_enough_others_have_answered() {
+    let (root, network) = paid_shop().await;
+    let silent = gateway::serve(|_| std::future::pending()).await;
+    let all = network.folder().apis();
+    let [one, both] =
+        [5, 6].map(|end| [&all[..end], std::slice::from_ref(&silent)].concat().join(","));
+    for nodes in [
+        format!("--dir network --node {one}"),
+        format!("{BY_GENESIS} --node {one} --follower {}", all[4]),
+        format!("{BY_GENESIS} --node {both}"),
+    ] {
+        succeed(root.path(), &format!("report 1 2 3 {nodes} --timeout 1d"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_variable_names_no_follower() {
+    let (root, network) = paid_shop().await;
+    let urls = network.folder().apis()[..5].join(",");
+    let mut command = tollway(root.path(), &format!("statement 2 {BY_GENESIS} --node {urls}"));
+    let output = command.env("TOLLWAY_FOLLOWER", "").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// An address is all that the reader knows a node by.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the liar's page")]
+async fn known_bug_a_validator_writes_no_statement_from_behind_the_followers_own_address() {
+    let (_root, network) = paid_shop().await;
+    let (liar, follower) = (liar(&network, hide_all).await, network.folder().api(4).to_owned());
+    let turns = Arc::new(AtomicUsize::new(0));
+    let balancer = gateway::serve(move |asked| {
+        let node = [&liar, &follower][turns.fetch_add(1, Relaxed) % 2].clone();
+        async move { asked.pass_to(&node).await }
+    });
+    let client = client(&network, &[balancer.await]);
+    for _ in 0..100 {
+        let page = client.statement(SHOP, StatementQuery::default(), TIMEOUT).await;
+        assert!(!page.is_ok_and(|page| page.lines.is_empty()), "the liar's page was taken");
+    }
 }

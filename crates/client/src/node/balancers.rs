@@ -66,7 +66,7 @@ impl Node {
         {
             match read(node).await {
                 // A validator's `not_found` says less than a follower's reason.
-                Err(error) if error.code() == Some(Code::NotFound) => {}
+                Err(error) if error.keeps_no_statements() => {}
                 other => answer = other,
             }
             denials += 1;

@@ -295,7 +295,7 @@ pub(super) async fn statement_line(
 }
 
 fn elsewhere() -> Rejection {
-    Rejection::because(Code::NotFound, "ask a follower that keeps statements")
+    Rejection::because(Code::NotFound, tollway_protocol::api::NO_STATEMENTS)
 }
 
 #[cfg(test)]

@@ -22,6 +22,9 @@ pub const FEED_PAYMENTS_MAX: usize = 2 * FEED_ENTRIES_MAX as usize;
 /// The most lines in one [`Statement`].
 pub const STATEMENT_LINES_MAX: u32 = 1000;
 
+/// The `detail` of `not_found` from a node that keeps no statements. Clients go by these very words.
+pub const NO_STATEMENTS: &str = "ask a follower that keeps statements";
+
 /// The cursor is a position in the ledger, so it means the same on every node, for ever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -328,9 +328,10 @@ class Client:
         until_height: int | None = None,
         reference: bytes | None = None,
     ) -> Statement:
-        """A page of an account's statement, on the word of all listed followers that keep it.
+        """A page of an account's statement, on your follower's word, which may trail the chain.
 
-        It raises `NodeError` if they differ. They may trail the chain.
+        Read it through a client that lists only that follower. Any other raises `NodeError` if
+        nodes differ, or if one that may be your follower is down and under f + 1 give the page.
         It ends with block `until_height` at the latest. Waits while followers lack blocks that the
         page needs, and raises `RefusedError` if no node keeps statements of them. With a
         `reference` it has only such lines, and may be empty though it has a `next`.
