@@ -169,8 +169,10 @@ impl Statements {
         if fresh > believed.next() {
             self.caught_up_at.update(|height| *height = height.map(|height| height.max(fresh)));
         }
+        let Node { tip, store, .. } = &*gateway.node;
+        let first_recent = store.height_at(tip.get()?.whole.time.minus(STATEMENT_LAG_MAX));
         let interval = gateway.node.epoch().rules().block_interval();
-        reach(self.caught_up_at.get(), current_height(gateway), interval)
+        reach(self.caught_up_at.get(), current_height(gateway), first_recent, interval)
     }
 
     /// The last transfer with this sender and id that any statement has. It is for after a search of the
@@ -380,13 +382,15 @@ fn current_height(gateway: &Gateway) -> Option<Height> {
     gateway.node.tip.get().filter(|_| gateway.is_current()).map(|tip| tip.whole.height)
 }
 
-/// See [`Extent::reach`].
+/// See [`Extent::reach`]. Blocks may come slower than their interval, so their dates count as well as their number.
 fn reach(
     caught_up_at: Option<Height>,
     current: Option<Height>,
+    first_recent: Option<Height>,
     block_interval: Duration,
 ) -> Option<Height> {
-    Some(caught_up_at?.max(current?.minus(lag_max(block_interval))))
+    let last_old = first_recent.unwrap_or_default().minus(1);
+    Some(caught_up_at?.max(current?.minus(lag_max(block_interval))).max(last_old))
 }
 
 /// In blocks.
@@ -448,15 +452,22 @@ mod tests {
 
     #[test]
     fn statements_must_cover_the_time_away_and_come_near_the_tip_of_a_current_node() {
-        for (caught_up_at, current, expected) in [
-            (Some(100), None, None),
-            (None, Some(100), None),
-            (Some(1), Some(5), Some(1)),
-            (Some(100), Some(160), Some(100)),
-            (Some(100), Some(1000), Some(940)),
+        for (caught_up_at, current, first_recent, expected) in [
+            (Some(100), None, 1, None),
+            (None, Some(100), 1, None),
+            (Some(1), Some(5), 1, Some(1)),
+            (Some(100), Some(160), 1, Some(100)),
+            (Some(100), Some(1000), 1, Some(940)),
+            // Blocks came every 2 s.
+            (Some(100), Some(1000), 985, Some(984)),
         ] {
             let interval = Duration::from_millis(500);
-            let reach = reach(caught_up_at.map(Height), current.map(Height), interval);
+            let reach = reach(
+                caught_up_at.map(Height),
+                current.map(Height),
+                Some(Height(first_recent)),
+                interval,
+            );
             assert_eq!(reach, expected.map(Height), "from {caught_up_at:?} to {current:?}");
         }
     }
