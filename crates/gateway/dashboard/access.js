@@ -24,5 +24,7 @@ export function noteAccess(kind, error) {
   else refusals.delete(kind);
   const reasons = [...new Set(refusals.values())].join(", and ");
   write("access-note", hasToken() ? `The node says that ${reasons}.` : "This network is private. Give a token to see more.");
+  // A link carries no token.
+  byId("metrics-link").hidden = hasToken() || refusals.has("metrics");
   byId("access").hidden = refusals.size === 0;
 }

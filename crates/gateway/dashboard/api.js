@@ -1,6 +1,9 @@
 // Asking the node. Paths are relative, so that the page also works behind a proxy's prefix.
 
+import { hex } from "./reference.js";
+
 const TIMEOUT_MS = 4000;
+const NONCE_BYTES = 16;
 
 /** The node answered, and said no. */
 export class Problem extends Error {
@@ -29,6 +32,11 @@ async function get(path) {
 
 export async function read(path) {
   return (await get(`v1/${path}`)).json();
+}
+
+/** A height that no certificate was above when this was called. Ask it before saying that something is not there. */
+export async function freshHeight() {
+  return (await read(`freshness?nonce=${hex(crypto.getRandomValues(new Uint8Array(NONCE_BYTES)))}`)).height;
 }
 
 /** The closed lanes, the blocks and slices so far, the refusals so far by code, and the waits so far as [seconds, how many took no longer]. */

@@ -76,6 +76,17 @@ export function showMetrics(metrics) {
   showClosedLanes(metrics.closedLanes);
 }
 
+/** Old figures would pass for present ones. */
+export function withdrawMetrics() {
+  readings = [];
+  for (const id of ["wait", "wait-tail"]) write(id, rounded(undefined));
+  waitChart.add(undefined);
+  write("slices", "");
+  byId("refusals").replaceChildren();
+  write("refusals-note", "The node gives no figures at the moment.");
+  showClosedLanes(0);
+}
+
 function showClosedLanes(count) {
   const lanes = count === 1 ? "1 lane is closed: its validator" : `${count} lanes are closed: their validators`;
   write("closed-lanes", `${lanes} signed two versions.`);

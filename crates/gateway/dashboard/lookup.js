@@ -1,30 +1,29 @@
 // Looks up what the address names after its "#", so that every result can be linked to.
 
 import { isDenial } from "./access.js";
-import { Problem, read } from "./api.js";
+import { Problem, freshHeight, read } from "./api.js";
 import { history as accountHistory } from "./history.js";
-import { byId, element, grouped, link, write } from "./page.js";
-import { hex, meanings, shown } from "./reference.js";
+import { accountLink, blockLink, byId, code, element, grouped, link, moment, write } from "./page.js";
+import { hex, meanings } from "./reference.js";
+import { allowance, describeReport, isHold, openHolds, stage } from "./report.js";
 
 const TRANSFERS_LISTED = 6;
 const ORDER_ATTEMPTS = 20;
+const ACCOUNT_MAX = 2 ** 32 - 1;
+const WITH_THOUSANDS = /^\d{1,3}(,\d{3})+$/;
 
 const KINDS = {
-  account: { title: "Account", hint: "number", form: /^(\d+)$/, describe: account },
-  block: { title: "Block", hint: "height", form: /^(\d+)$/, describe: block },
-  transfer: { title: "Transfer", hint: "sender/id", form: /^(\d+)\/([0-9a-f]{32})(?:\/(\d+))?$/i, describe: transfer },
-  payment: { title: "Transfer", hint: "height/index", form: /^(\d+)\/(\d+)$/, describe: payment },
-  order: { title: "Order", hint: "signer time-in-ms id", form: /^(\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
-  reference: { title: "Reference", hint: "account reference", form: /^(\d+)[\s/](.+)$/, describe: byReference, isText: true },
+  account: { title: "Account", hint: "number", form: /^(?<account>\d+)$/, describe: account },
+  block: { title: "Block", hint: "height", form: /^(\d{1,15})$/, describe: block },
+  transfer: { title: "Transfer", hint: "sender/id", form: /^(?<account>\d+)\/([0-9a-f]{32})(?:\/(\d{1,15}))?$/i, describe: transfer },
+  payment: { title: "Transfer", hint: "height/index", form: /^(\d{1,15})\/(\d{1,9})$/, describe: payment },
+  line: { title: "Transfer", hint: "account/height/index", form: /^(?<account>\d+)\/(\d{1,15})\/(\d{1,9})$/, describe: line },
+  order: { title: "Order", hint: "signer time-in-ms id", form: /^(?<account>\d+)[\s/]+(\d{13})[\s/](.+)$/, describe: order, isText: true },
+  reference: { title: "Reference", hint: "account reference", form: /^(?<account>\d+)[\s/](.+)$/, describe: byReference, isText: true },
 };
 
-const STAGES = {
-  unknown: ["", "Unknown here, which does not mean unpaid. It may be old, have another expiry, or be on its way through another node."],
-  pending: ["pending", "Pending: accepted here, and in no block yet"],
-  ordered: ["ordered", "Ordered: final, and not yet executed"],
-  executed: ["executed", "Executed: its root is not yet committed"],
-  settled: ["settled", "Settled: executed, and its root is committed"],
-};
+/** Whether the result is closed only so that a token can be given. Its link is then kept. */
+let awaitsToken = false;
 
 export function startLookup() {
   const form = byId("lookup");
@@ -33,9 +32,14 @@ export function startLookup() {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const [kind, what] = [form.kind.value, form.what.value.trim()];
-    location.hash = `${kind}/${KINDS[kind].isText ? encodeURIComponent(what) : what.replaceAll(",", "").replace(/\s+/g, "/")}`;
+    const plain = (word) => encodeURIComponent(WITH_THOUSANDS.test(word) ? word.replaceAll(",", "") : word);
+    location.hash = `${kind}/${KINDS[kind].isText ? encodeURIComponent(what) : what.split(/[\s/]+/).map(plain).join("/")}`;
   });
-  byId("found").addEventListener("close", () => history.replaceState(null, "", location.pathname));
+  byId("found").addEventListener("close", () => {
+    if (!awaitsToken && !byId("found").open) history.replaceState(null, "", location.pathname);
+  });
+  byId("found-body").addEventListener("click", () => history.replaceState({ ...history.state, top: byId("found").scrollTop }, ""));
+  byId("access").addEventListener("submit", lookUp);
   addEventListener("hashchange", lookUp);
   hint();
   lookUp();
@@ -44,35 +48,46 @@ export function startLookup() {
 async function lookUp() {
   const asked = location.hash;
   const [, name, what] = asked.match(/^#(\w+)\/(.*)$/) ?? [];
+  awaitsToken = false;
   if (!Object.hasOwn(KINDS, name)) return byId("found").close();
   write("found-title", KINDS[name].title + (/^\d+$/.test(what) ? ` ${what}` : ""));
   byId("found-body").replaceChildren("Asking…");
   byId("found").showModal();
-  const answer = await answerTo(KINDS[name], what);
-  if (location.hash === asked) byId("found-body").replaceChildren(answer);
+  const answer = await answerTo(KINDS[name], what).catch((error) => error);
+  if (location.hash !== asked) return;
+  awaitsToken = answer.code === "unauthorized";
+  if (awaitsToken) return byId("found").close();
+  const why = answer instanceof Problem ? `The node says that ${answer.message}.` : "The node is not answering.";
+  byId("found-body").replaceChildren(answer instanceof Error ? why : answer);
+  byId("found").scrollTop = history.state?.top ?? 0;
 }
 
 async function answerTo({ hint, form, describe }, what) {
   // Unlike `decodeURIComponent`, this takes any text.
-  const parts = new URLSearchParams(`what=${what}`).get("what").match(form);
+  const parts = new URLSearchParams(`what=${what.replace(/[&+]/g, encodeURIComponent)}`).get("what").match(form);
   if (!parts) return `That is not in the right form. Give its ${hint}.`;
-  try {
-    const facts = Object.entries(await describe(...parts.slice(1))).filter(([, value]) => value);
-    const row = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", ...[value].flat()));
-    return element("dl", "", ...facts.map(row));
-  } catch (error) {
-    return error instanceof Problem ? `The node says that ${error.message}.` : "The node is not answering.";
-  }
+  if (parts.groups?.account > ACCOUNT_MAX) return "There is no such account.";
+  const facts = Object.entries(await describe(...parts.slice(1))).filter(([, value]) => value);
+  const row = ([name, value]) => element("div", "", element("dt", "", name), element("dd", "", ...[value].flat()));
+  return element("dl", "", ...facts.map(row));
 }
 
 async function account(number) {
-  const found = await read(`accounts/${number}`);
+  const height = await freshHeight();
+  const found = await read(`accounts/${number}?min_height=${height}`);
+  const { frozen, controller, mandates = [] } = found.profile ?? {};
+  const list = (items) => items.length > 0 && element("ul", "", ...items.map((item) => element("li", "", ...item)));
+  const held = ({ hold, amount, until }) => [`${grouped(amount)} until ${moment(until)}, as `, code(hold)];
   return {
     Balance: element("b", "", grouped(found.balance)),
     "Spendable now": grouped(found.spendable),
+    Frozen: frozen && "Yes, so it can start no payment",
+    Holds: list((await openHolds(found)).map(held)),
+    Mandates: list(mandates.map(allowance)),
+    Controller: Number.isInteger(controller) && accountLink(controller),
     "As of": [blockLink(found.height), found.settled ? ", settled" : ", executed"],
     Key: code(found.key),
-    History: await accountHistory(number),
+    History: await accountHistory(number, found.height),
   };
 }
 
@@ -81,8 +96,8 @@ async function block(height) {
   // A block's header is public even where its transfers are not.
   const unlessDenied = (error) => (isDenial(error) ? { transfers: [] } : Promise.reject(error));
   const { transfers } = await read(`blocks/${height}/transfers?limit=${TRANSFERS_LISTED}`).catch(unlessDenied);
-  const line = ({ from, to, amount, id, expires_at }) => {
-    const deed = to.kind ? `sends a “${to.kind.replace("_", " ")}”` : `pays ${grouped(amount)} to ${to.new ? "a new account" : `account ${to}`}`;
+  const item = ({ from, to, amount, id, expires_at }) => {
+    const deed = to.kind ? `sends a “${isHold(to) ? "hold" : to.kind.replaceAll("_", " ")}”` : `pays ${grouped(amount)} to ${to.new ? "a new account" : `account ${to}`}`;
     const words = `Account ${from} ${deed}`;
     return element("li", "", link(`transfer/${from}/${id}/${expires_at}`, words));
   };
@@ -90,8 +105,8 @@ async function block(height) {
   const rest = more > 0 ? [element("li", "note", transfers.length > 0 ? `and ${grouped(more)} more` : `${grouped(more)}, which are private`)] : [];
   return {
     Status: stage(found.settled ? "settled" : found.state_root ? "executed" : "ordered"),
-    Time: found.height > 0 && new Date(found.time_ms).toLocaleString(),
-    Transfers: found.transfers > 0 ? element("ul", "", ...transfers.map(line), ...rest) : "None",
+    Time: found.height > 0 && moment(found.time_ms),
+    Transfers: found.transfers > 0 ? element("ul", "", ...transfers.map(item), ...rest) : "None",
     Hash: code(found.hash),
     Parent: found.height > 0 && blockLink(found.height - 1),
     "Root after it": found.state_root && code(found.state_root),
@@ -101,7 +116,13 @@ async function block(height) {
 
 async function transfer(from, id, expiry) {
   const query = expiry ? `?expires_at=${expiry}` : "";
-  return describeReport(from, id, await read(`transfers/${from}/${id.toLowerCase()}${query}`));
+  const ask = () => read(`transfers/${from}/${id.toLowerCase()}${query}`);
+  const report = await ask();
+  return describeReport(report.status === "unknown" ? await freshHeight().then(ask) : report, from);
+}
+
+async function line(number, height, index) {
+  return describeReport(await read(`accounts/${number}/statement/${height}/${index}`), number);
 }
 
 async function payment(height, index) {
@@ -110,53 +131,38 @@ async function payment(height, index) {
 }
 
 async function byReference(number, text) {
-  return { Account: accountLink(number), Reference: text, History: await accountHistory(number, meanings(text)) };
+  // An account that does not exist has an empty statement too.
+  const { height } = await read(`accounts/${number}?min_height=${await freshHeight()}`);
+  return { Account: accountLink(number), Reference: text, History: await accountHistory(number, height, meanings(text)) };
+}
+
+async function order(signer, placedAt, typed) {
+  if (!crypto.subtle) return { Status: "A browser can find an order only on a page that is served over HTTPS." };
+  const lifetime = Math.floor((await read("genesis")).rules.lifetime_max_ms / 2);
+  const expiry = (attempt) => Number(placedAt) + attempt * lifetime;
+  const latest = await read(`blocks/${await freshHeight()}`);
+  for (const name of new Set([typed, typed.trim()])) {
+    const id = await transferId(signer, placedAt, name);
+    for (let attempt = 1; attempt <= ORDER_ATTEMPTS; attempt++) {
+      const report = await read(`transfers/${signer}/${id}?expires_at=${expiry(attempt)}`);
+      if (report.status !== "unknown") return { Order: name, ...(await describeReport(report, signer)) };
+    }
+  }
+  const end = expiry(ORDER_ATTEMPTS);
+  return {
+    Order: typed,
+    Status: "This node has no payment for exactly that signer, time and id. The payee signs a draw, a capture or a tap.",
+    "As of": blockLink(latest.height),
+    [latest.time_ms > end ? "Expired" : "Payable until"]: moment(end),
+  };
 }
 
 /** An order fixes its transfers' id and expiries, as docs/wire.md says. */
-async function order(signer, placedAt, name) {
-  if (!crypto.subtle) return { Status: "A browser can find an order only on a page that is served over HTTPS." };
+async function transferId(signer, placedAt, name) {
   const numbers = new DataView(new ArrayBuffer(12));
   numbers.setUint32(0, Number(signer), true);
   numbers.setBigUint64(4, BigInt(placedAt), true);
   const text = new TextEncoder().encode(name);
   const hashed = await new Blob(["tollway/order", numbers, Uint32Array.of(text.length), text]).arrayBuffer();
-  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", hashed), 0, 16);
-  const id = hex(hash);
-
-  const lifetime = Math.floor((await read("genesis")).rules.lifetime_max_ms / 2);
-  for (let attempt = 1; attempt <= ORDER_ATTEMPTS; attempt++) {
-    const report = await read(`transfers/${signer}/${id}?expires_at=${Number(placedAt) + attempt * lifetime}`);
-    if (report.status !== "unknown") return { Order: name, ...describeReport(signer, id, report) };
-  }
-  const end = new Date(Number(placedAt) + ORDER_ATTEMPTS * lifetime).toLocaleString();
-  return { Order: name, Status: "This node has no payment for exactly that signer, time and id. The payee signs a draw, a capture or a tap.", "Payable until": end };
+  return hex(new Uint8Array(await crypto.subtle.digest("SHA-256", hashed), 0, 16));
 }
-
-function describeReport(from, id, { status, transfer, position, receipt }) {
-  const to = transfer?.to;
-  const payee = receipt?.opened ?? (to?.cap ? null : to?.to) ?? to;
-  const leg = ({ to, amount }) => element("li", "", `${grouped(amount)} to `, accountLink(to));
-  return {
-    Status: stage(status),
-    Kind: ["cancel", "decline"].includes(to?.kind) ? "A cancel: the payment with this id was not made" : to?.kind?.replaceAll("_", " "),
-    Amount: transfer && element("b", "", grouped(transfer.amount)),
-    // A capture, a tap or a draw is sent by its payee.
-    From: accountLink(to?.payer ?? to?.card ?? from),
-    To: to?.legs?.length ? element("ul", "", ...to.legs.map(leg))
-      : ["capture", "tap", "draw"].includes(to?.kind) ? accountLink(from)
-      : Number.isInteger(payee) ? accountLink(payee)
-      : (to?.new || to?.kind?.startsWith("open")) && "a new account",
-    Mandate: to?.cap && (to.cap === "0" ? "Revoked" : [accountLink(to.to), ` may draw ${grouped(to.cap)} per ${grouped(to.period_ms / 1000)} s`]),
-    Concerns: Number.isInteger(to?.account) && accountLink(to.account),
-    Reference: to?.reference && shown(to.reference),
-    Fee: transfer && (receipt ? grouped(receipt.fee) : `at most ${grouped(transfer.fee_limit)}`),
-    Position: position && [blockLink(position.height), `, index ${position.index}`],
-    Id: code(id),
-  };
-}
-
-const stage = (name) => element("span", `light ${STAGES[name][0]}`, STAGES[name][1]);
-const code = (text) => element("code", "", text);
-const accountLink = (number) => link(`account/${number}`, `account ${number}`);
-const blockLink = (height) => link(`block/${height}`, `block ${grouped(height)}`);

@@ -3,7 +3,7 @@
 import { isDenial, noteAccess, startAccess } from "./access.js";
 import { Problem, poll, read, readMetrics } from "./api.js";
 import { noteSizes, showBlocks } from "./blocks.js";
-import { showLag, showMetrics, showRate } from "./figures.js";
+import { showLag, showMetrics, showRate, withdrawMetrics } from "./figures.js";
 import { showHealth, showUnreachable } from "./health.js";
 import { showLeaders } from "./leaders.js";
 import { startLookup } from "./lookup.js";
@@ -66,7 +66,12 @@ async function followMetrics() {
   noteAccess("metrics");
 }
 
+function loseMetrics(error) {
+  withdrawMetrics();
+  noteAccess("metrics", error);
+}
+
 startAccess();
 startLookup();
 poll(STATUS_INTERVAL_MS, followStatus, showUnreachable);
-poll(METRICS_INTERVAL_MS, followMetrics, (error) => noteAccess("metrics", error));
+poll(METRICS_INTERVAL_MS, followMetrics, loseMetrics);

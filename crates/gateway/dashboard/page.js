@@ -16,6 +16,11 @@ export function link(target, ...children) {
   return Object.assign(element("a", "", ...children), { href: `#${target}` });
 }
 
+export const accountLink = (number) => link(`account/${number}`, `account ${number}`);
+export const blockLink = (height) => link(`block/${height}`, `block ${grouped(height)}`);
+export const code = (text) => element("code", "", text);
+export const moment = (ms) => new Date(ms).toLocaleString();
+
 export function write(id, text) {
   // Writing the same text again would undo a selection, and have an alert read out twice.
   if (byId(id).textContent !== text) byId(id).textContent = text;

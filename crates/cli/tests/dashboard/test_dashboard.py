@@ -7,7 +7,11 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
+from urllib.parse import urlsplit
 from urllib.request import urlopen
 
 import pytest
@@ -63,6 +67,17 @@ def finds(browser, kind, what, pattern):
     eventually(ask, re.compile(pattern).search)
 
 
+def arrives(browser, place, pattern):
+    """The same after a link was followed to an address that has `place`."""
+    eventually(lambda: place in browser.current_url)
+
+    def ask():
+        browser.execute_script("dispatchEvent(new Event('hashchange'))")
+        return sees(browser, "#found-body", "^(?!Asking)(.+)")[0]
+
+    eventually(ask, re.compile(pattern).search)
+
+
 @contextmanager
 def paused(pids):
     for pid in pids:
@@ -113,7 +128,7 @@ def test_a_payment_is_found_by_transfer_block_and_account(browser, devnet):
     link = browser.find_element(By.CSS_SELECTOR, "#found-body li a")
     sender, amount = re.match(r"Account (\d+) pays (\S+)", link.text).groups()
     link.click()
-    sees(browser, "#found-body", f"Amount {amount} From account {sender} ")
+    arrives(browser, "#transfer/", f"Amount {amount} From account {sender} ")
 
 
 def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, devnet, tmp_path):
@@ -132,28 +147,103 @@ def test_a_charge_is_found_in_its_accounts_history_and_by_its_order(browser, dev
     sees(browser, "#found-body", "That is all, from block 1 on")
     assert len(texts(browser, ".history li")) == 25
     browser.find_element(By.PARTIAL_LINK_TEXT, "Paid 3 to").click()
-    sees(browser, "#found-body", "Amount 3 From account 5 To account 6")
+    arrives(browser, "#line/", "Amount 3 From account 5 To account 6")
+    browser.back()
+    arrives(browser, "#account/", "That is all, from block 1 on")
 
 
-class ShownAsPaidError(Exception):
-    """A hold looks exactly like a payment."""
+def run(devnet, words):
+    line = [devnet.program, *words.split(), "--json", "--dir", devnet.folder]
+    return json.loads(subprocess.check_output(line))
 
 
-@pytest.mark.xfail(raises=ShownAsPaidError, strict=True)
-def test_known_bug_a_drawn_hold_is_not_shown_as_a_payment(browser, devnet):
-    def run(words):
-        line = [devnet.program, *words.split(), "--json", "--dir", devnet.folder]
-        return json.loads(subprocess.check_output([*line, "--from", "17", "--to", "18"]))
+def finds_transfer(browser, sent, pattern):
+    finds(browser, "transfer", f"{sent['from']}/{sent['id']}", pattern)
 
-    def shown(drawn):
-        finds(browser, "transfer", f"{drawn['from']}/{drawn['id']}", f"Settled.*{drawn['id']}")
-        facts = zip(texts(browser, "#found-body dt"), texts(browser, "#found-body dd"), strict=True)
-        return {name: value for name, value in facts if name not in ("Position", "Id")}
 
-    run("mandate --cap 5000 --per 1d")
-    paid, held = run("draw --amount 9"), run("draw --amount 9 --for 2h")
-    if shown(paid) == shown(held):
-        raise ShownAsPaidError
+def test_a_hold_is_shown_as_no_payment_and_with_what_has_become_of_it(browser, devnet):
+    run(devnet, "mandate --from 17 --to 18 --cap 5000 --per 1d")
+    paid = run(devnet, "draw --from 17 --to 18 --amount 9")
+    finds_transfer(browser, paid, "draw Amount 9 From account 17 To account 18 Fee")
+    nothing = "Amount Nothing was paid Set aside 900 of account 17 for account 18"
+    for command in "draw", "hold":
+        held = run(devnet, f"{command} --from 17 --to 18 --amount 900 --for 2h")
+        finds_transfer(browser, held, f"Kind hold.* {nothing}, for 7,200 s Hold now Open until")
+        name = "17-18-{height}-{index}".format(**held["position"])
+        finds(browser, "account", 17, f"Holds 900 until .* {name} ")
+        captured = run(devnet, f"capture --hold {name} --leg 18:300 --leg 19:40")
+        legs = "300 to account 18 40 to account 19"
+        finds_transfer(browser, captured, f"Amount 340 From account 17 To {legs} Ends hold {name}")
+        finds_transfer(browser, held, f"{nothing}.* Hold now Ended")
+    lapsed = run(devnet, "hold --from 17 --to 18 --amount 900 --for 1s")
+    finds_transfer(browser, lapsed, f"{nothing}.* Hold now Ended")
+
+
+def test_a_mandate_is_shown_as_it_is_now_and_a_freeze_with_its_account(browser, devnet):
+    given = run(devnet, "mandate --from 21 --to 22 --cap 800 --per 1d")
+    finds_transfer(browser, given, "Mandate now account 22 may draw 800 per 86,400 s")
+    revoked = run(devnet, "mandate --from 21 --to 22 --revoke")
+    finds_transfer(browser, revoked, "Revoked The mandate of account 21 for account 22")
+    finds_transfer(browser, given, "Gave A mandate of account 21 .* Mandate now None")
+    assert "may draw" not in texts(browser, "dialog")[0]
+    run(devnet, "freeze --account 21")
+    finds(browser, "account", 21, "Frozen Yes")
+
+
+def test_the_first_answer_about_a_payment_never_denies_it(browser, devnet):
+    """The node is paused while the payment is made, and the question is waiting when it wakes."""
+    placed_at = round(time.time() * 1000)
+    others = ",".join(devnet.addresses[1:])
+    for kind, what in (("order", f"23 {placed_at}  order"), ("reference", "24 reference")):
+        with paused(devnet.pids[:1]):
+            order = f"--order {kind} --placed-at {placed_at} --reference {kind}"
+            run(devnet, f"pay --from 23 --to 24 --amount 5 {order} --node {others}")
+            look_up(browser, kind, what)
+        (first,) = sees(browser, "#found-body", "^(?!Asking)(.+)")
+        assert not re.search("no payment|There is none", first), first
+        finds(browser, kind, what, "Amount 5 |received 5")
+
+
+def test_a_search_goes_back_until_it_finds_the_reference_or_knows_of_none(
+    browser, devnet, tmp_path
+):
+    run(devnet, "pay --from 25 --to 26 --amount 77 --reference old")
+    placed_at = round(time.time() * 1000)
+    rows = "".join(f"later-{n},{placed_at},25,26,1\n" for n in range(1100))
+    (tmp_path / "orders.csv").write_text(f"order,placed_at,from,to,amount\n{rows}")
+    pay = [devnet.program, "pay", "--dir", devnet.folder, "--timeout", "10m"]
+    subprocess.run([*pay, "--batch", tmp_path / "orders.csv"], check=True, capture_output=True)
+    finds(browser, "reference", "26 old", "received 77")
+    finds(browser, "reference", "26 other", "There is none, from block 1 on")
+
+
+def test_it_works_behind_a_proxys_prefix(browser, devnet):
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            path = self.path.removeprefix("/ledger")
+            if path == self.path:
+                return self.send_error(404)
+            with closing(HTTPConnection(urlsplit(devnet.addresses[0]).netloc)) as node:
+                node.request("GET", path)
+                answer = node.getresponse()
+                body = answer.read()
+            self.send_response(answer.status)
+            self.send_header("content-type", answer.headers["content-type"])
+            self.end_headers()
+            self.wfile.write(body)
+
+    placed_at = round(time.time() * 1000)
+    run(devnet, f"pay --from 27 --to 28 --amount 6 --order behind --placed-at {placed_at}")
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        browser.get(f"http://127.0.0.1:{proxy.server_port}/ledger/")
+        sees(browser, "#condition", "Validator 0")
+        sees(browser, "#refusals-note", "in the last")
+        finds(browser, "order", f"27 {placed_at} behind", "Amount 6 From account 27")
+        finds(browser, "account", 28, "Received 6 from account 27")
+        browser.find_element(By.PARTIAL_LINK_TEXT, "Received 6").click()
+        arrives(browser, "/ledger/#line/", "Amount 6 From account 27")
+        proxy.shutdown()
 
 
 def test_a_payment_is_found_by_its_reference(browser, devnet):
@@ -186,6 +276,13 @@ def test_a_reference_is_found_as_each_command_prints_it(browser, devnet, payer, 
         ("block", 10**9, "highest block"),
         ("transfer", "1/" + "0" * 32, "Unknown here"),
         ("order", "1 1800000000000 none", "no payment for exactly that"),
+        ("order", "1 1700000000000 none", "no payment for exactly that.* Expired"),
+        ("order", f"{2**32 + 1} 1700000000000 none", "no such account"),
+        ("reference", "5000 none", "no such account"),
+        ("account", "1,2", "not in the right form"),
+        ("account", "1&2", "not in the right form"),
+        ("account", "1,002", "Account 1002 .*Balance"),
+        ("account", 10**11, "no such account"),
         ("order", "1 yesterday fare", "not in the right form"),
         ("transfer", "<b>", "not in the right form"),
     ],

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("reserves.js", SCRIPT),
     asset!("leaders.js", SCRIPT),
     asset!("lookup.js", SCRIPT),
+    asset!("report.js", SCRIPT),
     asset!("history.js", SCRIPT),
     asset!("reference.js", SCRIPT),
 ];
