@@ -1,7 +1,7 @@
 // Messages to and from the Rust client. `sdk/binding` lists the operations.
 
 import { createRequire } from "node:module";
-import { fromJson, toJson } from "./json.js";
+import { fromJson, parse, stringify } from "./json.js";
 import type { Key, OutsideKey } from "./keys.js";
 import { TollwayError } from "./types.js";
 
@@ -63,7 +63,6 @@ const TIMEOUT_MAX_MS = 2 ** 31 - 1;
 export const native: Native = createRequire(import.meta.url)("../tollway.node");
 
 const errorOf = ({ kind, message, code }: Failure) => new TollwayError(kind, message, code);
-const text = (value: unknown) => JSON.stringify(toJson(value));
 
 /** Throws a native function's failure as this package's error. */
 export function checked<T>(work: () => T): T {
@@ -76,7 +75,7 @@ export function checked<T>(work: () => T): T {
 }
 
 export function call<T>(target: Callable, request: object): T {
-  return fromJson(JSON.parse(checked(() => target.call(text(request)))));
+  return fromJson(parse(checked(() => target.call(stringify(request)))));
 }
 
 /** It keeps the process alive only while a call is under way. */
@@ -90,7 +89,7 @@ export class Session {
   constructor(network: Callable, options: object) {
     optionsOf.set(this, options);
     const wake = Session.#waker(new WeakRef(this));
-    this.#native = checked(() => new native.Session(network, text(options), wake));
+    this.#native = checked(() => new native.Session(network, stringify(options), wake));
   }
 
   /** The native side holds this for good, so it must not keep an idle session from being freed. */
@@ -107,7 +106,7 @@ export class Session {
     if (this.#isClosed) throw new TollwayError("value", "the client is closed");
     const id = ++this.#lastId;
     const bounded = Math.round(Math.min(Math.max(timeoutMs, 0), TIMEOUT_MAX_MS));
-    checked(() => this.#native.start(id, text({ request, timeoutMs: bounded })));
+    checked(() => this.#native.start(id, stringify({ request, timeoutMs: bounded })));
     const abort = () => this.#calls.get(id)?.failed(signal?.reason);
     signal?.addEventListener("abort", abort);
     this.#keepAlive ??= setInterval(() => this.#dispatch(), TIMEOUT_MAX_MS);
@@ -147,7 +146,7 @@ export class Session {
   }
 
   #dispatch(): void {
-    const events: [number, "sign" | "part" | "done" | "failed", unknown][] = JSON.parse(
+    const events: [number, "sign" | "part" | "done" | "failed", unknown][] = parse(
       this.#native.take(),
     );
     for (const [id, kind, value] of events) {

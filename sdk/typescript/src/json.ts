@@ -18,6 +18,23 @@ const MONEY = new Set([
   "used",
 ]);
 
+/** No rule bounds these, so one that a `number` would round is a `bigint`. */
+const UNBOUNDED = new Set(["periodMs", "resetsAt"]);
+const LONG_NUMBER = /("(?:period_ms|resets_at)":)(\d{16,})/g;
+const QUOTED_NUMBER = /("(?:period_ms|resets_at)":)"(\d+)"/g;
+
+/** As `JSON.parse`, but what it would round stays text, for `fromJson`. */
+export function parse<T>(text: string): T {
+  const exact = (all: string, name: string, digits: string) => {
+    return Number.isSafeInteger(Number(digits)) ? all : `${name}"${digits}"`;
+  };
+  return JSON.parse(text.replace(LONG_NUMBER, exact));
+}
+
+/** The text of a request. */
+export const stringify = (value: unknown) =>
+  JSON.stringify(toJson(value)).replace(QUOTED_NUMBER, "$1$2");
+
 function remembering(convert: (name: string) => string): (name: string) => string {
   const known = new Map<string, string>();
   return (name) => {
@@ -43,7 +60,9 @@ export function toJson(value: unknown, name = ""): unknown {
 }
 
 export function fromJson<T>(value: unknown, name = ""): T {
-  if (typeof value === "string" && MONEY.has(name)) return BigInt(value) as T;
+  if (typeof value === "string" && (MONEY.has(name) || UNBOUNDED.has(name))) {
+    return BigInt(value) as T;
+  }
   if (value === null || typeof value !== "object") return value as T;
   if (Array.isArray(value)) return value.map((item) => fromJson(item)) as T;
   const fields: Record<string, unknown> = {};

@@ -30,9 +30,10 @@ export type Terms = { reference?: Hex; key?: Hex } & (
 export interface Mandate {
   to: number;
   cap: bigint;
-  periodMs: number;
+  /** This and `resetsAt` are a `bigint` only above `Number.MAX_SAFE_INTEGER`. */
+  periodMs: number | bigint;
   /** Any moment at which a period begins. Without it the first begins with the mandate. */
-  resetsAt?: number;
+  resetsAt?: number | bigint;
 }
 
 export interface GivenMandate extends Required<Mandate> {

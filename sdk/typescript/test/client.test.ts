@@ -9,7 +9,6 @@ import {
   fromJson,
   type Order,
   OutsideKey,
-  type Position,
   presentTap,
   publicKey,
   SecretKey,
@@ -255,22 +254,16 @@ test("a failure names its cause", async () => {
   assert(!inspect(key).includes(key.reveal()));
 });
 
-test("known_bug_the_feed_gives_a_mandates_period_exactly", async () => {
-  const period = 2n ** 53n + 1n;
-  const to = { kind: "mandate", account: 48, to: 49, cap: 1n, periodMs: 1 } as const;
-  const transfer = network.newTransfer({ from: 48, to, amount: 0n });
-  // No number of this language is that period, so it goes into the text.
-  const sign = JSON.stringify(toJson({ sign: { transfer, key: folder.testKey(48).reveal() } }));
-  const signed = network.native.call(sign.replace('"period_ms":1', `"period_ms":${period}`));
-  const body = `{"network":"${network.id}","transfers":[${signed}]}`;
-  let position: Position | undefined;
-  while (!position) {
-    const answer = await fetch(`${folder.urls[0]}/v1/transfers`, { method: "POST", body });
-    const { results } = (await answer.json()) as { results?: { position?: Position }[] };
-    position = results?.[0]?.position;
-    assert(position || Date.now() < transfer.expiresAt, JSON.stringify(results));
-  }
-  const [entry] = (await client.entries(position)).entries;
-  const given = entry?.transfer.to as typeof to;
-  assert.equal(BigInt(given.periodMs), period - 1n, "it is no longer rounded: assert the period");
+test("a mandate's times that no number holds are signed, read and proved exactly", async () => {
+  const times = { periodMs: 2n ** 53n + 1n, resetsAt: 2n ** 64n - 1n };
+  const to = { kind: "mandate", account: 48, to: 49, cap: 1n, ...times } as const;
+  const order = { id: "for ever", placedAt: Date.now(), from: 48, to, amount: 0n };
+  const paid = await client.pay(order, folder.testKey(48));
+  assert.equal(paid.status, "paid");
+  const [entry] = (await client.entries(paid.position)).entries;
+  assert(entry);
+  const { periodMs, resetsAt } = entry.transfer.to as typeof to;
+  assert.deepEqual({ periodMs, resetsAt }, times);
+  const saved = fromJson<SignedTransfer>(JSON.parse(JSON.stringify(toJson(entry.transfer))));
+  assert.deepEqual(await client.receipts([saved]), [entry.receipt]);
 });

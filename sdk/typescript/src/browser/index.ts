@@ -1,6 +1,6 @@
 // For a web page: it signs a transfer, posts it and verifies the certificate. It needs no native module.
 
-import { toJson } from "../json.js";
+import { stringify } from "../json.js";
 import { randomHex } from "../keys.js";
 import {
   type Certified,
@@ -100,7 +100,7 @@ export async function post(
   signed: SignedTransfer,
   signal = AbortSignal.timeout(15_000),
 ): Promise<Certified | Declined | Unknown> {
-  const body = JSON.stringify(toJson({ network: network.id, transfers: [signed] }));
+  const body = stringify({ network: network.id, transfers: [signed] });
   async function ask(path: string): Promise<{ result: Result; certificate?: Hex }> {
     const headers = { "content-type": "application/json" };
     const answer = await request(url, path, { method: "POST", headers, body, signal });
