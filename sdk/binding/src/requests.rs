@@ -135,16 +135,16 @@ impl Call {
                 };
                 // To derive a key costs as much as a signature.
                 let orders = if is_bulk { off_thread(check).await } else { check() }?;
-                let outside =
-                    orders.iter().map(|(_, key)| key).filter(|key| key.secret().is_none());
-                let causes = Causes { client, keys: outside.cloned().collect() };
                 let or_cancel = or_cancel.map(|by| by.canceller(keys));
+                let signers = orders.iter().map(|(_, key)| key);
+                let causes = Causes::new(client, signers, or_cancel.as_ref());
                 relay(&causes, client.pay_each_with(orders, or_cancel, timeout), detail, post).await
             }
             Request::PayWithin { order, key, or_cancel } => {
                 let (key, or_cancel) = (keys.get(key), or_cancel.map(|by| by.canceller(keys)));
+                let causes = Causes::new(client, [&key], or_cancel.as_ref());
                 let update = client.pay_within(&order.checked()?, &key, or_cancel, timeout).await;
-                answer(Batch::new(&Causes { client, keys: vec![key] }, [(0, update)]))
+                answer(Batch::new(&causes, [(0, update)]))
             }
             Request::Deliver { transfers, sole_signer } => {
                 let client = if sole_signer { &client.as_sole_signer() } else { client };
@@ -178,11 +178,8 @@ async fn answer_whole(
         Request::Cancel { order, key, by } => {
             let (key, canceller) = (keys.get(key), by.canceller(keys));
             let outcome = client.cancel(&order.checked()?, &key, canceller.clone(), timeout).await;
-            let mut keys = vec![key];
-            if let Canceller::Payee(key) = canceller {
-                keys.push(key);
-            }
-            answer(Batch::of_outcomes(&Causes { client, keys }, vec![outcome]))
+            let causes = Causes::new(client, [&key], Some(&canceller));
+            answer(Batch::of_outcomes(&causes, vec![outcome]))
         }
         Request::Account { account } => answer(client.account(account, timeout).await?),
         Request::Mandate { payer, payee } => answer(client.mandate(payer, payee, timeout).await?),
@@ -210,7 +207,7 @@ async fn answer_whole(
             let opened = client.open_accounts(batch, (sponsor, &key), &accounts, timeout).await?;
             let numbers = Vec::from_iter(opened.iter().map(|opening| opening.account));
             let outcomes = opened.into_iter().map(|opening| opening.outcome).collect();
-            answer((Batch::of_outcomes(&Causes { client, keys: vec![key] }, outcomes), numbers))
+            answer((Batch::of_outcomes(&Causes::of_one_signer(client, key), outcomes), numbers))
         }
         Request::LearnEpochs {} => {
             client.learn_epochs(timeout).await?;

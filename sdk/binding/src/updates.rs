@@ -3,7 +3,9 @@
 use std::{cell::OnceCell, collections::HashMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tollway_client::{Client, Holder, Key, OrderOutcome, Outcome, Payment, Update, Updates};
+use tollway_client::{
+    Canceller, Client, Holder, Key, OrderOutcome, Outcome, Payment, Update, Updates,
+};
 use tollway_protocol::{
     Certificate, Code, Position,
     api::{self, Hex},
@@ -54,20 +56,41 @@ pub enum Detail {
 
 /// What may explain an outcome that is not known.
 pub struct Causes<'a> {
-    pub client: &'a Client,
-    pub keys: Vec<Key>,
+    client: &'a Client,
+    /// The keys that sign for the whole call.
+    shared: Vec<Key>,
+    /// Those that are kept outside, by the place in the call of the one order that each signs.
+    own: HashMap<usize, Key>,
 }
 
 impl<'a> From<&'a Client> for Causes<'a> {
     fn from(client: &'a Client) -> Self {
-        Self { client, keys: Vec::new() }
+        Self { client, shared: Vec::new(), own: HashMap::new() }
     }
 }
 
-impl Causes<'_> {
-    fn find(&self) -> Option<String> {
-        let failure = self.keys.iter().find_map(Key::last_failure);
-        failure.map(|failure| failure.to_string()).or_else(|| self.client.why_unreachable())
+impl<'a> Causes<'a> {
+    pub fn new<'k>(
+        client: &'a Client,
+        keys: impl IntoIterator<Item = &'k Key>,
+        canceller: Option<&Canceller>,
+    ) -> Self {
+        let outside = keys.into_iter().enumerate().filter(|(_, key)| key.secret().is_none());
+        let own = outside.map(|(index, key)| (index, key.clone())).collect();
+        let shared = match canceller {
+            Some(Canceller::Payee(key)) => vec![key.clone()],
+            Some(Canceller::Payer) | None => Vec::new(),
+        };
+        Self { client, shared, own }
+    }
+
+    pub fn of_one_signer(client: &'a Client, key: Key) -> Self {
+        Self { shared: vec![key], ..client.into() }
+    }
+
+    fn failure_of_signer(&self, index: usize) -> Option<String> {
+        let mut keys = self.own.get(&index).into_iter().chain(&self.shared);
+        keys.find_map(Key::last_failure).map(|failure| failure.to_string())
     }
 }
 
@@ -107,7 +130,8 @@ impl Batch {
                 Update::Done(outcome) => outcome.into(),
             };
             if line.status == UNKNOWN {
-                line.cause = cause.get_or_init(|| causes.find()).clone();
+                let unreachable = || cause.get_or_init(|| causes.client.why_unreachable()).clone();
+                line.cause = causes.failure_of_signer(index).or_else(unreachable);
             }
             if let (Detail::Rows, Some(proof), Some(position)) =
                 (detail, &line.proof, line.position)

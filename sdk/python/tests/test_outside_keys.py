@@ -158,6 +158,17 @@ async def test_a_faulty_signer_is_named_and_the_order_is_paid_once_later(private
     assert await received(private, 13) == 250
 
 
+async def test_each_order_has_its_own_keys_failure_as_its_cause(private: Folder) -> None:
+    public = private.test_key(12).public
+    keys = [OutsideKey(public, sign) for sign, _ in FAULTS]
+    orders = [(Order(f"own-{n}", ago(0), 12, 13, 1), key) for n, key in enumerate(keys)]
+    async with private.client() as client:
+        outcomes = {index: outcome async for index, outcome in client.pay_each(orders)}
+    for index, (_, cause) in enumerate(FAULTS):
+        outcome = outcomes[index]
+        assert isinstance(outcome, Unknown) and cause in str(outcome.cause)
+
+
 async def test_a_signer_that_hangs_holds_up_no_deadline_and_no_other_call(private: Folder) -> None:
     seed, is_free, batches = seed_of(private, 14), threading.Event(), []
 
