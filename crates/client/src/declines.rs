@@ -109,6 +109,7 @@ impl DeclineWatch {
             return 0;
         }
         let case = self.case.get_or_insert_with(|| Case::open(&self.client, stakes, transfer));
+        lock(&case.tally).follow(self.client.spec());
         match ground {
             Ground::Node | Ground::Moment => case.go_round(stakes),
             Ground::Fee if stakes != Stakes::Signed => {

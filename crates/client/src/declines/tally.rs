@@ -27,9 +27,10 @@ pub struct Word {
 
 pub(super) struct Tally {
     stakes: Stakes,
-    /// The nodes that make a decline, and those that are enough for these stakes.
-    declining: usize,
+    /// The nodes that are enough for these stakes.
     enough: usize,
+    /// Whether the committee, as far as the client knows it, has no second validator.
+    has_one_validator: bool,
     /// How many addresses the client lists.
     listed: usize,
     /// The addresses that could not judge the transfer when they were last asked.
@@ -57,15 +58,10 @@ impl Tally {
     }
 
     fn among(validators: usize, faults: usize, stakes: Stakes) -> Self {
-        let declining = DECLINING_NODES.min(validators);
-        let enough = match stakes {
-            Stakes::Signed | Stakes::Order | Stakes::Gate => declining,
-            Stakes::Cancel => declining.max(faults + 1),
-        };
-        Self {
+        let mut tally = Self {
             stakes,
-            declining,
-            enough,
+            enough: DECLINING_NODES,
+            has_one_validator: true,
             listed: validators,
             down: BTreeSet::new(),
             has_asked_all: false,
@@ -76,6 +72,20 @@ impl Tally {
             repeats: 0,
             is_disputed: false,
             told: None,
+        };
+        tally.grow_to(validators, faults);
+        tally
+    }
+
+    /// The first node to answer may have hidden that the committee has grown.
+    pub fn follow(&mut self, spec: &ChainSpec) {
+        self.grow_to(spec.begun_epoch().validators().len(), spec.begun_epoch().faults());
+    }
+
+    fn grow_to(&mut self, validators: usize, faults: usize) {
+        self.has_one_validator &= validators == 1;
+        if self.stakes == Stakes::Cancel {
+            self.enough = self.enough.max(faults + 1);
         }
     }
 
@@ -85,7 +95,7 @@ impl Tally {
 
     /// Whether a second node may yet be found.
     pub fn is_waiting(&self) -> bool {
-        self.agreeing < self.declining && !self.has_found_no_other()
+        self.agreeing < DECLINING_NODES && !self.has_found_no_other() && !self.is_decided()
     }
 
     pub fn dispute(&mut self) {
@@ -120,9 +130,12 @@ impl Tally {
         // A gate that can reach no second node would otherwise open for every blocked card.
         let is_only_word =
             self.stakes == Stakes::Gate && self.listed == 1 && self.has_found_no_other();
-        let backing = if nodes >= self.enough || is_only_word {
+        // A till that has only genesis does not know of later validators, but its other addresses lead to them.
+        let is_whole_network =
+            self.has_one_validator && nodes > 0 && self.addresses_left(code) == 0;
+        let backing = if nodes >= self.enough || is_only_word || is_whole_network {
             Some(Backing::Enough)
-        } else if nodes >= self.declining
+        } else if nodes >= DECLINING_NODES
             || self.has_found_no_other()
             || self.stakes == Stakes::Gate
         {
@@ -159,11 +172,11 @@ impl Tally {
     fn further_opinions(&mut self) -> usize {
         match self.asked_at.replace(self.agreeing) {
             // Half of them may be silent.
-            before if before < Some(self.declining) && self.agreeing >= self.declining => {
+            before if before < Some(DECLINING_NODES) && self.agreeing >= DECLINING_NODES => {
                 2 * (self.enough - self.agreeing)
             }
             None => self.second_opinions(),
-            Some(before) if before >= self.declining && self.agreeing > before => 0,
+            Some(before) if before >= DECLINING_NODES && self.agreeing > before => 0,
             Some(_) if self.repeats == SAME_ANSWERS_MAX => 0,
             Some(_) => {
                 // A gate has no time to ask them one after another.
@@ -262,6 +275,37 @@ mod tests {
             }
             assert_eq!(tally.told, expected);
         }
+    }
+
+    #[test]
+    fn the_only_validator_of_genesis_decides_nothing_while_another_address_could_contradict_it() {
+        for stakes in [Stakes::Gate, Stakes::Cancel] {
+            let refused_by_it = |listed| {
+                let mut tally = Tally { listed, ..Tally::among(1, 0, stakes) };
+                tally.add(Word { code: Code::Frozen, address: 0, validator: Some(0) });
+                tally
+            };
+            assert!(refused_by_it(1).is_decided());
+            assert!(!refused_by_it(4).is_decided());
+            assert_eq!(refused_by_it(2).add_down(1), Some((Code::Frozen, Backing::Enough)));
+            let follower = Word { code: Code::Frozen, address: 1, validator: None };
+            assert_eq!(refused_by_it(2).add(follower), Some(Backing::Enough));
+        }
+    }
+
+    #[test]
+    fn a_cancel_takes_the_word_of_a_committee_that_is_learned_after_the_first_refusal() {
+        let mut tally = Tally { listed: 7, ..Tally::among(4, 1, Stakes::Cancel) };
+        let decided = [0, 1, 2].map(|validator| {
+            tally.add(Word {
+                code: Code::Frozen,
+                address: validator.into(),
+                validator: Some(validator),
+            });
+            tally.grow_to(7, 2);
+            tally.is_decided()
+        });
+        assert_eq!(decided, [false, false, true]);
     }
 
     #[test]
