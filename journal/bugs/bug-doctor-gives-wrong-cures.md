@@ -17,7 +17,7 @@ Found by breaking a real network of four in about 45 ways, and reading each repo
 
 **Cause.** One piece of advice followed every error of a step, whatever the error was.
 
-**What it still misses.** While the node is stopped, a peer's address passes if anything listens there. If root owns the whole folder, root is taken for the node's user.
+**What it still misses.** If root owns the whole folder, root is taken for the node's user.
 A firewall that drops packets was not tried, only ports that refuse.
 
 **Tests.** Rows of `each_cause_is_named_on_a_real_network_that_the_manual_set_up` and `root_is_told_what_the_nodes_own_user_cannot_use`, for the first three. The rest were read from the reports.

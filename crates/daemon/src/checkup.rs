@@ -16,6 +16,7 @@ use tollway_protocol::{ChainSpec, Header, PublicKey};
 use super::{
     Address, Config,
     begin::is_locked,
+    greeting::Greeter,
     own_folders, peer_list,
     progress::{self, Progress},
     revoked,
@@ -30,6 +31,7 @@ pub struct Checked<'a> {
     pub spec: ChainSpec,
     /// Of the newest block that it has committed, if that can be read.
     pub last_header: Option<Header>,
+    pub greeter: Greeter,
 }
 
 pub fn is_running(dir: &Path) -> Result<bool> {
@@ -38,13 +40,15 @@ pub fn is_running(dir: &Path) -> Result<bool> {
 
 impl<'a> Checked<'a> {
     pub fn new(dir: &'a Path, config: &'a Config) -> Result<Self> {
-        let identity = super::load(dir, config)?.secret.identity.public();
+        let secret = super::load(dir, config)?.secret.identity;
+        let identity = secret.public();
         let examiner = Examiner::of(dir, &config.network)?;
         let headers = NodeFiles::of(dir).headers(&examiner);
         let last_header = headers.and_then(|file| file.last()).unwrap_or_default();
         let spec = examiner.spec;
         config.origins(&spec, identity)?;
-        Ok(Self { dir, config, identity, spec, last_header })
+        let greeter = Greeter::new(&spec, &secret);
+        Ok(Self { dir, config, identity, spec, last_header, greeter })
     }
 
     pub fn is_validator(&self) -> bool {

@@ -7,6 +7,7 @@ pub mod checkup;
 mod config;
 mod dials;
 pub mod durations;
+mod greeting;
 mod handshakes;
 mod introductions;
 mod last_addresses;

@@ -8,7 +8,8 @@ use std::{
 
 pub(crate) use tollway_gateway::limits::ACCEPT_PAUSE;
 pub(crate) use tollway_host::limits::{ACCEPT_BACKLOG, BACKGROUND_NICENESS, DISK_READ_ATTEMPTS};
-pub(crate) use tollway_node::limits::{COMPARISON_INTERVAL, CONNECT_TIMEOUT, REDIAL_PAUSE};
+pub use tollway_node::limits::REDIAL_PAUSE;
+pub(crate) use tollway_node::limits::{COMPARISON_INTERVAL, CONNECT_TIMEOUT};
 pub(crate) use tollway_p2p::limits::{
     MESSAGE_BYTES_MAX, PEER_BAN, PEER_PROTOCOL_VERSION, PEER_SILENCE, ROUTINE_ANSWER_BYTES_MAX,
 };

@@ -132,6 +132,15 @@ async fn hear_versions(directory: Directory, mut inbox: Inbox, silences: Silence
     }
 }
 
+pub fn signer(identity: &SecretKey) -> ed25519::PrivateKey {
+    ed25519::PrivateKey::decode(Copying(&identity.seed()[..])).expect("any 32 bytes are a seed")
+}
+
+/// A node of another network, or with other rules for leaders, is turned away.
+pub fn namespace(spec: &ChainSpec) -> Vec<u8> {
+    spec.namespace(&format!("transport/{}", limits::PEER_PROTOCOL_VERSION))
+}
+
 fn settings(
     config: &Config,
     spec: &ChainSpec,
@@ -140,9 +149,8 @@ fn settings(
     refusals: Refusals,
     introductions: Introductions,
 ) -> lookup::Config<Cups<Watched, ChaCha20Poly1305>> {
-    let signer = ed25519::PrivateKey::decode(Copying(&identity.seed()[..]));
     let handshake = Sake {
-        signer: signer.expect("any 32 bytes are a seed"),
+        signer: signer(identity),
         synchrony_bound: CLOCK_SKEW_MAX,
         max_handshake_age: CLOCK_SKEW_MAX,
         version: sake::Version::V1,
@@ -151,8 +159,7 @@ fn settings(
     let handshake_rate = Quota::per_second(limits::HANDSHAKES_PER_SECOND);
     lookup::Config {
         handshake: Cups::new(Watched { handshake, refusals, introductions }, cups::Version::V1),
-        // A node of another network, or with other rules for leaders, is turned away.
-        namespace: spec.namespace(&format!("transport/{}", limits::PEER_PROTOCOL_VERSION)),
+        namespace: namespace(spec),
         listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,

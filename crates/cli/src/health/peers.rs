@@ -5,9 +5,14 @@ use std::io;
 use futures::{StreamExt, future::select_ok, stream};
 use tokio::{
     net::{TcpStream, lookup_host},
-    time::timeout,
+    time::{sleep, timeout},
 };
-use tollway_daemon::{Address, checkup::Checked, limits::HANDSHAKE_TIMEOUT};
+use tollway_daemon::{
+    Address,
+    checkup::Checked,
+    limits::{HANDSHAKE_TIMEOUT, REDIAL_PAUSE},
+};
+use tollway_protocol::PublicKey;
 
 use super::{
     live::Live,
@@ -24,12 +29,14 @@ const STARTING_SECONDS: u64 = 5;
 pub fn check(node: &Checked, running: Option<(&Live, &Summary)>, report: &mut Report) {
     let mut validators = node.validators();
     validators.retain(|(_, identity, _)| report.is_running() || *identity != node.identity);
-    let outcomes = dial_all(validators.iter().map(|(.., address)| address.as_ref()));
+    // A peer takes no second connection from a running node, which says itself whom it hears.
+    let outcomes = dial_all(&validators, Some(node).filter(|_| !report.is_running()));
     let (mut reached, mut mute) = (usize::from(node.is_validator()), 0);
     for ((number, identity, address), outcome) in validators.iter().zip(outcomes) {
         let address = address.as_ref().map_or("no address".into(), ToString::to_string);
         let is_heard = running.map(|(_, summary)| !summary.silent_validators.contains(number));
-        let trouble = match (outcome, is_heard) {
+        let is_heard = is_heard.or(outcome.as_ref().ok().copied().flatten());
+        let trouble = match (outcome.map(drop), is_heard) {
             (Ok(()), _) if *identity == node.identity => continue,
             (Err(error), _) if *identity == node.identity => format!(
                 "this node listens on {}, and cannot be reached from here at its listed address, \
@@ -90,25 +97,39 @@ pub fn check(node: &Checked, running: Option<(&Live, &Summary)>, report: &mut Re
     report.pass("peers", "every validator can be reached");
 }
 
-fn dial_all<'a>(addresses: impl Iterator<Item = Option<&'a Address>>) -> Vec<io::Result<()>> {
-    let dial = async |address: Option<&Address>| {
-        let address = address.ok_or(io::Error::other("no change or setting names one"))?;
-        let dial = async {
-            let sockets = Vec::from_iter(lookup_host((address.host(), address.port())).await?);
-            if sockets.is_empty() {
-                return Err(io::Error::other("its name has no address"));
+/// For each validator that can be reached: whether it answers a handshake with `greeting`, if that is given.
+fn dial_all(
+    validators: &[(u16, PublicKey, Option<Address>)],
+    greeting: Option<&Checked>,
+) -> Vec<io::Result<Option<bool>>> {
+    let dial = async |(_, identity, address): &(u16, PublicKey, Option<Address>)| {
+        let address = address.as_ref().ok_or(io::Error::other("no change or setting names one"))?;
+        let dial = timeout(HANDSHAKE_TIMEOUT, connect(address)).await;
+        let mut stream = dial.unwrap_or(Err(io::ErrorKind::TimedOut.into()))?;
+        let Some(node) = greeting else { return Ok(None) };
+        // A peer refuses for as long as it is dialing this node itself.
+        let greet = async {
+            while !node.greeter.is_answered_by(*identity, stream).await {
+                sleep(REDIAL_PAUSE).await;
+                stream = connect(address).await.ok()?;
             }
-            select_ok(sockets.into_iter().map(|it| Box::pin(TcpStream::connect(it))))
-                .await
-                .map(drop)
+            Some(())
         };
-        timeout(HANDSHAKE_TIMEOUT, dial).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+        Ok(Some(timeout(HANDSHAKE_TIMEOUT, greet).await.is_ok_and(|it| it.is_some())))
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.expect("a runtime of one thread needs only a few files");
     let outcomes =
-        runtime.block_on(stream::iter(addresses).map(dial).buffered(DIALS_AT_ONCE).collect());
+        runtime.block_on(stream::iter(validators).map(dial).buffered(DIALS_AT_ONCE).collect());
     // A lookup that hangs is not waited for.
     runtime.shutdown_background();
     outcomes
+}
+
+async fn connect(address: &Address) -> io::Result<TcpStream> {
+    let sockets = Vec::from_iter(lookup_host((address.host(), address.port())).await?);
+    if sockets.is_empty() {
+        return Err(io::Error::other("its name has no address"));
+    }
+    Ok(select_ok(sockets.into_iter().map(|it| Box::pin(TcpStream::connect(it)))).await?.0)
 }

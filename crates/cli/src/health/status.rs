@@ -89,7 +89,7 @@ impl Summary {
             silent_validators,
             disk_days: status.disk_days,
             epoch: live.metric("tollway_epoch"),
-            coming_change: ComingChange::of(live),
+            coming_change: ComingChange::of(live, top),
             last_backup_ms,
             time_ms: status.time_ms,
             version: status.version,
@@ -100,11 +100,15 @@ impl Summary {
 }
 
 impl ComingChange {
-    fn of(live: &Live) -> Option<Self> {
+    /// The node counts from its own last block, and the chain may be further on, at `top`.
+    fn of(live: &Live, top: Height) -> Option<Self> {
         let protocol_version = live.metric("tollway_change_protocol_version")?;
+        let first = Height(live.metric("tollway_change_height")?);
+        let [left, own_left] = [top, live.status.ordered_height].map(|it| first.above(it.next()));
+        let own_seconds = live.metric("tollway_change_seconds_left").filter(|_| left > 0)?;
         Some(Self {
-            first_height: live.metric("tollway_change_height")?,
-            seconds_left: live.metric("tollway_change_seconds_left")?,
+            first_height: first.0,
+            seconds_left: (own_seconds as f64 * left as f64 / own_left as f64) as u64,
             protocol_version,
             is_supported: protocol_version <= live.metric("tollway_newest_protocol_version")?,
         })
@@ -161,8 +165,18 @@ impl fmt::Display for Summary {
         if let Some(days) = self.disk_days {
             row("disk", format!("full in {days} days"))?;
         }
-        let nothing = if self.epoch.is_some() { "no change" } else { "not known" };
-        row("coming", self.coming_change.as_ref().map_or(nothing.into(), ToString::to_string))?;
+        // A node that is behind, or hears too few, may not have the block that records or begins a change.
+        let is_current = blocks_behind.is_some_and(|blocks| blocks <= ordered.above(executed));
+        row(
+            "coming",
+            match &self.coming_change {
+                Some(change) if blocks_behind.is_some() => change.to_string(),
+                Some(change) => format!("{change}, as of block {ordered}"),
+                None if self.epoch.is_none() => "not known".into(),
+                None if is_current => "no change".into(),
+                None => format!("no change, as of block {ordered}"),
+            },
+        )?;
         let age = self.last_backup_ms.map(|time| HumanDuration(self.time_ms.since(time)));
         row("last backup", age.map_or("none on record".into(), |age| format!("{age} ago")))
     }

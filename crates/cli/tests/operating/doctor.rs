@@ -247,6 +247,33 @@ async fn the_status_shows_what_can_be_spared_a_coming_change_and_the_last_backup
     assert_eq!(findings(root, dir, "fault"), "");
 }
 
+/// A stand-in gives the node's answers as they are while it replays block 1, since that soon passes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_is_in_force_is_not_coming_for_a_node_that_replays() {
+    let folder = tempdir().unwrap();
+    let (root, network) = (folder.path(), running_network(folder.path(), "").await);
+    let mut status = eventually("the peers are past block 10", async || {
+        let status = network.probe(0).full_status().await.ok()?;
+        status.peers.iter().all(|peer| peer.executed_height > Some(Height(10))).then_some(status)
+    })
+    .await;
+    (status.ordered_height, status.executed_height) = (Height(1), Height(1));
+    for (first_height, is_coming) in [(10, false), (1_000_000, true)] {
+        let status = serde_json::to_string(&status).unwrap();
+        let metrics = format!(
+            "tollway_change_height {first_height}\ntollway_change_seconds_left 1\n\
+             tollway_change_protocol_version 6\ntollway_newest_protocol_version 6"
+        );
+        let url = crate::gateway::serve(move |asked| {
+            let body = if asked.path == "/metrics" { &metrics } else { &status };
+            std::future::ready(axum::response::Response::new(body.clone().into()))
+        });
+        fs::write(network.folder().node_path(0).join("data/status-url"), url.await).unwrap();
+        let shown = succeed(root, "status --dir network/node-0");
+        assert_eq!(shown["coming_change"].is_object(), is_coming, "{shown}");
+    }
+}
+
 #[tokio::test]
 async fn the_status_of_a_follower_that_hears_nobody_does_not_say_how_far_behind_it_is() {
     let folder = tempdir().unwrap();
@@ -353,12 +380,33 @@ async fn the_status_of_a_node_that_has_not_noted_its_address_is_never_another_no
 }
 
 #[tokio::test]
-#[should_panic(expected = "another program has its address")]
-async fn known_bug_doctor_tells_a_validator_from_another_program_at_its_address() {
+async fn doctor_tells_a_validator_from_another_program_at_its_address() {
     let folder = tempdir().unwrap();
     let (root, network) = (folder.path(), network(folder.path(), ""));
     let _squatter =
         TcpListener::bind(Config::read(&network.folder().node_path(1)).unwrap().listen).unwrap();
     let warnings = findings(root, "network/node-0", "warning");
     assert!(warnings.contains("validator 1"), "it passes, though another program has its address");
+}
+
+#[tokio::test]
+async fn a_stopped_nodes_doctor_passes_its_peers_and_no_node_of_another_network() {
+    let [folder, elsewhere] = [(); 2].map(|()| tempdir().unwrap());
+    let (root, mut network) = (folder.path(), running_network(folder.path(), "").await);
+    network.kill(0);
+    let are_passed = async || {
+        (!findings(root, "network/node-0", "warning").contains("validator ")).then_some(())
+    };
+    eventually("the peers pass", are_passed).await;
+
+    network.kill(1);
+    let mut other = crate::program::network(elsewhere.path(), "");
+    let [ours, theirs] =
+        [&network, &other].map(|it| Config::read(&it.folder().node_path(1)).unwrap().listen);
+    shell(
+        elsewhere.path(),
+        &format!("sed -i '/^listen/s/{theirs}/{ours}/' network/node-1/node.toml"),
+    );
+    other.start(1).unwrap();
+    until_found(root, "network/node-0", "warning", "validator 1 takes connections").await;
 }
