@@ -53,6 +53,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-genesis-validator-declines-alone.md](bug-genesis-validator-declines-alone.md) | The only validator of genesis declined fares alone, after the committee had grown |
 | [bug-doctor-passes-a-wrong-peer.md](bug-doctor-passes-a-wrong-peer.md) | A stopped node's `doctor` passed whatever listened at a peer's address |
 | [bug-past-change-is-coming.md](bug-past-change-is-coming.md) | `status` showed a change that was in force as coming |
+| [bug-core-dumps-and-rebinding.md](bug-core-dumps-and-rebinding.md) | A core dump could hold a key, and a web page could read the operator's listener |
 | [bug-validator-writes-the-statement.md](bug-validator-writes-the-statement.md) | A lying validator wrote the statement, though the reader's follower was listed |
 | [bug-retyped-new-key-is-called-refused.md](bug-retyped-new-key-is-called-refused.md) | A retyped `replace-key` that had worked exited with 3 |
 | [bug-old-note-is-passed-over.md](bug-old-note-is-passed-over.md) | An order paid again what an old release had left |

@@ -153,6 +153,7 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    tollway_host::os::forbid_core_dumps();
     let Arguments { json, command } = Arguments::parse();
     let output = Output { json };
     match command.run(output) {

@@ -105,6 +105,16 @@ pub fn disable_huge_pages() {
     }
 }
 
+/// A core dump would hold the keys in this process. Linux passes one to a collector whatever the limit, unless
+/// that is 1, which is also too small for a file.
+pub fn forbid_core_dumps() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Core);
+    let current = Some(maximum.unwrap_or(1).min(1));
+    if let Err(error) = setrlimit(Resource::Core, Rlimit { current, maximum }) {
+        tracing::warn!(%error, "could not turn off core dumps");
+    }
+}
+
 /// The usual soft limit of 1,024 is fewer than the clients that a gateway serves.
 pub fn allow_open_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);

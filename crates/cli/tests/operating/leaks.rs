@@ -79,6 +79,46 @@ async fn a_node_that_returns_from_a_pause_tells_a_replaced_key_nothing_of_what_f
     assert_eq!(join(first_answers, resume).await.0, [403; 3]);
 }
 
+#[tokio::test]
+async fn the_operators_listener_answers_no_web_page_that_has_rebound_its_name() {
+    let root = tempdir().unwrap();
+    let network = running_network(root.path(), "--private").await;
+    let url =
+        std::fs::read_to_string(network.folder().node_path(0).join("data/status-url")).unwrap();
+    for (host, expected) in [
+        ("127.0.0.1:9990", 200),
+        ("[::1]", 200),
+        ("localhost:1", 200),
+        ("shop.example:9990", 403),
+        ("localhost.example", 403),
+    ] {
+        for path in ["metrics", "v1/status"] {
+            let request = reqwest::Client::new().get(format!("{url}/{path}"));
+            let answer = request.header("host", host).send().await.unwrap();
+            assert_eq!(answer.status(), expected, "{host}/{path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_node_leaves_no_core_dump_though_its_user_allows_them() {
+    let root = tempdir().unwrap();
+    let mut network = crate::program::network(root.path(), "");
+    let (node, mut shell) = (network.command(0), std::process::Command::new("sh"));
+    shell.current_dir(root.path()).args([
+        "-c",
+        r#"echo $$ >pid; ulimit -c $(ulimit -Hc); exec "$@""#,
+        "sh",
+    ]);
+    shell.arg(node.get_program()).args(node.get_args());
+    network.start_as(0, shell).unwrap();
+    network.wait_for(0, |_| true).await.unwrap();
+    let read = |path: &std::path::Path| std::fs::read_to_string(path).unwrap();
+    let limits = read(format!("/proc/{}/limits", read(&root.path().join("pid")).trim()).as_ref());
+    let core = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert!(matches!(core.split_whitespace().next(), Some("0" | "1")), "{core}");
+}
+
 async fn succeed_aside(root: &std::path::Path, arguments: &'static str) {
     let root = root.to_owned();
     tokio::task::spawn_blocking(move || succeed(&root, arguments)).await.unwrap();

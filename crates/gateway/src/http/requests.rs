@@ -14,7 +14,7 @@ use axum::{
     extract::Request,
     http::{
         HeaderName, HeaderValue, Version,
-        header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, ORIGIN},
+        header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST, ORIGIN},
     },
     response::{IntoResponse, Response},
 };
@@ -191,6 +191,7 @@ fn trim(request: Request<Incoming>) -> (Request<Incoming>, usize) {
         ACCEPT,
         AUTHORIZATION,
         CONTENT_TYPE,
+        HOST,
         ORIGIN,
         super::intermediaries::FETCH_SITE,
         shown_transfer,
