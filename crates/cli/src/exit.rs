@@ -5,7 +5,7 @@ Exit codes:
   0  done
   1  failed
   2  the command line is wrong
-  3  the network refused, and nothing changed
+  3  the network refused, and nothing changed but for the fee of any cancel
   4  the outcome is not known: ask again before signing anew
   5  a proof does not hold
   6  another payment has this one's order or id: do not sign it anew
