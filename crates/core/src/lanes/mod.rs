@@ -430,6 +430,7 @@ impl Lanes {
             self.began_at = now.checked_sub(age).unwrap_or(now);
             self.settle(&block, now);
             self.note_crowding(&block, now);
+            self.note_backlog(&block, now);
             self.review_duties(&block);
             self.ahead.note_commit(accounts, self.spec.k() as usize);
             for (number, lane) in self.lanes.iter_mut().enumerate() {

@@ -89,7 +89,7 @@ impl Lanes {
     /// When the oldest batch became owed that any honest leader's next slice would take. The last committed block
     /// has this `weight`, and `slice` is the last final one of its child.
     ///
-    /// A leader of 0.4.0 cuts no slice after a full block, and any may leave a lane that has had its equal part. Its
+    /// A leader may cut no slice after a full block, and may leave a lane that has had its equal part for later. Its
     /// budget is at least the floor or what more than f report here, since one of those has told it too.
     pub fn slice_owed_since(
         &self,

@@ -5,18 +5,22 @@
 
 use std::time::{Duration, SystemTime};
 
-use tollway_protocol::Prefix;
+use tollway_protocol::{Block, Prefix};
 
-use super::{Cut, Lanes, limits::TICK_MIN};
+use super::{Cut, Lanes, Room, limits::TICK_MIN};
 use crate::leaders::Delay;
 
 /// The lanes go back to the timing of whole blocks once so many in a row have had work and no slice. One can
 /// be a quiet block whose only transfers came just before its close.
 const UNSLICED_BLOCKS_MAX: u8 = 2;
 
+/// So many blocks in a row that leave a backlog are an overload. A surge of a second leaves fewer.
+const OVERLOAD_BLOCKS: u8 = 3;
+
 #[derive(Default)]
 pub(super) struct Slicing {
     unsliced_blocks: u8,
+    backlogged_blocks: u8,
     /// How long after their times the leader's slices arrive.
     distance: Delay,
     /// When the last cut arrived.
@@ -34,6 +38,28 @@ impl Lanes {
         if let Some(spacing) = self.slice_spacing().filter(|_| parent.header().is_slice()) {
             self.slicing.distance.record(spacing - self.next_cut_in(now));
         }
+    }
+
+    /// Takes a block that has just been committed. It leaves a backlog if two thirds of the gateways have more than
+    /// their equal parts will soon take. So liars that flood their own lanes make none.
+    pub(super) fn note_backlog(&mut self, block: &Block, now: SystemTime) {
+        let rooms = Vec::from_iter(self.lately_heard(now).map(|(_, heard)| heard.capacity.room));
+        let spare = rooms.iter().filter(|room| matches!(room, Room::Spare(_))).count();
+        let is_backlogged =
+            3 * spare < rooms.len().max(1) && self.budget(now).is_filled_by(block.weight());
+        let blocks = &mut self.slicing.backlogged_blocks;
+        *blocks = if is_backlogged { blocks.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether the child of `parent` is better cut whole. In an overload the wait is in the queues, which drain
+    /// sooner if the cores go to executing. That gains nothing where the rules limit a block, and not the cores.
+    ///
+    /// Voters expect slices unless the parent is nearly full.
+    pub fn is_overloaded(&self, parent: &Block, now: SystemTime) -> bool {
+        let budget = self.budget(now);
+        self.slicing.backlogged_blocks >= OVERLOAD_BLOCKS
+            && budget.is_filled_by(parent.weight())
+            && budget.executable < u64::from(self.epoch.rules().block_transfers_max)
     }
 
     /// `None` unless slices are expected.

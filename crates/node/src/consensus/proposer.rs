@@ -111,6 +111,9 @@ impl Proposer {
     async fn cut_slice(&self, turn: &Turn, last: Hash) -> Option<Cut> {
         let Voter { host, chain, lanes, standing, .. } = &self.voter;
         let (stem, mut passed) = (chain.snapshot().stem(last)?, turn.last_slice());
+        if lanes.read(|machine, now| machine.is_overloaded(&stem.parent, now)) {
+            return None;
+        }
         let budget = || lanes.read(|machine, now| machine.budget(now));
         let schedule = || turn.schedule(standing.now());
         loop {

@@ -1,5 +1,7 @@
 //! When a batch is ready, and what a leader cuts.
 
+use tollway_protocol::Rules;
+
 use super::*;
 
 impl Network {
@@ -158,6 +160,34 @@ fn a_slice_takes_a_lane_past_its_equal_part_only_while_the_block_has_room_for_al
         let reaches = machine.choose_before(|_| false, &stem, slice, budget, Salt(0), now);
         let reaches = Vec::from_iter(reaches.iter().map(|reach| reach.batches));
         assert_eq!(reaches, taken, "of {waiting:?} in slice {slice:?}");
+    }
+}
+
+#[test]
+fn slices_stop_only_for_a_lasting_backlog_at_most_gateways_on_cores_that_are_short() {
+    // How many of six others have no room, the largest block, and after which full blocks the next is cut whole.
+    for (backlogged, block_transfers_max, whole) in
+        [(5, 400_000, [false, false, true]), (3, 400_000, [false; 3]), (5, 1024, [false; 3])]
+    {
+        let rules = Rules { block_transfers_max, block_transfers_floor: 1024, ..Rules::default() };
+        let mut network = Network::with_rules(7, 1, 0, rules);
+        let after_each = [(); 3].map(|()| {
+            let lanes = [1, 2].map(|lane| (lane, network.batches(lane, 8, 64)));
+            lanes.iter().for_each(|(lane, batches)| network.send(*lane, 0, batches));
+            let cut = network.cut_to(&lanes.map(|(lane, batches)| (lane, tip(&batches[7]))));
+            network.seek(0, 1, &cut);
+            network.run(100);
+            for from in 1..7 {
+                let room = if from <= backlogged { Room::Turns(1) } else { Room::Spare(1) };
+                let capacity = Capacity { budget: 1024, room, ..Capacity::default() };
+                let frame = Frame { capacity, ..network.frame(from, None) };
+                network.apply(0, Event::Frame(peer(from), frame));
+            }
+            network.commit(0, &cut);
+            network.show_all();
+            network.peers[0].machine.is_overloaded(&network.top(), network.now())
+        });
+        assert_eq!(after_each, whole, "{backlogged} backlogged, within {block_transfers_max}");
     }
 }
 
