@@ -9,7 +9,7 @@ use tokio::{
 };
 use tollway_client::Client;
 
-use crate::server::{Script::Honest, Stage};
+use crate::server::{PLENTY, Script::Honest, Stage};
 
 const LIFE: Duration = Duration::from_secs(30);
 
@@ -43,9 +43,16 @@ async fn pay_after_a_restart(nodes: usize) {
         let routes = direct.nodes().iter().map(|it| route_to(it.url().into(), restarts.clone()));
         let client = Client::new(direct.spec().clone(), join_all(routes).await).unwrap();
         client.deliver(&stage.payments(64), LIFE).await;
-        // Whatever the answers, the client then has a connection to every node.
-        join_all(client.nodes().iter().map(|node| node.status())).await;
-        assert!(restarts.receiver_count() >= nodes);
+        // Whatever the answer, it makes a connection, unless a crowded machine has let the read time out.
+        let connect_to_all = async {
+            loop {
+                join_all(client.nodes().iter().map(|node| node.status())).await;
+                if restarts.receiver_count() >= nodes {
+                    return;
+                }
+            }
+        };
+        tokio::time::timeout(PLENTY, connect_to_all).await.expect("it connects to every node");
 
         restarts.send(()).unwrap();
         tokio::time::sleep(rest).await;
