@@ -2,7 +2,7 @@
 
 mod draws;
 
-use std::{cmp::Reverse, fmt, sync::Arc};
+use std::{cmp::Reverse, fmt, iter::once, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
@@ -25,7 +25,7 @@ pub struct Reserve {
     rules: Rules,
     height: Height,
     base: State,
-    /// The block's own slices and then its parent come first, with no gap. Ids of blocks below the last are in `live`.
+    /// The block's last slice and then its parent come first, with no gap. Ids of blocks below the last are in `live`.
     ancestors: Arc<[Arc<Summary>]>,
     live: Arc<LiveIds>,
 }
@@ -86,10 +86,11 @@ impl Reserve {
         Self { rules, height, base, ancestors: ancestors.into(), live }
     }
 
-    /// For the rest of a block that begins with slices. Each summary is of what one of them added.
-    pub fn after(self, slices: &[Arc<Summary>]) -> Self {
-        assert!(slices.iter().all(|it| it.height() == self.height), "a slice of another block");
-        Self { ancestors: slices.iter().chain(&*self.ancestors).cloned().collect(), ..self }
+    /// For the rest of a block that begins with slices. `slice` is the summary of the last, if there are any.
+    pub fn after(self, slice: Option<&Arc<Summary>>) -> Self {
+        let Some(slice) = slice else { return self };
+        assert_eq!(slice.height(), self.height, "a slice of another block");
+        Self { ancestors: once(slice).chain(&*self.ancestors).cloned().collect(), ..self }
     }
 
     /// The height of the block that this judges.
@@ -115,8 +116,7 @@ impl Reserve {
         let (balance, profile) =
             (self.base.balance(account)?, self.base.unconfirmed_profile(account));
         let mut party = self.party(Signatory { account, key: None }, balance, profile.as_ref());
-        for block in self.ancestors.iter().filter(|block| self.is_above_base(block)) {
-            let shard = block.shard(account);
+        for shard in self.shards_above_base(account) {
             party.include(shard.debits(account), shard.note(account));
         }
         Some(party.available())
@@ -126,8 +126,8 @@ impl Reserve {
     pub fn left_to_draw(&self, payer: AccountId, payee: AccountId) -> Option<Amount> {
         let in_base = (self.base.balance(payer)?, self.base.unconfirmed_profile(payer));
         let mut subject = self.subject(Signatory { account: payer, key: None }, in_base);
-        for block in self.ancestors.iter().filter(|block| self.is_above_base(block)) {
-            subject.include(block.shard(payer), payer, Some(payee));
+        for shard in self.shards_above_base(payer) {
+            subject.include(shard, payer, Some(payee));
         }
         subject.left_to_draw(payee)
     }
@@ -201,7 +201,7 @@ impl Reserve {
             {
                 let is_spanning = second_account(transfer).is_some();
                 if !is_spanning {
-                    facts.include(|_| earlier, transfer, true);
+                    facts.include(|_| earlier, transfer);
                 }
                 match self.decide(time, transfer, &facts) {
                     Ok(_) if transfer.drawn_from().is_some() => {
@@ -223,7 +223,7 @@ impl Reserve {
         }
         spanning.sort_by_cached_key(|&(index, _)| (transfers[index].drawn_from().is_none(), index));
         for (index, mut facts) in spanning {
-            facts.include(|account| shard_in(&shards, account), transfers[index], true);
+            facts.include(|account| shard_in(&shards, account), transfers[index]);
             match self.decide(time, transfers[index], &facts) {
                 Ok(_) => add_spanning(&mut shards, transfers[index]),
                 Err(code) => refused.push((index, code)),
@@ -248,15 +248,7 @@ impl Reserve {
         };
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
         let (signer, subject) = (in_base(transfer.signer()), transfer.subject().map(in_base));
-        let mut facts = self.at_base(transfer, committed, signer, subject);
-        for ancestor in self.ancestors.iter() {
-            facts.include(
-                |account| ancestor.shard(account),
-                transfer,
-                self.is_above_base(ancestor),
-            );
-        }
-        facts
+        self.through_ancestors(self.at_base(transfer, committed, signer, subject), transfer)
     }
 
     /// [`Self::facts`] of each transfer, in half the time: one kind of lookup after another.
@@ -266,22 +258,27 @@ impl Reserve {
         let mut subjects = self.base.each_account(&subjects);
         let committed = self.live.find_each(transfers, self.lowest_ancestor());
         let found = self.base.each_account(&signers).zip(committed);
-        let at_base = |((signer, committed), transfer): (_, &&Transfer)| {
-            self.at_base(
-                transfer,
-                committed,
-                signer,
-                transfer.subject().and_then(|_| subjects.next()),
-            )
+        let facts = |((signer, committed), transfer): (_, &&Transfer)| {
+            let subject = transfer.subject().and_then(|_| subjects.next());
+            self.through_ancestors(self.at_base(transfer, committed, signer, subject), transfer)
         };
-        let mut all_facts: Vec<Facts> = found.zip(transfers).map(at_base).collect();
+        found.zip(transfers).map(facts).collect()
+    }
+
+    #[inline]
+    fn through_ancestors(&self, mut facts: Facts, transfer: &Transfer) -> Facts {
         for ancestor in self.ancestors.iter() {
-            let is_above_base = self.is_above_base(ancestor);
-            for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-                facts.include(|account| ancestor.shard(account), transfer, is_above_base);
+            facts.include_id(ancestor.expiry(transfer.from, transfer.id));
+            if self.is_above_base(ancestor) {
+                facts.include_takings(ancestor, transfer);
             }
         }
-        all_facts
+        facts
+    }
+
+    fn shards_above_base(&self, account: AccountId) -> impl Iterator<Item = &Shard> {
+        let blocks = self.ancestors.iter().filter(|block| self.is_above_base(block));
+        blocks.flat_map(move |block| block.shards_of(account))
     }
 
     /// A weak key is the reason only for a transfer that the chain gives no other reason to refuse.
@@ -405,18 +402,18 @@ impl Reserve {
             Some(Claim::Mandate { payee, .. }) => Claim::Mandate { account, signer, payee },
             _ => Claim::Control { account, signer },
         };
-        self.slices().any(|slice| slice.shard(account).has(claim))
+        self.slice().is_some_and(|slice| slice.has(claim))
     }
 
     /// Whether the rule would admit one of `transfers` that is overruled.
     pub fn admits_overruled(&self, transfers: &[SignedTransfer]) -> bool {
         self.rules.version < Version::IN_ORDER
-            && self.slices().any(Summary::has_claims)
+            && self.slice().is_some_and(Summary::has_claims)
             && transfers.iter().any(|signed| self.is_overruled(&signed.transfer))
     }
 
-    fn slices(&self) -> impl Iterator<Item = &Summary> {
-        self.ancestors.iter().map(|it| &**it).take_while(|it| it.height() == self.height)
+    fn slice(&self) -> Option<&Summary> {
+        self.ancestors.first().map(|it| &**it).filter(|it| it.height() == self.height)
     }
 
     /// Whether a block that was given up could keep a verdict on one of `transfers` from being reached.
@@ -441,22 +438,35 @@ impl Reserve {
 }
 
 impl Facts {
-    /// Takes in what one more block says about `transfer`.
     #[inline]
-    fn include<'a>(
-        &mut self,
-        shard_of: impl Fn(AccountId) -> &'a Shard,
-        transfer: &Transfer,
-        is_above_base: bool,
-    ) {
+    fn include_id(&mut self, taken_until: Option<Timestamp>) {
+        self.id_taken_until = self.id_taken_until.max(taken_until);
+    }
+
+    /// Takes in what a block above the base, or a slice, takes from the accounts of `transfer`.
+    #[inline]
+    fn include_takings(&mut self, block: &Summary, transfer: &Transfer) {
+        let signer = transfer.signer();
+        for shard in block.shards_of(signer) {
+            self.signer.include(shard.debits(signer), shard.note(signer));
+        }
+        if let Some(subject) = &mut self.subject
+            && let Some(account) = transfer.subject()
+        {
+            let payee = transfer.drawn_from().and(Some(transfer.from));
+            block.shards_of(account).for_each(|shard| subject.include(shard, account, payee));
+            subject.is_claimed |= Claim::of(transfer).is_some_and(|claim| block.has(claim));
+        }
+    }
+
+    /// Takes in the transfers that have been admitted before `transfer`, among those that are judged with it.
+    #[inline]
+    fn include<'a>(&mut self, shard_of: impl Fn(AccountId) -> &'a Shard, transfer: &Transfer) {
         let (from, signer) = (transfer.from, transfer.signer());
         let mut shard = shard_of(from);
         let mut debits = shard.debits(from);
         if debits.is_some() {
-            self.id_taken_until = self.id_taken_until.max(shard.expiry(from, transfer.id));
-        }
-        if !is_above_base {
-            return;
+            self.include_id(shard.expiry(from, transfer.id));
         }
         if signer != from {
             shard = shard_of(signer);
@@ -466,7 +476,7 @@ impl Facts {
         self.include_subject(shard_of, transfer);
     }
 
-    /// The part of that which is about the account that it acts on, for a block above the base.
+    /// The part of that which is about the account that it acts on.
     #[inline]
     fn include_subject<'a>(
         &mut self,

@@ -492,7 +492,7 @@ impl Chain {
         };
         let carrier = self.committed.get(self.spec.k() as usize).and_then(|it| it.finality.clone());
         let open = self.final_slice().cloned();
-        let sliced = open.as_ref().map_or(&[][..], |open| &open.summaries);
+        let sliced = open.as_ref().map(|open| &open.summary);
         Some(Tip {
             whole: last.header().clone(),
             block: last.clone(),

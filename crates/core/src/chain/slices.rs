@@ -14,8 +14,7 @@ use super::{Chain, DEAD_ENDS_MAX, Event, ValidBlock};
 #[derive(Clone)]
 pub struct ValidSlice {
     pub slice: Arc<Slice>,
-    /// Together they cover its transfers. The last is of those that it added.
-    pub summaries: Vec<Arc<Summary>>,
+    pub summary: Arc<Summary>,
 }
 
 #[derive(Clone)]
@@ -29,8 +28,7 @@ pub enum Valid {
 pub struct FinalSlice {
     pub slice: Arc<Slice>,
     pub finality: Finality,
-    /// Together they cover its transfers.
-    pub summaries: Vec<Arc<Summary>>,
+    pub summary: Arc<Summary>,
 }
 
 /// What a cut goes on from.
@@ -79,10 +77,10 @@ impl Slices {
         {
             return false;
         }
-        let ValidSlice { slice, summaries } = valid.clone();
+        let ValidSlice { slice, summary } = valid.clone();
         self.insert(valid);
         self.notarize(slice.hash());
-        self.last_final = Some(FinalSlice { slice, finality, summaries });
+        self.last_final = Some(FinalSlice { slice, finality, summary });
         true
     }
 
@@ -156,10 +154,7 @@ impl Chain {
     /// The reserve that judges what a cut adds to `stem`.
     pub fn reserve_after(&self, stem: &Stem) -> Option<Reserve> {
         let reserve = self.reserve(stem.parent.hash())?;
-        Some(match &stem.open {
-            Some(open) => reserve.after(&open.summaries),
-            None => reserve,
-        })
+        Some(reserve.after(stem.open.as_ref().map(|open| &open.summary)))
     }
 
     /// Whether `parent` is the last committed block, by a finalization of its own, which a current node has on
@@ -181,9 +176,12 @@ impl ValidSlice {
         let skipped = earlier.map_or(0, |it| it.slice.batches().len());
         let added = slice.batches()[skipped..].iter().flat_map(|batch| batch.transfers());
         let added = Vec::from_iter(added.map(|signed| &signed.transfer));
-        let mut summaries = earlier.map(|it| it.summaries.clone()).unwrap_or_default();
-        summaries.push(Summary::of(slice.height(), &added).into());
-        Self { slice, summaries }
+        let added = Summary::of(slice.height(), &added);
+        let summary = match earlier {
+            Some(earlier) => earlier.summary.followed_by(&added),
+            None => added,
+        };
+        Self { slice, summary: summary.into() }
     }
 }
 

@@ -20,6 +20,7 @@ pub struct Body {
     /// Those that the cut adds, each with its lane.
     batches: Vec<(u16, Arc<Batch>)>,
     lanes: Vec<LaneTip>,
+    /// With the slices before it.
     summary: Arc<Summary>,
     /// How many of the named transfers the admission rule refused.
     pub refused: usize,
@@ -112,7 +113,11 @@ pub fn derive(
         false => named.par_iter().enumerate().filter_map(admitted).collect(),
     };
     let weights = Weights { admitted: weight - refused_weight, refused: refused_weight };
-    let (stem, refused, summary) = (stem.clone(), refused.len(), admission.summary.into());
+    let (stem, refused) = (stem.clone(), refused.len());
+    let summary = Arc::new(match &stem.open {
+        Some(open) => open.summary.followed_by(&admission.summary),
+        None => admission.summary,
+    });
     Ok(Body { stem, batches, lanes, refused, weights, summary })
 }
 
@@ -124,7 +129,7 @@ impl Body {
 
     /// The cut's time must be the one that it was derived with.
     pub fn seal(&self, cut: &Cut) -> Valid {
-        let (Cut { view, time, carried, .. }, Stem { parent, open }) = (cut, &self.stem);
+        let (Cut { view, time, carried, .. }, Stem { parent, .. }) = (cut, &self.stem);
         let recorded = cut.change().map(|change| change.mark(parent.height().next()));
         let mark = recorded.or(parent.compact().mark()).map(EpochMark::to_tip);
         let earlier = self.stem.batches().map(|(lane, batch)| (lane, batch.clone()));
@@ -137,14 +142,10 @@ impl Body {
             self.lanes.iter().copied().chain(mark).collect(),
         );
         let summary = self.summary.clone();
-        match (cut.slice(), open) {
-            (None, None) => Valid::Whole(ValidBlock { block: block.into(), summary }),
-            // Later blocks then look this one up once, and not once for each slice.
-            (None, Some(_)) => Valid::Whole(ValidBlock::notarized(block.into())),
-            (Some(number), _) => {
-                let earlier = open.iter().flat_map(|open| open.summaries.iter().cloned());
-                let summaries = earlier.chain([summary]).collect();
-                Valid::Slice(ValidSlice { slice: Slice::of(block, number).into(), summaries })
+        match cut.slice() {
+            None => Valid::Whole(ValidBlock { block: block.into(), summary }),
+            Some(number) => {
+                Valid::Slice(ValidSlice { slice: Slice::of(block, number).into(), summary })
             }
         }
     }

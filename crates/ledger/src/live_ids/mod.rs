@@ -75,7 +75,7 @@ impl LiveIds {
     /// Adds a committed block's ids, and drops some that expired well before `needed_from`.
     pub fn commit(&self, summary: &Summary, needed_from: Timestamp) {
         self.expire(needed_from.minus(LIVE_GRACE));
-        let ids = summary.ids();
+        let ids = Vec::from_iter(summary.ids()).concat();
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
         if let Some(last_expiry) = ids.iter().filter_map(|live_id| live_id.expiry.get()).max() {
             let keep = |&LiveId { from, id, expiry }: &LiveId| Kept {

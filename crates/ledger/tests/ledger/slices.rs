@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
-use tollway_ledger::{Profile, State, Summary};
+use tollway_ledger::{Profile, Reserve, State, Summary};
 use tollway_protocol::{
     AccountId, Action, Amount, Code, Height, HoldId, Legs, Mandate, Payee, Position, Signature,
     Timestamp, Transfer, Version,
@@ -13,16 +13,27 @@ use crate::chain::{Chain, NOW, id, key, pay, refs, without};
 
 const ACCOUNTS: u32 = 6;
 
+type Refused = Vec<(usize, Code)>;
+
 /// What each slice refuses, and the block that they make.
-fn admit(chain: &Chain, slices: &[Vec<Transfer>]) -> (Vec<Vec<(usize, Code)>>, Vec<Transfer>) {
-    let (mut summaries, mut refused, mut block) = (Vec::<Arc<Summary>>::new(), vec![], vec![]);
+fn admit(chain: &Chain, slices: &[Vec<Transfer>]) -> (Vec<Refused>, Vec<Transfer>) {
+    let (refused, block, _) = admit_and_summarize(chain, slices);
+    (refused, block)
+}
+
+fn admit_and_summarize(
+    chain: &Chain,
+    slices: &[Vec<Transfer>],
+) -> (Vec<Refused>, Vec<Transfer>, Arc<Summary>) {
+    let mut summary = Arc::new(Summary::of(chain.reserve().height(), &[]));
+    let (mut refused, mut block) = (vec![], vec![]);
     for slice in slices {
-        let admission = chain.reserve().after(&summaries).admit(NOW, &refs(slice));
+        let admission = chain.reserve().after(Some(&summary)).admit(NOW, &refs(slice));
         block.extend(without(slice, &admission.refused));
-        summaries.push(admission.summary.into());
+        summary = summary.followed_by(&admission.summary).into();
         refused.push(admission.refused);
     }
-    (refused, block)
+    (refused, block, summary)
 }
 
 #[test]
@@ -148,7 +159,7 @@ fn of_any_two_changes_in_two_slices_the_later_holds_or_waits_for_the_next_block(
             let is_in_order =
                 card_after(&old, &[&[first, second]]) == card_after(&old, &[&[first], &[second]]);
             let slice = Summary::of(old.reserve().height(), &[&first]);
-            let is_overruled = old.reserve().after(&[slice.into()]).is_overruled(&second);
+            let is_overruled = old.reserve().after(Some(&slice.into())).is_overruled(&second);
             assert!(is_in_order || is_overruled, "{case}");
             lost_at_6 += u32::from(!is_in_order);
 
@@ -216,4 +227,28 @@ fn any_transfer(rng: &mut ChaCha8Rng, holds: &[HoldId]) -> Transfer {
     };
     let amount = if kind <= 6 { 0 } else { amount };
     Transfer { to: to.with_key(own_key), id: id(rng.random_range(0..40)), ..pay(from.0, 0, amount) }
+}
+
+/// A node that derived a block keeps its slices' summaries, and one that fetched it summarizes it whole.
+#[test]
+fn later_blocks_are_judged_alike_whether_a_block_was_summarized_whole_or_in_slices() {
+    for seed in 0..300 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut chain = Chain::new(3, &[200; ACCOUNTS as usize]);
+        let (mut sliced, mut holds, mut earlier) = (chain.summaries.clone(), vec![], vec![]);
+        for height in (1..=10).map(Height) {
+            let slice = |_| Vec::from_iter((0..3).map(|_| any_transfer(rng, &holds)));
+            let slices = Vec::from_iter((0..4).map(slice));
+            earlier.extend(slices.concat());
+            let judge = |reserve: Reserve| reserve.admit(NOW, &refs(&earlier)).refused;
+            assert_eq!(judge(chain.reserve_from(&sliced)), judge(chain.reserve()), "seed {seed}");
+
+            let (_, block, summary) = admit_and_summarize(&chain, &slices);
+            chain.push(&block);
+            sliced.push(summary);
+            for (index, transfer) in (0..).zip(&block) {
+                holds.extend(HoldId::of(transfer, Position { height, index }));
+            }
+        }
+    }
 }

@@ -50,8 +50,8 @@ impl Saver {
             && self.saving.update(|saving| *saving.get_or_insert(hash) == hash)
         {
             // A slice writes only what it adds.
-            let added = chain.slice(hash).and_then(|valid| valid.summaries.last());
-            let weight = added.map_or(block.weight(), |added| added.transfers().into());
+            let added = chain.slice(hash).map(|valid| valid.summary.last_added());
+            let weight = added.map_or(block.weight(), u64::from);
             if weight > 0 {
                 self.unclaimed.update(|blocks| blocks.insert(hash, weight));
             }
