@@ -2,6 +2,7 @@
 //!
 //! Each block has a list of its ids' *prints*, which are secret hashes, and that is dropped as a whole. An index
 //! of eight bytes an id points into those lists. It only suggests where to look, so it can be cleaned at leisure.
+//! It also takes the ids of a block's final slices, which no look-up finds until that block is committed.
 //!
 //! A new id passes for a live one only if 30 bits of one hash and 63 of another agree. With ten million live,
 //! that is one look-up in 3 × 10¹⁹. No client can aim at it, and no two nodes would err alike.
@@ -63,6 +64,18 @@ struct BlockIds {
     last_expiry: Timestamp,
     /// By index in the block.
     ids: Vec<Kept>,
+    is_committed: bool,
+}
+
+/// Ids that are in their block's list, and have yet to enter the index.
+struct Addition {
+    /// By shard.
+    slots: Vec<Vec<Slot>>,
+    /// Which shards are cleared of expired ids. Each block has one turn.
+    turn: Option<usize>,
+    /// The numbers of the blocks that are kept.
+    first: u64,
+    kept: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -75,35 +88,55 @@ impl LiveIds {
     /// Adds a committed block's ids, and drops some that expired well before `needed_from`.
     pub fn commit(&self, summary: &Summary, needed_from: Timestamp) {
         self.expire(needed_from.minus(LIVE_GRACE));
-        let ids = Vec::from_iter(summary.ids()).concat();
+        let ids = self.unlisted(summary);
+        let kept = ids.par_iter().with_min_len(2 * TASK_ITEMS_MIN).map(|id| self.keep(id));
+        let addition = self.list(summary.height(), &ids, kept.collect());
+        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / ids.len().max(1);
+        let shards = self.index.par_iter().enumerate().with_min_len(shards_min);
+        shards.for_each(|(number, shard)| addition.enter(number, shard));
+        if let Some(block) = self.blocks.write().open(summary.height()) {
+            block.is_committed = true;
+        }
+    }
+
+    /// Does ahead, on this thread alone, what [`Self::commit`] would do for the transfers of a slice. It changes no
+    /// answer. The slice must be final, so that its block begins with those transfers.
+    pub fn prepare(&self, slice: &Summary) {
+        let ids = self.unlisted(slice);
+        if !ids.is_empty() {
+            let kept = ids.iter().map(|id| self.keep(id)).collect();
+            let addition = self.list(slice.height(), &ids, kept);
+            self.index.iter().enumerate().for_each(|(number, shard)| addition.enter(number, shard));
+        }
+    }
+
+    fn unlisted(&self, summary: &Summary) -> Vec<LiveId> {
+        let listed = self.blocks.write().open(summary.height()).map_or(0, |open| open.ids.len());
+        summary.ids_from(listed)
+    }
+
+    fn keep(&self, &LiveId { from, id, expiry }: &LiveId) -> Kept {
+        Kept { print: self.print(from, id), expiry }
+    }
+
+    /// Appends to the list of the block at `height`.
+    fn list(&self, height: Height, ids: &[LiveId], kept: Vec<Kept>) -> Addition {
+        let last_expiry = ids.iter().filter_map(|live_id| live_id.expiry.get()).max();
+        let mut blocks = self.blocks.write();
+        let is_begun = blocks.open(height).is_some();
+        let place = last_expiry.map(|last_expiry| blocks.append(height, last_expiry, kept));
+        let (first, kept) = (blocks.first, blocks.kept.len());
+        drop(blocks);
+
         let mut slots = vec![Vec::new(); LIVE_SHARDS];
-        if let Some(last_expiry) = ids.iter().filter_map(|live_id| live_id.expiry.get()).max() {
-            let keep = |&LiveId { from, id, expiry }: &LiveId| Kept {
-                print: self.print(from, id),
-                expiry,
-            };
-            let kept = ids.par_iter().with_min_len(2 * TASK_ITEMS_MIN).map(keep).collect();
-            let block = BlockIds { height: summary.height(), last_expiry, ids: kept };
-            let number = self.blocks.write().push(block);
-            for (index, live_id) in (0..).zip(ids.iter()) {
+        if let Some((number, first_index)) = place {
+            for (index, live_id) in (first_index..).zip(ids) {
                 let (shard, tag) = self.locate(live_id.from, live_id.id);
                 slots[shard].push(Slot::new(tag, number, index));
             }
         }
-
-        let blocks = self.blocks.read();
-        let (first, kept) = (blocks.first, blocks.kept.len());
-        drop(blocks);
-        let turn = self.commits.fetch_add(1, Ordering::Relaxed) % LIVE_SWEEP_COMMITS;
-        let shards_min = LIVE_SHARDS * TASK_ITEMS_MIN / ids.len().max(1);
-        let shards = self.index.par_iter().zip(slots).enumerate().with_min_len(shards_min);
-        shards.for_each(|(number, (shard, slots))| {
-            let mut shard = shard.write();
-            if number % LIVE_SWEEP_COMMITS == turn || !shard.has_room_for(slots.len()) {
-                shard.rebuild(slots.len(), |slot| slot.blocks_after(first) < kept);
-            }
-            shard.add(&slots);
-        });
+        let next_turn = || self.commits.fetch_add(1, Ordering::Relaxed) % LIVE_SWEEP_COMMITS;
+        Addition { slots, turn: (!is_begun).then(next_turn), first, kept }
     }
 
     /// Notes that some blocks will never be added, and that their ids all expire before `time`.
@@ -230,17 +263,41 @@ impl fmt::Debug for LiveIds {
     }
 }
 
+impl Addition {
+    fn enter(&self, number: usize, shard: &RwLock<Table>) {
+        let (slots, mut shard) = (&self.slots[number], shard.write());
+        if self.turn == Some(number % LIVE_SWEEP_COMMITS) || !shard.has_room_for(slots.len()) {
+            shard.rebuild(slots.len(), |slot| slot.blocks_after(self.first) < self.kept);
+        }
+        shard.add(slots);
+    }
+}
+
 impl Blocks {
-    /// Returns the block's number.
-    fn push(&mut self, block: BlockIds) -> u64 {
-        // Two of the longest lifetimes that genesis allows are 120,000 blocks of the shortest interval.
-        assert!((self.kept.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
-        self.kept.push_back(block);
-        self.first + self.kept.len() as u64 - 1
+    /// The list of the block at `height`, if it is begun and the block is not committed.
+    fn open(&mut self, height: Height) -> Option<&mut BlockIds> {
+        self.kept.back_mut().filter(|last| last.height == height && !last.is_committed)
+    }
+
+    /// Returns the block's number, and the index of the first of `ids` in it.
+    fn append(&mut self, height: Height, last_expiry: Timestamp, ids: Vec<Kept>) -> (u64, u64) {
+        let mut first_index = 0;
+        if let Some(open) = self.open(height) {
+            first_index = open.ids.len() as u64;
+            open.last_expiry = open.last_expiry.max(last_expiry);
+            // The list stays for minutes, so it gets no spare room.
+            open.ids.reserve_exact(ids.len());
+            open.ids.extend(ids);
+        } else {
+            // Two of the longest lifetimes that genesis allows are 120,000 blocks of the shortest interval.
+            assert!((self.kept.len() as u64) < Slot::FIELD, "too many blocks are unexpired");
+            self.kept.push_back(BlockIds { height, last_expiry, ids, is_committed: false });
+        }
+        (self.first + self.kept.len() as u64 - 1, first_index)
     }
 
     fn entry(&self, slot: Slot) -> Option<(u64, Ordered)> {
-        let block = self.kept.get(slot.blocks_after(self.first))?;
+        let block = self.kept.get(slot.blocks_after(self.first)).filter(|it| it.is_committed)?;
         let Kept { print, expiry } = *block.ids.get(slot.index() as usize)?;
         let position = Position { height: block.height, index: slot.index() };
         // An expiry that is damaged beyond repair must not free its id early.

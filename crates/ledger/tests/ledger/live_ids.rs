@@ -97,3 +97,33 @@ fn readers_miss_nothing_while_commits_grow_and_sweep_the_index() {
         }
     });
 }
+
+#[test]
+fn the_ids_of_slices_are_found_only_once_their_block_is_committed_and_then_in_their_places() {
+    let live = LiveIds::default();
+    let summary = |height, indexes: std::ops::Range<u32>| {
+        let transfers = Vec::from_iter(indexes.map(|index| transfer(height, index)));
+        Summary::of(Height(height), &refs(&transfers))
+    };
+    // The node skips every fifth block, and never commits it.
+    let is_skipped = |height| height % 5 == 0;
+    for height in 1..=60 {
+        let first = summary(height, 0..700);
+        let second = first.followed_by(&summary(height, 700..1500));
+        for slice in [&first, &second, &first].into_iter().take(height as usize % 4) {
+            live.prepare(slice);
+        }
+        assert!((0..1500).all(|index| !is_found(&live, height, index)));
+        let count = [1500, 1501, 4000][height as usize % 3];
+        let block = match height % 2 {
+            0 => summary(height, 0..count),
+            _ => second.followed_by(&summary(height, 1500..count)),
+        };
+        if !is_skipped(height) {
+            live.commit(&block, Timestamp(height * 1000));
+            assert!((0..count).all(|index| is_found(&live, height, index)), "block {height}");
+        }
+        assert!(!is_found(&live, height, count));
+        assert_eq!(is_found(&live, height - 1, 0), !is_skipped(height - 1));
+    }
+}

@@ -5,8 +5,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join;
-use tollway_core::chain::{Event, ValidBlock, ancestry::finality};
-use tollway_host::disk_waits::DiskWaits;
+use tollway_core::chain::{Event, ValidBlock, ValidSlice, ancestry::finality};
+use tollway_host::{Priority, disk_waits::DiskWaits};
 use tollway_ledger::{LiveIds, State};
 use tollway_protocol::{Finality, Finalization, Header, Height, Timestamp};
 
@@ -96,6 +96,15 @@ impl Committer {
             store.commit(header, own.clone()).await;
         }
         self.publisher.sync_if_current(&finality(&ancestry[..=highest])).await
+    }
+
+    /// Publishes a final slice of the next block, and then readies its ids, so that the block's commit has few to add.
+    pub async fn commit_slice(&self, valid: ValidSlice, finality: Finality) {
+        let (live_ids, summary) = (self.live_ids.clone(), valid.summary.clone());
+        self.publisher.publish_slice(valid, finality).await;
+        if summary.height() > self.ids_height {
+            self.source.host.compute(Priority::Vote, move || live_ids.prepare(&summary)).await;
+        }
     }
 
     /// The store and the live ids come first, so that whoever hears of the commit finds it in both.
