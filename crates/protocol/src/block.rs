@@ -48,7 +48,13 @@ pub struct Entry {
 impl Entry {
     /// The entries for `batches`, in order, each with its lane.
     pub fn list<'a>(batches: impl IntoIterator<Item = (u16, &'a Batch)>) -> Vec<Self> {
-        let mut first_index = 0;
+        Self::list_from(0, batches)
+    }
+
+    fn list_from<'a>(
+        mut first_index: u32,
+        batches: impl IntoIterator<Item = (u16, &'a Batch)>,
+    ) -> Vec<Self> {
         let entry = |(lane, batch): (u16, &Batch)| {
             let length = batch.transfers().len() as u16;
             let entry = Self { lane, batch: batch.digest(), length, first_index };
@@ -59,7 +65,11 @@ impl Entry {
     }
 
     pub fn tree(entries: &[Self]) -> Tree {
-        Tree::new(Hash::of_each(&entries.iter().map(encode).collect::<Vec<_>>()))
+        Tree::new(Self::leaves(entries))
+    }
+
+    fn leaves(entries: &[Self]) -> Vec<Hash> {
+        Hash::of_each(&entries.iter().map(encode).collect::<Vec<_>>())
     }
 
     /// The index in the block of the transfer at `slot` in the batch, if it has one.
@@ -125,8 +135,27 @@ impl Block {
         batches: Vec<(u16, Arc<Batch>)>,
         lanes: Vec<LaneTip>,
     ) -> Self {
-        let entries = Entry::list(batches.iter().map(|(lane, batch)| (*lane, &**batch)));
-        let tree = Entry::tree(&entries);
+        Self::seal_after(None, parent, view, time, carried, batches, lanes)
+    }
+
+    /// The same for one that holds `batches` after those of the slice `begun`, which it does not read again.
+    pub fn seal_after(
+        begun: Option<&Prefix>,
+        parent: &Header,
+        view: u64,
+        time: Timestamp,
+        carried: StateSummary,
+        batches: Vec<(u16, Arc<Batch>)>,
+        lanes: Vec<LaneTip>,
+    ) -> Self {
+        let first_index = begun.map_or(0, |begun| begun.header().count());
+        let added = batches.iter().map(|(lane, batch)| (*lane, &**batch));
+        let added = Entry::list_from(first_index, added);
+        let tree = match begun {
+            Some(begun) => begun.tree.extended(Entry::leaves(&added)),
+            None => Entry::tree(&added),
+        };
+        let entries = [begun.map_or(&[][..], |begun| &begun.compact.entries), &added].concat();
         let header = Header {
             height: parent.height.next(),
             view,
@@ -139,8 +168,10 @@ impl Block {
             lanes_root: LaneTip::root(&lanes),
             carried,
         };
-        let weight = batches.iter().map(|(_, batch)| batch.weight()).sum();
-        let batches = batches.into_iter().map(|(_, batch)| batch).collect();
+        let added_weight: u64 = batches.iter().map(|(_, batch)| batch.weight()).sum();
+        let weight = begun.map_or(0, Prefix::weight) + added_weight;
+        let earlier = begun.map_or(&[][..], Prefix::batches).iter().cloned();
+        let batches = earlier.chain(batches.into_iter().map(|(_, batch)| batch)).collect();
         Self(Prefix {
             hash: header.hash(),
             compact: CompactBlock { header, entries, lanes },

@@ -16,16 +16,32 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Self {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let (pairs, odd) = level.as_chunks::<2>();
+        Self { levels: vec![leaves] }.rehashed_from(0)
+    }
+
+    /// The tree of these leaves and then `more`. It hashes only the branches that change.
+    pub fn extended(&self, more: Vec<Hash>) -> Self {
+        let mut tree = self.clone();
+        tree.levels[0].extend(more);
+        tree.rehashed_from(self.leaves().len())
+    }
+
+    /// The branches above the first `unchanged` leaves are right, and the others may be wrong or missing.
+    fn rehashed_from(mut self, mut unchanged: usize) -> Self {
+        let mut earlier = self.levels.split_off(1).into_iter();
+        while let Some(level) = self.levels.last().filter(|level| level.len() > 1) {
+            unchanged /= 2;
+            let (pairs, odd) = level[2 * unchanged..].as_chunks::<2>();
             let pairs: Vec<[[u8; 32]; 2]> = pairs.iter().map(|[l, r]| [l.0, r.0]).collect();
             let pairs: Vec<&[u8]> = pairs.iter().map(|pair| pair.as_flattened()).collect();
             let mut above = Hash::of_each(&pairs);
+            if let Some(kept) = earlier.next() {
+                above.splice(..0, kept[..unchanged].iter().copied());
+            }
             above.extend(odd);
-            levels.push(above);
+            self.levels.push(above);
         }
-        Self { levels }
+        self
     }
 
     pub fn leaves(&self) -> &[Hash] {
@@ -114,4 +130,21 @@ fn climb(
         (width, level) = (width.div_ceil(2), level + 1);
     }
     siblings.next().is_none().then_some(known[0].1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tree_that_is_extended_is_the_tree_of_all_its_leaves() {
+        let leaves = Vec::from_iter((0..40_u8).map(|leaf| Hash::of(&[&[leaf]])));
+        for all in 0..=leaves.len() {
+            for first in 0..=all {
+                let tree = Tree::new(leaves[..first].to_vec());
+                let extended = tree.extended(leaves[first..all].to_vec());
+                assert_eq!(extended.levels, Tree::new(leaves[..all].to_vec()).levels);
+            }
+        }
+    }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tollway_protocol::{Batch, Hash};
+use tollway_protocol::{Batch, Entry, Hash, Prefix};
 
 use super::record::Address;
 use crate::limits::{STORE_REMEMBERED_BATCHES_MAX, STORE_STAGED_BYTES_MAX, STORE_WASTE_ONE_IN};
@@ -23,6 +23,8 @@ pub struct Staging {
     /// The batches written lately, used or not: a block may name those of an abandoned one.
     written: BTreeMap<Hash, Written>,
     oldest_first: VecDeque<Hash>,
+    /// The entries of the slice written last, and where their batches are. The next one begins with them.
+    last_slice: (Vec<Entry>, Vec<Address>),
 }
 
 struct Written {
@@ -41,6 +43,7 @@ impl Staging {
             waiting_bytes: 0,
             written: BTreeMap::new(),
             oldest_first: VecDeque::new(),
+            last_slice: Default::default(),
         }
     }
 
@@ -111,9 +114,20 @@ impl Staging {
         }
     }
 
+    pub fn remember_slice(&mut self, slice: &Prefix, batches: Vec<Address>) {
+        self.last_slice = (slice.compact().entries.clone(), batches);
+    }
+
+    /// Where the block's first batches are, if they are those of the last slice. That has paid their lanes.
+    pub fn take_begun(&mut self, block: &Prefix) -> Vec<Address> {
+        let (entries, batches) = std::mem::take(&mut self.last_slice);
+        if block.compact().entries.starts_with(&entries) { batches } else { Vec::new() }
+    }
+
     /// After damage, so that a repair does not point at the damaged copy of a batch again.
     pub fn forget_written(&mut self) {
         self.written.clear();
         self.oldest_first.clear();
+        self.last_slice = Default::default();
     }
 }

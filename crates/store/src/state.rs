@@ -1,11 +1,11 @@
 //! All that the store keeps in memory, behind one lock that is never held across a wait.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, Weak},
 };
 
-use tollway_protocol::{Batch, Block, Hash, Height};
+use tollway_protocol::{Batch, Block, Hash, Height, Prefix};
 
 use super::{
     edit::Edit,
@@ -55,6 +55,21 @@ impl State {
         let address = self.staging.use_in_block(lane, batch)?;
         self.index.pin(address.segment, height);
         Some((self.index.segment(address.segment)?, address))
+    }
+
+    /// The same for all the batches that the block has in common with the slice before it.
+    pub fn use_slice_in_block(
+        &mut self,
+        block: &Prefix,
+    ) -> Option<(BTreeSet<SegmentName>, Vec<Address>)> {
+        let batches = self.staging.take_begun(block);
+        let mut segments = BTreeSet::new();
+        for run in batches.chunk_by(|left, right| left.segment == right.segment) {
+            if segments.insert(self.index.segment(run[0].segment)?) {
+                self.index.pin(run[0].segment, block.height());
+            }
+        }
+        Some((segments, batches))
     }
 
     pub fn commit(&mut self, block: Hash, commit: Arc<Commit>) {

@@ -3,7 +3,7 @@
 //! It never creates, seals or removes a file, since each of those can take as long as many syncs
 //! and a vote may be waiting. [`rotate`] does the first two beside it.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use tokio::sync::{mpsc, oneshot};
 use tollway_host::{
@@ -195,9 +195,10 @@ impl Writer {
         if self.log.state.lock().index.block(block.hash()).is_some() {
             return;
         }
-        let mut segments = BTreeSet::from([self.segment.name]);
-        let mut batches = Vec::with_capacity(block.batches().len());
-        for (entry, batch) in block.parts() {
+        let begun = self.log.state.lock().use_slice_in_block(block);
+        let (mut segments, mut batches) = begun.unwrap_or_default();
+        segments.insert(self.segment.name);
+        for (entry, batch) in block.parts().skip(batches.len()) {
             let written = self.log.state.lock().use_in_block(entry.lane, batch, block.height());
             let (segment, address) = written.unwrap_or_else(|| {
                 let address = group.append.push(Kind::Batch, batch.bytes().clone());
@@ -209,6 +210,9 @@ impl Writer {
         }
         // The encoding of `Contents`, without cloning the compact block into one.
         let contents = group.append.push(Kind::Contents, encode(&(block.compact(), &batches)));
+        if block.header().is_slice() {
+            self.log.state.lock().staging.remember_slice(block, batches);
+        }
         let segments = segments.into_iter().collect();
         group.edit(block.height(), block.hash(), Change::Stored { contents, segments });
     }

@@ -132,13 +132,13 @@ impl Body {
         let (Cut { view, time, carried, .. }, Stem { parent, .. }) = (cut, &self.stem);
         let recorded = cut.change().map(|change| change.mark(parent.height().next()));
         let mark = recorded.or(parent.compact().mark()).map(EpochMark::to_tip);
-        let earlier = self.stem.batches().map(|(lane, batch)| (lane, batch.clone()));
-        let block = Block::seal(
+        let block = Block::seal_after(
+            self.stem.begun(),
             parent.header(),
             *view,
             *time,
             *carried,
-            earlier.chain(self.batches.iter().cloned()).collect(),
+            self.batches.clone(),
             self.lanes.iter().copied().chain(mark).collect(),
         );
         let summary = self.summary.clone();

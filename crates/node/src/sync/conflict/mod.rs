@@ -194,9 +194,15 @@ impl Conflicts {
     /// Whether a proven block or slice may be on this node's chain, as far as its entries show. If it cannot be,
     /// the node halts. Call it before that is stored.
     pub fn keeps_open_slice(&self, theirs: &CompactBlock) -> bool {
-        let Some(ours) = self.open_slice.get().map(|open| open.finality.header) else {
+        let Some(ProvedSlice { finality: Finality { header: ours, .. }, slice }) =
+            self.open_slice.get()
+        else {
             return true;
         };
+        // Comparing the entries is quicker than hashing them.
+        if slice.is_some_and(|slice| slice.is_prefix_of(theirs)) {
+            return true;
+        }
         let is_later = theirs.header.height == ours.height && theirs.header.view > ours.view;
         let differs = is_later && Conflict::in_entries(&ours, theirs);
         if differs {
