@@ -35,6 +35,14 @@ impl Segment {
         Ok(())
     }
 
+    /// It need not sync what was written before.
+    pub async fn write_durably(&mut self, append: Append) -> Result<(), DiskError> {
+        let range = append.range();
+        self.file.write_durably(range.start.into(), append.into_parts().concat().into()).await?;
+        self.length = range.end;
+        Ok(())
+    }
+
     /// All that was written must be synced first: a catalogue is believed without a scan.
     pub async fn seal(&mut self) -> Result<(), DiskError> {
         self.write(sealing(self.append(), &self.edits), Cache::Keep).await?;

@@ -137,12 +137,24 @@ impl Writer {
         {
             self.add(job, &mut group);
         }
-        self.write(group.append).await?;
+        // Each call to the disk wakes two threads, and on a busy machine they wait longer than the disk does.
+        let is_one_call = !group.waiting.is_empty()
+            && group.flushing.is_empty()
+            && self.synced_length == self.segment.length
+            && (1..STORE_UNCACHED_BYTES).contains(&group.append.range().len());
+        if is_one_call {
+            self.log.waits.during(self.segment.write_durably(group.append)).await?;
+            self.note_length();
+        } else {
+            self.write(group.append).await?;
+        }
         self.finalized = self.finalized.max(highest_finalized(&group.edits));
         for flushing in group.flushing {
             let _ = flushing.send(());
         }
-        if !group.waiting.is_empty() {
+        if is_one_call {
+            self.note_synced();
+        } else if !group.waiting.is_empty() {
             self.sync().await?;
         }
         self.log.state.lock().publish(&group.edits, &group.commits);
@@ -228,19 +240,27 @@ impl Writer {
             }
         };
         self.log.waits.during(self.segment.write(append, cache)).await?;
+        self.note_length();
+        Ok(())
+    }
+
+    fn note_length(&self) {
         let index = &mut self.log.state.lock().index;
         index.set_segment(self.segment.name, self.segment.length, false);
         self.log.bytes.set(index.bytes().cast_signed());
-        Ok(())
     }
 
     async fn sync(&mut self) -> Result<(), DiskError> {
         if self.synced_length < self.segment.length {
             self.log.waits.during(self.segment.file.sync()).await?;
-            self.synced_length = self.segment.length;
-            self.log.note_proved(self.finalized);
+            self.note_synced();
         }
         Ok(())
+    }
+
+    fn note_synced(&mut self) {
+        self.synced_length = self.segment.length;
+        self.log.note_proved(self.finalized);
     }
 
     /// A full segment grows on while the next is not ready, up to a point.

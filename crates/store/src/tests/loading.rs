@@ -486,7 +486,7 @@ impl File for Hanging<Arc<dyn File>> {
     }
 
     fn write_durably(&self, offset: u64, bytes: bytes::Bytes) -> Io<'_, ()> {
-        self.0.write_durably(offset, bytes)
+        if self.1.get() { self.sync() } else { self.0.write_durably(offset, bytes) }
     }
 
     fn sync(&self) -> Io<'_, ()> {
