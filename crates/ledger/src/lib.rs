@@ -26,7 +26,7 @@ pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
 pub use mandate::GivenMandate;
 pub use profile::{Hold, HoldOrigin, Profile, Taps};
-pub use reserve::{Admission, Funds, Reserve};
+pub use reserve::{Admission, Funds, Lookup, Reserve};
 pub use state::{
     BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, ProvedProfiles,
     Restore, State,

@@ -2,7 +2,7 @@
 
 mod draws;
 
-use std::{cmp::Reverse, fmt, iter::once, sync::Arc};
+use std::{cmp::Reverse, fmt, sync::Arc};
 
 use rayon::prelude::*;
 use tollway_protocol::{
@@ -25,10 +25,16 @@ pub struct Reserve {
     rules: Rules,
     height: Height,
     base: State,
-    /// The block's last slice and then its parent come first, with no gap. Ids of blocks below the last are in `live`.
+    /// The parent comes first, and there is no gap. Ids of blocks below the last are in `live`.
     ancestors: Arc<[Arc<Summary>]>,
     live: Arc<LiveIds>,
+    /// The block's last slice, if it has begun.
+    slice: Option<Arc<Summary>>,
 }
+
+/// What the chain up to a block's parent says about a transfer. Neither the block's time nor its slices change that.
+#[derive(Clone)]
+pub struct Lookup(Facts);
 
 /// A transfer's worst-case debit, and what its signer can spend at least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,14 +89,24 @@ impl Reserve {
             is_next
         });
         assert!(lowest <= base.height().next(), "an ancestor above the base is missing");
-        Self { rules, height, base, ancestors: ancestors.into(), live }
+        Self { rules, height, base, ancestors: ancestors.into(), live, slice: None }
     }
 
     /// For the rest of a block that begins with slices. `slice` is the summary of the last, if there are any.
     pub fn after(self, slice: Option<&Arc<Summary>>) -> Self {
-        let Some(slice) = slice else { return self };
-        assert_eq!(slice.height(), self.height, "a slice of another block");
-        Self { ancestors: once(slice).chain(&*self.ancestors).cloned().collect(), ..self }
+        assert!(slice.is_none_or(|it| it.height() == self.height), "a slice of another block");
+        Self { slice: slice.cloned(), ..self }
+    }
+
+    /// Whether a [`Lookup`] in one holds in the other. It is false of a state or a parent that was made again.
+    pub fn has_ancestors_of(&self, other: &Self) -> bool {
+        let parent = |reserve: &Self| reserve.ancestors.first().map(Arc::as_ptr);
+        self.height == other.height && self.base.is(&other.base) && parent(self) == parent(other)
+    }
+
+    /// The slow part of admitting each transfer, on this thread alone.
+    pub fn look_up(&self, transfers: &[&Transfer]) -> impl Iterator<Item = Lookup> + use<> {
+        self.facts_up_to_parent(transfers).into_iter().map(Lookup)
     }
 
     /// The height of the block that this judges.
@@ -167,10 +183,11 @@ impl Reserve {
         time: impl Fn(&Transfer) -> T,
     ) -> Vec<Result<Funds, Code>> {
         let preview = |(facts, transfer): (Facts, &&Transfer)| {
+            let facts = self.through_slice(facts, transfer);
             let debit = self.decide(time(transfer), transfer, &facts)?;
             Ok(Funds { debit, available: facts.signer.available() })
         };
-        self.facts_of_each(transfers).into_iter().zip(transfers).map(preview).collect()
+        self.facts_up_to_parent(transfers).into_iter().zip(transfers).map(preview).collect()
     }
 
     /// Judges each transfer as if those admitted before it were in the block. A block leaves out the
@@ -179,41 +196,63 @@ impl Reserve {
     /// Senders are judged in parallel. So the transfers that take from a second account come after all others,
     /// with the draws first among them.
     pub fn admit(&self, time: Timestamp, transfers: &[&Transfer]) -> Admission {
-        self.admit_knowing(time, transfers, PublicKey::is_weak)
+        self.admit_knowing(time, transfers, &vec![None; transfers.len()], PublicKey::is_weak)
     }
 
-    /// The same for a caller that has checked the new keys. It does no cryptography of its own.
+    /// The same for a caller that has checked the new keys, and may have [looked up](Self::look_up) some of the
+    /// transfers. It does no cryptography of its own.
     pub fn admit_knowing(
         &self,
         time: Timestamp,
         transfers: &[&Transfer],
+        lookups: &[Option<&Lookup>],
         is_weak: impl Fn(&PublicKey) -> bool + Sync,
     ) -> Admission {
-        let (mut ids, mut shards, judged) = by_home(transfers, |earlier, indexes, transfers| {
-            // The lookups are the slow part, and need no order. So they are spread over the cores even
-            // when one sender fills the block.
-            let tasks = transfers.par_chunks(2 * TASK_ITEMS_MIN);
-            let all_facts: Vec<Vec<Facts>> =
-                tasks.map(|task| self.all_facts(time, task, &is_weak)).collect();
-            let (mut refused, mut spanning, mut draws) = (Vec::new(), Vec::new(), Draws::default());
-            for ((&index, transfer), mut facts) in
-                indexes.iter().zip(transfers).zip(all_facts.into_iter().flatten())
-            {
-                let is_spanning = second_account(transfer).is_some();
-                if !is_spanning {
-                    facts.include(|_| earlier, transfer);
-                }
-                match self.decide(time, transfer, &facts) {
-                    Ok(_) if transfer.drawn_from().is_some() => {
-                        draws.push(index as usize, transfer, facts)
+        // A transfer that was looked up is about an eighth of the work.
+        let known = lookups.iter().flatten().count();
+        let task_items =
+            TASK_ITEMS_MIN * transfers.len().max(1) / (transfers.len() - known * 7 / 8).max(1);
+        let (mut ids, mut shards, judged) =
+            by_home(transfers, task_items, |earlier, indexes, transfers| {
+                // The lookups are the slow part, and need no order. So they are spread over the cores even
+                // when one sender fills the block.
+                let is_unknown = |(index, _): &(&u32, _)| lookups[**index as usize].is_none();
+                let unknown = Vec::from_iter(
+                    indexes.iter().zip(transfers).filter(is_unknown).map(|(_, &transfer)| transfer),
+                );
+                let tasks = unknown.par_chunks(2 * TASK_ITEMS_MIN);
+                let found: Vec<Vec<Facts>> =
+                    tasks.map(|task| self.facts_up_to_parent(task)).collect();
+                let mut found = found.into_iter().flatten();
+                let (mut refused, mut spanning, mut draws) =
+                    (Vec::new(), Vec::new(), Draws::default());
+                for (&index, transfer) in indexes.iter().zip(transfers) {
+                    let facts = match lookups[index as usize] {
+                        Some(Lookup(facts)) => facts.clone(),
+                        None => found.next().expect("all the others were looked up"),
+                    };
+                    let mut facts = self.through_slice(facts, transfer);
+                    // A weak key is the reason only for a transfer that the chain gives no other reason to refuse.
+                    if transfer.new_key().is_some_and(&is_weak)
+                        && self.decide(time, transfer, &facts).is_ok()
+                    {
+                        facts.debit = Err(Code::WeakKey);
                     }
-                    Ok(_) if is_spanning => spanning.push((index as usize, facts)),
-                    Ok(_) => earlier.add(transfer),
-                    Err(code) => refused.push((index as usize, code)),
+                    let is_spanning = second_account(transfer).is_some();
+                    if !is_spanning {
+                        facts.include(|_| earlier, transfer);
+                    }
+                    match self.decide(time, transfer, &facts) {
+                        Ok(_) if transfer.drawn_from().is_some() => {
+                            draws.push(index as usize, transfer, facts)
+                        }
+                        Ok(_) if is_spanning => spanning.push((index as usize, facts)),
+                        Ok(_) => earlier.add(transfer),
+                        Err(code) => refused.push((index as usize, code)),
+                    }
                 }
-            }
-            (refused, spanning, draws)
-        });
+                (refused, spanning, draws)
+            });
         let (refused, spanning, draws): (Vec<_>, Vec<_>, Vec<_>) = judged.into_iter().collect();
         let mut refused = refused.concat();
         let mut spanning = Vec::from_iter(spanning.into_iter().flatten());
@@ -241,18 +280,19 @@ impl Reserve {
         Admission { summary: Summary::new(self.height, shards, ids), refused }
     }
 
-    /// What the chain up to the parent says about `transfer`, if a new account's key is sound.
+    /// What the chain and the block's slices say about `transfer`, if a new account's key is sound.
     fn facts(&self, transfer: &Transfer) -> Facts {
         let in_base = |account| {
             (self.base.balance(account).unwrap_or_default(), self.base.unconfirmed_profile(account))
         };
         let committed = self.live.find_below(transfer.from, transfer.id, self.lowest_ancestor());
         let (signer, subject) = (in_base(transfer.signer()), transfer.subject().map(in_base));
-        self.through_ancestors(self.at_base(transfer, committed, signer, subject), transfer)
+        let facts = self.at_base(transfer, committed, signer, subject);
+        self.through_slice(self.through_ancestors(facts, transfer), transfer)
     }
 
-    /// [`Self::facts`] of each transfer, in half the time: one kind of lookup after another.
-    fn facts_of_each(&self, transfers: &[&Transfer]) -> Vec<Facts> {
+    /// It takes half the time of asking for each transfer, by doing one kind of lookup after another.
+    fn facts_up_to_parent(&self, transfers: &[&Transfer]) -> Vec<Facts> {
         let signers = Vec::from_iter(transfers.iter().map(|transfer| transfer.signer()));
         let subjects = Vec::from_iter(transfers.iter().filter_map(|transfer| transfer.subject()));
         let mut subjects = self.base.each_account(&subjects);
@@ -276,27 +316,21 @@ impl Reserve {
         facts
     }
 
-    fn shards_above_base(&self, account: AccountId) -> impl Iterator<Item = &Shard> {
-        let blocks = self.ancestors.iter().filter(|block| self.is_above_base(block));
-        blocks.flat_map(move |block| block.shards_of(account))
+    #[inline]
+    fn through_slice(&self, mut facts: Facts, transfer: &Transfer) -> Facts {
+        let Some(slice) = &self.slice else { return facts };
+        facts.include_id(slice.expiry(transfer.from, transfer.id));
+        facts.include_takings(slice, transfer);
+        if let Some(subject) = &mut facts.subject {
+            subject.is_claimed |=
+                self.rules.version >= Version::IN_ORDER && self.is_overruled(transfer);
+        }
+        facts
     }
 
-    /// A weak key is the reason only for a transfer that the chain gives no other reason to refuse.
-    fn all_facts(
-        &self,
-        time: Timestamp,
-        transfers: &[&Transfer],
-        is_weak: impl Fn(&PublicKey) -> bool,
-    ) -> Vec<Facts> {
-        let mut all_facts = self.facts_of_each(transfers);
-        for (facts, transfer) in all_facts.iter_mut().zip(transfers) {
-            if transfer.new_key().is_some_and(&is_weak)
-                && self.decide(time, transfer, facts).is_ok()
-            {
-                facts.debit = Err(Code::WeakKey);
-            }
-        }
-        all_facts
+    fn shards_above_base(&self, account: AccountId) -> impl Iterator<Item = &Shard> {
+        let blocks = self.ancestors.iter().filter(|block| self.is_above_base(block));
+        blocks.chain(&self.slice).flat_map(move |block| block.shards_of(account))
     }
 
     #[inline]
@@ -309,10 +343,7 @@ impl Reserve {
     ) -> Facts {
         let subject = transfer.subject().zip(subject).map(|(account, in_base)| {
             let signatory = transfer.cosignatory().unwrap_or(Signatory { account, key: None });
-            let mut subject = self.subject(signatory, in_base);
-            subject.is_claimed =
-                self.rules.version >= Version::IN_ORDER && self.is_overruled(transfer);
-            Box::new(subject)
+            Box::new(self.subject(signatory, in_base))
         });
         let payer = subject.as_ref().map(|subject| &subject.profile).or(profile.as_ref());
         let is_name_taken = payer.is_some_and(|payer| self.is_name_taken(transfer, payer));
@@ -402,18 +433,14 @@ impl Reserve {
             Some(Claim::Mandate { payee, .. }) => Claim::Mandate { account, signer, payee },
             _ => Claim::Control { account, signer },
         };
-        self.slice().is_some_and(|slice| slice.has(claim))
+        self.slice.as_ref().is_some_and(|slice| slice.has(claim))
     }
 
     /// Whether the rule would admit one of `transfers` that is overruled.
     pub fn admits_overruled(&self, transfers: &[SignedTransfer]) -> bool {
         self.rules.version < Version::IN_ORDER
-            && self.slice().is_some_and(Summary::has_claims)
+            && self.slice.as_deref().is_some_and(Summary::has_claims)
             && transfers.iter().any(|signed| self.is_overruled(&signed.transfer))
-    }
-
-    fn slice(&self) -> Option<&Summary> {
-        self.ancestors.first().map(|it| &**it).filter(|it| it.height() == self.height)
     }
 
     /// Whether a block that was given up could keep a verdict on one of `transfers` from being reached.

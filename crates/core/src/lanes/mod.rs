@@ -56,7 +56,8 @@ use std::{
 use rand::{SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::Verified;
 use tollway_protocol::{
-    Batch, Block, ChainSpec, Epoch, ForkProof, Height, Prefix, Proposed, Timestamp, ValidatorIndex,
+    Batch, Block, ChainSpec, CompactBlock, Epoch, ForkProof, Height, Prefix, Proposed, Timestamp,
+    ValidatorIndex,
 };
 
 use self::{
@@ -593,6 +594,19 @@ impl Lanes {
     /// Every batch that is checked and not yet committed.
     pub fn batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.lanes.iter().flat_map(|lane| lane.log.between(0, u64::MAX)).filter_map(Slot::checked)
+    }
+
+    /// The opened batches that a cut which goes on from `last` could name. `None` if they are so many that they
+    /// would wait for several cuts.
+    pub fn opened_after(&self, last: &CompactBlock, now: SystemTime) -> Option<Vec<Arc<Batch>>> {
+        let (mut room, mut batches) = (self.budget(now).shared / 3, Vec::new());
+        for (number, lane) in self.lanes.iter().enumerate() {
+            for slot in lane.log.between(last.lane(number).number, lane.log.held().number) {
+                room = room.checked_sub(slot.batch.weight())?;
+                batches.extend(slot.stage.opened().cloned());
+            }
+        }
+        Some(batches)
     }
 
     /// The validators whose lanes are closed.

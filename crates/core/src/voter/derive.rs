@@ -8,7 +8,7 @@ use tollway_protocol::{
     Batch, Block, Code, EpochMark, LaneTip, SignedTransfer, Slice, Timestamp, Transfer,
 };
 
-use super::{Doubt, Fault, Objection};
+use super::{Doubt, Fault, Lookups, Objection};
 use crate::{
     chain::{Stem, Valid, ValidBlock, ValidSlice},
     lanes::{Budget, Cut, Named},
@@ -41,6 +41,17 @@ pub struct Weights {
 ///
 /// Where two lanes spend the same money the first wins, so each block starts from another lane.
 pub fn derive(
+    reserve: &Reserve,
+    stem: &Stem,
+    time: Timestamp,
+    named: &Named,
+) -> Result<Body, Objection> {
+    derive_knowing(&Lookups::default(), reserve, stem, time, named)
+}
+
+/// The same block, but sooner.
+pub fn derive_knowing(
+    lookups: &Lookups,
     reserve: &Reserve,
     stem: &Stem,
     time: Timestamp,
@@ -80,8 +91,16 @@ pub fn derive(
         named.iter().flat_map(|(_, batch)| batch.transfers()).map(|signed| &signed.transfer),
     );
 
+    let mut known = Vec::with_capacity(transfers.len());
+    for (_, batch) in &named {
+        match lookups.get(reserve, batch) {
+            Some(found) => known.extend(found.iter().map(Some)),
+            None => known.resize(known.len() + batch.transfers().len(), None),
+        }
+    }
+
     let weak_keys: HashSet<_> = named.iter().flat_map(|(_, batch)| batch.weak_keys()).collect();
-    let admission = reserve.admit_knowing(time, &transfers, |key| weak_keys.contains(key));
+    let admission = reserve.admit_knowing(time, &transfers, &known, |key| weak_keys.contains(key));
     let refused = &admission.refused;
     if refused.iter().any(|&(_, code)| code == Code::NotReady) {
         return Err(Doubt::Stale.into());

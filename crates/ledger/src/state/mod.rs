@@ -97,6 +97,11 @@ impl State {
         profile
     }
 
+    /// Whether one is a clone of the other.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     /// False if it was restored without its profiles, by a node that had yet to learn its block's `version`.
     pub fn has_layout_of(&self, version: Version) -> bool {
         self.0.hidden.is_some() == Hidden::is_due(self.summary(), version)

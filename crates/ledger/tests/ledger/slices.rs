@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use tollway_ledger::{Profile, Reserve, State, Summary};
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Height, HoldId, Legs, Mandate, Payee, Position, Signature,
-    Timestamp, Transfer, Version,
+    AccountId, Action, Amount, Code, Height, HoldId, Legs, Mandate, Payee, Position, PublicKey,
+    Signature, Timestamp, Transfer, Version,
 };
 
 use crate::chain::{Chain, NOW, id, key, pay, refs, without};
@@ -28,7 +28,14 @@ fn admit_and_summarize(
     let mut summary = Arc::new(Summary::of(chain.reserve().height(), &[]));
     let (mut refused, mut block) = (vec![], vec![]);
     for slice in slices {
-        let admission = chain.reserve().after(Some(&summary)).admit(NOW, &refs(slice));
+        let reserve = chain.reserve().after(Some(&summary));
+        let admission = reserve.admit(NOW, &refs(slice));
+        // Looking some up ahead, before any slice was known, changes no verdict.
+        let ahead = Vec::from_iter(chain.reserve().look_up(&refs(slice)));
+        let some =
+            Vec::from_iter((0..).zip(&ahead).map(|(index, it)| (index % 3 != 1).then_some(it)));
+        let sooner = reserve.admit_knowing(NOW, &refs(slice), &some, PublicKey::is_weak);
+        assert_eq!(sooner.refused, admission.refused);
         block.extend(without(slice, &admission.refused));
         summary = summary.followed_by(&admission.summary).into();
         refused.push(admission.refused);

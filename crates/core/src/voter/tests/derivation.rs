@@ -155,3 +155,27 @@ fn a_block_admits_no_more_than_the_largest_size() {
         assert_eq!(derived(&node, &named).map(|(_, refused)| refused), expected);
     }
 }
+
+#[test]
+fn batches_that_were_looked_up_ahead_make_the_same_block_and_only_on_the_same_parent() {
+    let mut node = node();
+    let [first, second, third] = [1, 2, 3].map(|id| node.payment(id, 40));
+    let lanes: [&[&[_]]; LANES] = [&[&[third]], &[&[first], &[first, second]], &[]];
+    let batches = [&[first, second][..], &[third]].map(|it| Arc::new(Batch::new(it)));
+    let ahead = Lookups::of(node.reserve(), &batches);
+    let knowing = |node: &Node| {
+        let (named, parent) = (named(node, Timestamp(0), lanes), node.block(node.top()));
+        let cut = node.cut(node.top(), parent.header().view + 1, &[], &[]);
+        let body = derive_knowing(&ahead, &node.reserve(), &parent.into(), cut.time, &named);
+        let valid = body.unwrap().seal(&cut).into_whole().unwrap();
+        assert_eq!(valid.block.hash(), derived(node, &named).unwrap().0.block.hash());
+        valid.block.header().transfers
+    };
+    assert!(ahead.get(&node.reserve(), &batches[0]).is_some());
+    assert_eq!(knowing(&node), 2);
+
+    // The look-ups know nothing of this block, which takes an id and all of the money.
+    node.commit_next(&[node.payment(2, BALANCE)]);
+    assert!(ahead.get(&node.reserve(), &batches[0]).is_none());
+    assert_eq!(knowing(&node), 0);
+}
