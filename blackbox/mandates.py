@@ -10,6 +10,8 @@ class Given(NamedTuple):
     period_ms: int
     resets_at: int
     by_key: bool
+    #: From version 7, the controller whose key it ends with.
+    giver: int | None
     #: What each draw of this period still counts for.
     draws: dict[Place, int]
 
@@ -57,7 +59,7 @@ class Mandates:
         if pair in self.after[-1] and place in self.after[-1][pair].draws:
             self.count(pair, place, captured)
 
-    def give(self, account: int, transfer: Any, time: int) -> None:
+    def give(self, account: int, transfer: Any, time: int, giver: int | None = None) -> None:
         terms, now = transfer.to, self.after[-1]
         earlier = now.get((account, terms.to))
         if not terms.cap:
@@ -68,11 +70,16 @@ class Mandates:
         any_reset = kept if terms.resets_at is None else terms.resets_at
         resets_at = first_reset_after(time, any_reset, terms.period_ms)
         by_key, draws = transfer.sender == account, earlier.draws if earlier else {}
-        now[account, terms.to] = Given(terms.cap, terms.period_ms, resets_at, by_key, draws)
+        now[account, terms.to] = Given(terms.cap, terms.period_ms, resets_at, by_key, giver, draws)
 
     def replace_key(self, account: int) -> None:
         for pair, given in self.after[-1].items():
             if pair[0] == account and given.by_key:
+                self.after[-1][pair] = given._replace(cap=0)
+
+    def replace_givers_key(self, giver: int) -> None:
+        for pair, given in self.after[-1].items():
+            if given.giver == giver:
                 self.after[-1][pair] = given._replace(cap=0)
 
     def are_shown(self, account: int, height: int, shown: list[Any]) -> bool:

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import terms
 from mandates import Mandates
 
-HOLDS_MAX, DRAWN_HOLDS_MAX, TAP_WINDOW = 16, 4, 128
+HOLDS_MAX, DRAWN_HOLDS_MAX, TAP_WINDOW, TAP_MEMORY = 16, 4, 128, 1024
 TAP_LIFE_MS = 7 * 24 * 3600 * 1000
 
 Op = dict[str, Any]
@@ -38,6 +38,7 @@ class Profiles:
         self.lag, self.keys, self.verdict = max(k, 1), keys, verdict
         self.after: list[dict[int, Profile]] = [{}]
         self.mandates = Mandates(self.lag, verdict)
+        self.tap_memory = TAP_WINDOW
 
     def at(self, height: int, account: int) -> Profile:
         return self.after[max(0, height)].get(account, Profile())
@@ -51,6 +52,7 @@ class Profiles:
 
     def add_block(self, time: int, transfers: list[Any], version: int) -> None:
         height, controls = len(self.after), []
+        self.tap_memory = TAP_MEMORY if version >= 7 else TAP_WINDOW
         self.after.append(dict(self.after[-1]))
         self.mandates.begin_block(time)
         self.end_holds(time)
@@ -72,6 +74,9 @@ class Profiles:
                 opened += 1
         for _, place, transfer in sorted(controls):
             self.control(transfer, place, time, version)
+        for _, _, transfer in controls:
+            if transfer.to.kind == "replace_key":
+                self.mandates.replace_givers_key(transfer.to.account)
         self.mandates.forget_ended()
 
     def end_holds(self, time: int) -> None:
@@ -127,7 +132,7 @@ class Profiles:
         highest = max(self.at(place[0] - self.lag, tap.card).taps, default=0)
         self.check_key(tap.card, tap.card_key, place)
         self.verdict("F5 a tap's counter is paid at most once", tap.counter not in paid, place)
-        is_near = highest - TAP_WINDOW < tap.counter <= highest + TAP_WINDOW
+        is_near = highest - self.tap_memory < tap.counter <= highest + TAP_WINDOW
         is_timely = time <= tap.valid_until <= time + TAP_LIFE_MS
         self.verdict("F5 within its window and its time", is_near and is_timely, place)
         self.alter(tap.card, taps=paid | {tap.counter})
@@ -145,7 +150,8 @@ class Profiles:
         elif kind == "unfreeze":
             self.alter(account, frozen=False)
         elif kind == "mandate":
-            self.mandates.give(account, transfer, time)
+            giver = transfer.sender if version >= 7 and transfer.sender != account else None
+            self.mandates.give(account, transfer, time, giver)
         elif kind == "replace_key":
             self.mandates.replace_key(account)
             self.alter(account, frozen=False, key=transfer.to.owner)

@@ -49,7 +49,7 @@ These were weighed by argument, and only the chosen ones were built.
 |---|---|---|---|
 | When a period begins | With the first grant, or at a named moment | Multiples of the period since 1970 | Midnight in UTC is wrong for nearly every network, and a mandate given at 23:59 would allow two caps in a minute |
 | Which mandates a new key ends | Those that the account itself last signed | All | A lost card would otherwise stop a rider's fares until the issuer gave each again |
-| A controller's own new key | It ends nothing on the cards | Ending all that the old key gave | A routine change of the issuer's key would stop every rider's fares. A thief of that key can take the cards outright anyway. It is a known issue |
+| A controller's own new key | It ends nothing on the cards | Ending all that the old key gave | A routine change of the issuer's key would stop every rider's fares. A thief of that key can take the cards outright anyway. [Version 7 reverses this](bugs/bug-controllers-mandates-outlast-its-key.md) |
 | Draws just after a new key | All wait k blocks | Only those by the key's mandates | The window may hold a grant by the old key that took over the controller's mandate. The base cannot show which will end |
 | What a revoked mandate keeps | `used`, until its period ends or its room is needed | Nothing | Revoking and granting would reset the cap. Kept for good, a thief's periods of a century would fill the list |
 | The limit on drawn holds | 4 for a payee, within the 16 | Draws may fill only 12 of the 16 | A limit that differs by kind depends on the order of judging. Slices could then admit what one block refuses |

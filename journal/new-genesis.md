@@ -19,4 +19,4 @@ Its list still gives a frozen account the controller's key, which is safe for a 
   A capture now looks for the position *and* its own payee, and takes the older of two. No chain that exists has two such holds, so no old block changes its meaning.
 - **Time.** Holds and periods are brought to the old state's time, and go on by the clock. The outage counts against them. Stopping their clock would keep money from riders for longer than they agreed to.
 - **The assembler is not trusted.** `join` builds the profiles from its own export and compares. A genesis below version 5 is compared with the list alone, since 0.3.0 made such ones and their nodes must be able to join again. A founder accepts that version only by naming it.
-- **Uncollected taps are still lost.** They are signed for the old network's id, and the ledger never saw them.
+- **Uncollected taps** are signed for the old network's id. So from version 7 [genesis names that network](bugs/bug-new-genesis-loses-uncollected-taps.md).

@@ -9,9 +9,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
 | [bug-restore-without-an-index-drops-long-files.md](bug-restore-without-an-index-drops-long-files.md) | With its index lost, `restore` drops the end of a long file |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
-| [bug-new-genesis-loses-uncollected-taps.md](bug-new-genesis-loses-uncollected-taps.md) | A new genesis loses every tap that was not collected |
 | [bug-lost-blocks-stop-all-pruning.md](bug-lost-blocks-stop-all-pruning.md) | Blocks that are gone for good stop all pruning |
-| [bug-later-taps-strand-an-earlier-one.md](bug-later-taps-strand-an-earlier-one.md) | A card's later taps strand an earlier one |
 | [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |
 | [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
 | [bug-amount-before-words-with-digits.md](bug-amount-before-words-with-digits.md) | `1,500 (2 adults)` paid 1, and a rounded balance entered genesis |
@@ -38,13 +36,15 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-second-chain-after-new-keys.md](bug-second-chain-after-new-keys.md) | A second chain that has replaced most keys does not halt |
 | [bug-slow-validator-falls-ever-further-behind.md](bug-slow-validator-falls-ever-further-behind.md) | A validator whose syncs took 400 ms fell ever further behind, and one crash then stopped the chain for minutes |
 | [bug-thiefs-holds-outlast-a-new-key.md](bug-thiefs-holds-outlast-a-new-key.md) | A thief's 16 holds kept a card from tapping in for 49 days |
-| [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |
 | [bug-late-orders-with-short-blocks.md](bug-late-orders-with-short-blocks.md) | With 50 ms blocks, an order that has missed an attempt waits several times as long |
 | [bug-finalization-of-a-lost-block.md](bug-finalization-of-a-lost-block.md) | Nodes stop short of the last block that is left, if one knows of a later block that is lost |
-| [bug-controllers-mandates-outlast-its-key.md](bug-controllers-mandates-outlast-its-key.md) | Mandates that a thief gives with a controller's key outlast that key |
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-new-genesis-loses-uncollected-taps.md](bug-new-genesis-loses-uncollected-taps.md) | A new genesis loses every tap that was not collected |
+| [bug-controllers-mandates-outlast-its-key.md](bug-controllers-mandates-outlast-its-key.md) | Mandates that a thief gives with a controller's key outlast that key |
+| [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |
+| [bug-later-taps-strand-an-earlier-one.md](bug-later-taps-strand-an-earlier-one.md) | A card's later taps strand an earlier one |
 | [bug-complaint-just-after-deafness.md](bug-complaint-just-after-deafness.md) | A validator that had just begun to hear again called the leader silent |
 | [bug-old-statement-ends.md](bug-old-statement-ends.md) | A statement that ended was over 30 s old |
 | [bug-dashboard-misleads.md](bug-dashboard-misleads.md) | The dashboard denied payments, and showed holds as paid and revoked mandates as in force |

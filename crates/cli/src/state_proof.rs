@@ -164,6 +164,12 @@ impl Coverage {
         Ok(Accounts { profiles: Some(profiles), ..accounts })
     }
 
+    /// The network that a genesis of this version names, so that its cards' taps can still be collected.
+    pub fn predecessor(&self, version: Version) -> Option<Hash> {
+        let proof = self.proof.as_ref().filter(|_| version >= Version::IN_ORDER)?;
+        proof.profiles.as_ref().map(|_| proof.network)
+    }
+
     pub fn ensure_whole(&self, leave_out_above: Option<Height>) -> Result<()> {
         let height = self.state.height;
         if let Some(named) = leave_out_above {

@@ -98,7 +98,7 @@ fn describe(payer: AccountId, profile: &Profile) -> api::Profile {
 }
 
 fn describe_mandate(given: &GivenMandate) -> api::Mandate {
-    let GivenMandate { payee: to, cap, period_ms, resets_at, used, is_by_key } = *given;
+    let GivenMandate { payee: to, cap, period_ms, resets_at, used, is_by_key, .. } = *given;
     api::Mandate { to, cap, period_ms, resets_at, used, ends_with_key: is_by_key }
 }
 

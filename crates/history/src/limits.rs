@@ -49,7 +49,7 @@ pub const SHARE_REREAD_REST_FACTOR: u32 = 10;
 pub const FETCH_HEADERS_MAX: u16 = 128;
 pub const FETCH_ANCESTORS_MAX: u16 = 1024;
 
-/// The pause between two looks for gaps in history.
+/// The pause between two looks for gaps in history, and between two tries of whatever else a node lacks.
 pub const BACKFILL_PAUSE: Duration = Duration::from_secs(1);
 
 /// How often the file of headers is synced. It is well within [`RETENTION_SLACK`], so that a header is

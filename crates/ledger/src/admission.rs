@@ -3,7 +3,7 @@
 //! What grants counts only from the base, which is the state after block n - k. What takes away counts at once.
 
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Rules, Timestamp, Transfer,
+    AccountId, Action, Amount, Code, Rules, Timestamp, Transfer, Version,
     limits::{ACCOUNTS_MAX, DRAWN_HOLDS_MAX, HOLDS_MAX, MANDATES_MAX, TAP_LIFETIME_MAX},
 };
 
@@ -77,6 +77,8 @@ pub(crate) struct Subject {
     pub is_key_replaced: bool,
     pub is_controller_replaced: bool,
     pub grants: u32,
+    /// Whether a key that may have given its mandate for a draw's signer, as a controller's, has been replaced since then.
+    pub is_givers_key_replaced: bool,
     /// What has happened since then to its mandate for a draw's signer.
     pub mandate: MandateNote,
 }
@@ -117,12 +119,14 @@ pub(crate) fn decide(
         return Err(Code::Duplicate);
     }
     // The rest is after `Duplicate`, since the same bytes may have been ordered before it came to be so.
-    if transfer.fee_limit < transfer.fee(rules) {
+    let is_fee_waived = transfer.fee_limit < rules.fees().of(&transfer.to);
+    if is_fee_waived && !(transfer.is_free() && rules.version >= Version::IN_ORDER) {
         return Err(Code::FeeRaised);
     }
     facts.signer.may_sign()?;
     if let Some(action) = transfer.action() {
         decide_action(time, transfer, action, facts)?;
+        require(!is_fee_waived || facts.has_mandate_of(action), Code::NoMandate)?;
         require(!facts.is_name_taken, Code::ControlPending)?;
     }
     facts.signer.can_pay(debit).map(|()| debit)
@@ -199,6 +203,14 @@ fn decide_action(
     }
 }
 
+impl Facts {
+    /// Whether the base has the mandate that `action` changes.
+    fn has_mandate_of(&self, action: &Action) -> bool {
+        let Action::Mandate { mandate, .. } = action else { return false };
+        self.subject.as_ref().is_some_and(|subject| subject.profile.mandate(mandate.to).is_some())
+    }
+}
+
 impl Subject {
     /// `None` without a mandate. A new key stops all draws until the base shows which mandates it has ended.
     ///
@@ -206,7 +218,8 @@ impl Subject {
     /// to one cap. Those of one period never exceed it.
     #[inline]
     pub fn left_to_draw(&self, payee: AccountId) -> Option<Amount> {
-        let given = self.profile.mandate(payee).filter(|_| !self.is_key_replaced)?;
+        let is_paused = self.is_key_replaced || self.is_givers_key_replaced;
+        let given = self.profile.mandate(payee).filter(|_| !is_paused)?;
         let cap = given.cap.min(self.mandate.lowest_cap);
         let used = given.used.saturating_add(self.mandate.drawn);
         (cap > Amount::ZERO).then(|| cap.checked_sub(used).unwrap_or_default())

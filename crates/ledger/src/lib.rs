@@ -17,6 +17,7 @@ mod profile;
 mod reserve;
 mod state;
 mod summary;
+mod taps;
 pub mod throttle;
 mod tree;
 mod verified;
@@ -24,13 +25,14 @@ mod verified;
 pub use admission::BlockTime;
 pub use burn::Abandoned;
 pub use live_ids::{LiveIds, Ordered};
-pub use mandate::GivenMandate;
-pub use profile::{Hold, HoldOrigin, Profile, Taps};
+pub use mandate::{ControllersKey, GivenMandate};
+pub use profile::{Hold, HoldOrigin, Profile};
 pub use reserve::{Admission, Funds, Lookup, Reserve};
 pub use state::{
     BadChunk, BalancePath, Breach, Chunk, Damaged, DamagedKey, GenesisKeys, ProvedProfiles,
     Restore, State,
 };
 pub use summary::Summary;
+pub use taps::Taps;
 pub use throttle::Pace;
 pub use verified::{Verification, Verified};

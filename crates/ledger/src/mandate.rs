@@ -19,6 +19,15 @@ pub struct GivenMandate {
     pub used: Amount,
     /// Whether the account's own key gave it, and not a controller or a sponsor. It then ends with that key.
     pub is_by_key: bool,
+    /// From version 7, if a controller gave it. It then ends with that key.
+    pub controllers_key: Option<ControllersKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ControllersKey {
+    pub controller: AccountId,
+    /// The controller's [`key_number`](crate::Profile::key_number).
+    pub number: u64,
 }
 
 impl GivenMandate {
@@ -34,7 +43,7 @@ impl GivenMandate {
         let any_reset = resets_at.or(kept.map(|kept| kept.resets_at)).unwrap_or(time);
         let used = earlier.map_or(Amount::ZERO, |earlier| earlier.used);
         let resets_at = next_reset(any_reset, period_ms, time);
-        Self { payee, cap, period_ms, resets_at, used, is_by_key }
+        Self { payee, cap, period_ms, resets_at, used, is_by_key, controllers_key: None }
     }
 
     pub fn is_live(&self) -> bool {
@@ -42,7 +51,7 @@ impl GivenMandate {
     }
 
     pub(crate) fn end(&mut self) {
-        self.cap = Amount::ZERO;
+        (self.cap, self.controllers_key) = (Amount::ZERO, None);
     }
 
     /// Moves on to the period that `time` is in. Returns whether that is a later one.
@@ -74,11 +83,12 @@ impl GivenMandate {
             period_ms: number().filter(|&period_ms| period_ms > 0)?,
             resets_at: Timestamp(number()?),
             used: Amount(number()?),
+            controllers_key: None,
         })
     }
 }
 
-fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+pub(crate) fn take_number(bytes: &mut &[u8]) -> Option<u64> {
     let mut decoder = Decoder::new();
     loop {
         if let Some(number) = decoder.feed(*bytes.split_off_first()?).ok()? {

@@ -1,11 +1,13 @@
 //! What an account has beside its balance and its first key. Most have nothing.
 
+mod encoding;
+
 use tollway_protocol::{
     AccountId, Action, Amount, Height, Mandate, Position, PublicKey, Timestamp, Transfer, Version,
-    limits::{BLOCK_TRANSFERS_MAX, INHERITED_HOLDS_MAX, MANDATES_MAX, TAP_WINDOW},
+    limits::{INHERITED_HOLDS_MAX, MANDATES_MAX},
 };
 
-use crate::GivenMandate;
+use crate::{GivenMandate, Taps, mandate::ControllersKey};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Profile {
@@ -13,6 +15,8 @@ pub struct Profile {
     pub key: Option<PublicKey>,
     /// The one before, unless that was the first. Its owner can still learn what became of its transfers.
     pub previous_key: Option<PublicKey>,
+    /// How often its key has been replaced, from version 7.
+    pub key_number: u64,
     pub controller: Option<AccountId>,
     pub is_frozen: bool,
     pub taps: Taps,
@@ -20,6 +24,8 @@ pub struct Profile {
     pub holds: Vec<Hold>,
     /// By payee, ascending.
     pub mandates: Vec<GivenMandate>,
+    /// The heights and payees in the names of holds from an earlier network, until this chain is past them.
+    pub carried_names: Vec<(Height, AccountId)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,34 +48,6 @@ pub enum HoldOrigin {
     DrawnEarlier = 2,
 }
 
-/// Which of a card's latest counters are paid.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Taps {
-    pub highest: u64,
-    /// Bit i is for `highest - i`.
-    paid: u128,
-}
-
-impl Taps {
-    /// A counter that has slid out of the window counts as used.
-    pub(crate) fn is_used(&self, counter: u64) -> bool {
-        let behind = self.highest.checked_sub(counter);
-        behind.is_some_and(|behind| behind >= TAP_WINDOW || (self.paid >> behind) & 1 == 1)
-    }
-
-    /// Without a bound, a thief could use up a card's counters with one tap.
-    pub(crate) fn is_within_reach(&self, counter: u64) -> bool {
-        counter.saturating_sub(self.highest) <= TAP_WINDOW
-    }
-
-    fn mark(&mut self, counter: u64) {
-        let shifted = |bits: u128, by: u64| if by < TAP_WINDOW { bits << by } else { 0 };
-        let highest = self.highest.max(counter);
-        self.paid = shifted(self.paid, highest - self.highest) | shifted(1, highest - counter);
-        self.highest = highest;
-    }
-}
-
 impl Profile {
     pub fn held(&self) -> Amount {
         self.holds.iter().map(|hold| hold.amount).fold(Amount::ZERO, Amount::saturating_add)
@@ -79,6 +57,24 @@ impl Profile {
     /// version 7 their payee may be the same as well, and the older is then captured first.
     pub(crate) fn place_of_hold(&self, position: Position, payee: AccountId) -> Option<usize> {
         self.holds.iter().position(|hold| (hold.position, hold.payee) == (position, payee))
+    }
+
+    /// Whether a new hold for `payee` at this height could get the name of one from an earlier network.
+    pub(crate) fn has_name(&self, height: Height, payee: AccountId) -> bool {
+        self.names().any(|name| name == (height, payee))
+    }
+
+    /// Keeps the names that a block above `height` could give again, whether or not their holds end.
+    pub(crate) fn keep_names_above(&mut self, height: Height) {
+        let mut names = Vec::from_iter(self.names().filter(|&(named, _)| named > height));
+        names.sort_unstable();
+        names.dedup();
+        self.carried_names = names;
+    }
+
+    fn names(&self) -> impl Iterator<Item = (Height, AccountId)> {
+        let open = self.holds.iter().map(|hold| (hold.position.height, hold.payee));
+        open.chain(self.carried_names.iter().copied())
     }
 
     /// How many holds count towards the limit.
@@ -104,6 +100,15 @@ impl Profile {
     pub(crate) fn drawn_holds(&self, payee: AccountId) -> usize {
         let is_drawn = |hold: &&Hold| hold.payee == payee && hold.origin != HoldOrigin::Payer;
         self.holds.iter().filter(is_drawn).filter(|hold| !hold.is_inherited).count()
+    }
+
+    /// A controller's new key changes no other profile, so its old key's mandates end as they are read.
+    pub(crate) fn end_mandates_of_old_keys(&mut self, key_number: impl Fn(AccountId) -> u64) {
+        for mandate in &mut self.mandates {
+            if mandate.controllers_key.is_some_and(|key| key.number != key_number(key.controller)) {
+                mandate.end();
+            }
+        }
     }
 
     /// Begins the periods, and ends the holds, that are due by `time`. A profile is stored only when
@@ -140,9 +145,18 @@ impl Profile {
         }
     }
 
-    fn give(&mut self, mandate: &Mandate, time: Timestamp, is_by_key: bool) {
+    fn give(
+        &mut self,
+        mandate: &Mandate,
+        time: Timestamp,
+        is_by_key: bool,
+        controllers_key: Option<ControllersKey>,
+    ) {
         let place = self.mandates.binary_search_by_key(&mandate.to, |given| given.payee);
-        let given = |earlier| GivenMandate::new(mandate, earlier, time, is_by_key);
+        let given = |earlier| GivenMandate {
+            controllers_key,
+            ..GivenMandate::new(mandate, earlier, time, is_by_key)
+        };
         match place {
             Ok(at) if mandate.is_revocation() => self.mandates[at].end(),
             Ok(at) => self.mandates[at] = given(Some(&self.mandates[at])),
@@ -164,13 +178,15 @@ impl Profile {
         }
     }
 
-    /// Makes that change. `None` if it is a capture or a draw that admission rules out.
+    /// Makes that change. `None` if it is a capture or a draw that admission rules out. `key_number` gives that of
+    /// any account before this block.
     pub(crate) fn apply(
         &mut self,
         transfer: &Transfer,
         position: Position,
         time: Timestamp,
         version: Version,
+        key_number: impl Fn(AccountId) -> u64,
     ) -> Option<()> {
         let amount = transfer.amount;
         let new_hold = |payee, lasts_ms: u32, origin| {
@@ -181,10 +197,13 @@ impl Profile {
             Action::Open { controller, .. } => self.controller = controller,
             Action::OpenWithMandate { controller, ref mandate, .. } => {
                 self.controller = controller;
-                self.give(mandate, time, false);
+                self.give(mandate, time, false, None);
             }
             Action::Mandate { account, ref mandate } => {
-                self.give(mandate, time, transfer.from == account);
+                let (signer, is_by_key) = (transfer.from, transfer.from == account);
+                let controllers_key = (!is_by_key && version >= Version::IN_ORDER)
+                    .then(|| ControllersKey { controller: signer, number: key_number(signer) });
+                self.give(mandate, time, is_by_key, controllers_key);
             }
             Action::Draw { lasts_ms, .. } => {
                 let mandate = self.mandate_mut(transfer.from)?;
@@ -203,7 +222,7 @@ impl Profile {
                 }
                 self.end_hold(at, amount);
             }
-            Action::Tap { counter, .. } => self.taps.mark(counter),
+            Action::Tap { counter, .. } => self.taps.mark(counter, version),
             Action::Freeze { .. } => {
                 (self.is_frozen, self.controller) = (true, Some(self.unfreezer()));
             }
@@ -211,6 +230,9 @@ impl Profile {
             Action::ReplaceKey { account, owner } => {
                 (self.is_frozen, self.previous_key) = (false, self.key.replace(owner));
                 self.mandates.iter_mut().filter(|it| it.is_by_key).for_each(GivenMandate::end);
+                if version >= Version::IN_ORDER {
+                    self.key_number += 1;
+                }
                 // A thief can replace the key too, and would use up the room for inherited holds.
                 if version >= Version::GUARDED_KEYS && transfer.from != account {
                     let oldest = self.holds.iter_mut().take(INHERITED_HOLDS_MAX);
@@ -232,118 +254,4 @@ fn leave_behind(holds: &mut [Hold], payee: AccountId) {
             hold.origin = HoldOrigin::DrawnEarlier;
         }
     }
-}
-
-const FROZEN: u8 = 1;
-const HAS_KEY: u8 = 2;
-const HAS_PREVIOUS_KEY: u8 = 4;
-const HAS_CONTROLLER: u8 = 8;
-const HAS_TAPS: u8 = 16;
-const HAS_INHERITED_HOLDS: u8 = 32;
-/// Or holds that were drawn. The mandates and each hold's origin then follow the holds.
-const HAS_MANDATES: u8 = 64;
-
-/// A position is one number, of which these low bits are the index.
-const INDEX_BITS: u32 = 20;
-const _: () = assert!(BLOCK_TRANSFERS_MAX <= 1 << INDEX_BITS);
-
-const TIME_BYTES: usize = 6;
-
-/// The encoding is part of the state root. It is packed so that a profile with one hold fits one cell.
-impl Profile {
-    pub(crate) fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(64);
-        bytes.extend([if self.is_frozen { FROZEN } else { 0 }, self.holds.len() as u8]);
-        let mut put = |flag: u8, field: &[u8]| {
-            bytes[0] |= flag;
-            bytes.extend_from_slice(field);
-        };
-        if let Some(key) = self.key {
-            put(HAS_KEY, &key.0);
-        }
-        if let Some(key) = self.previous_key {
-            put(HAS_PREVIOUS_KEY, &key.0);
-        }
-        if let Some(controller) = self.controller {
-            put(HAS_CONTROLLER, &controller.0.to_le_bytes());
-        }
-        if self.taps != Taps::default() {
-            put(HAS_TAPS, &self.taps.highest.to_le_bytes());
-            put(HAS_TAPS, &self.taps.paid.to_le_bytes());
-        }
-        if let inherited @ 1.. = self.holds.len() - self.own_holds() {
-            put(HAS_INHERITED_HOLDS, &[inherited as u8]);
-        }
-        for Hold { position, payee, amount, until, .. } in &self.holds {
-            bytes.extend(
-                (position.height.0 << INDEX_BITS | u64::from(position.index)).to_le_bytes(),
-            );
-            bytes.extend(payee.0.to_le_bytes());
-            bytes.extend(amount.0.to_le_bytes());
-            bytes.extend(&until.0.to_le_bytes()[..TIME_BYTES]);
-        }
-        if !self.mandates.is_empty() || self.holds.iter().any(|it| it.origin != HoldOrigin::Payer) {
-            bytes[0] |= HAS_MANDATES;
-            bytes.push(self.mandates.len() as u8);
-            self.mandates.iter().for_each(|mandate| mandate.encode(&mut bytes));
-            bytes.extend(self.holds.iter().map(|hold| hold.origin as u8));
-        }
-        bytes
-    }
-
-    /// Any bytes may follow.
-    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let bytes = &mut bytes;
-        let [flags, holds] = take(bytes)?;
-        let mut profile = Self { is_frozen: flags & FROZEN != 0, ..Self::default() };
-        if flags & HAS_KEY != 0 {
-            profile.key = Some(PublicKey(take(bytes)?));
-        }
-        if flags & HAS_PREVIOUS_KEY != 0 {
-            profile.previous_key = Some(PublicKey(take(bytes)?));
-        }
-        if flags & HAS_CONTROLLER != 0 {
-            profile.controller = Some(AccountId(u32::from_le_bytes(take(bytes)?)));
-        }
-        if flags & HAS_TAPS != 0 {
-            profile.taps.highest = u64::from_le_bytes(take(bytes)?);
-            profile.taps.paid = u128::from_le_bytes(take(bytes)?);
-        }
-        let [inherited] = if flags & HAS_INHERITED_HOLDS != 0 { take(bytes)? } else { [0] };
-        for number in 0..holds {
-            let position = u64::from_le_bytes(take(bytes)?);
-            let (height, index) = (Height(position >> INDEX_BITS), position % (1 << INDEX_BITS));
-            let payee = AccountId(u32::from_le_bytes(take(bytes)?));
-            let amount = Amount(u64::from_le_bytes(take(bytes)?));
-            let mut until = [0; size_of::<u64>()];
-            until[..TIME_BYTES].copy_from_slice(&take::<TIME_BYTES>(bytes)?);
-            profile.holds.push(Hold {
-                position: Position { height, index: index as u32 },
-                payee,
-                amount,
-                until: Timestamp(u64::from_le_bytes(until)),
-                is_inherited: number < inherited,
-                origin: HoldOrigin::Payer,
-            });
-        }
-        if flags & HAS_MANDATES != 0 {
-            let [mandates] = take(bytes)?;
-            profile.mandates.reserve_exact(mandates.into());
-            for _ in 0..mandates {
-                profile.mandates.push(GivenMandate::decode(bytes)?);
-            }
-            for hold in &mut profile.holds {
-                hold.origin = match take(bytes)? {
-                    [0] => HoldOrigin::Payer,
-                    [1] => HoldOrigin::DrawnThisPeriod,
-                    _ => HoldOrigin::DrawnEarlier,
-                };
-            }
-        }
-        Some(profile)
-    }
-}
-
-fn take<const LENGTH: usize>(bytes: &mut &[u8]) -> Option<[u8; LENGTH]> {
-    bytes.split_off(..LENGTH)?.try_into().ok()
 }

@@ -145,6 +145,7 @@ impl Reserve {
         for shard in self.shards_above_base(payer) {
             subject.include(shard, payer, Some(payee));
         }
+        self.note_givers_key(&mut subject, payee);
         subject.left_to_draw(payee)
     }
 
@@ -318,12 +319,16 @@ impl Reserve {
 
     #[inline]
     fn through_slice(&self, mut facts: Facts, transfer: &Transfer) -> Facts {
-        let Some(slice) = &self.slice else { return facts };
-        facts.include_id(slice.expiry(transfer.from, transfer.id));
-        facts.include_takings(slice, transfer);
+        if let Some(slice) = &self.slice {
+            facts.include_id(slice.expiry(transfer.from, transfer.id));
+            facts.include_takings(slice, transfer);
+        }
         if let Some(subject) = &mut facts.subject {
             subject.is_claimed |=
                 self.rules.version >= Version::IN_ORDER && self.is_overruled(transfer);
+            if transfer.drawn_from().is_some() {
+                self.note_givers_key(subject, transfer.from);
+            }
         }
         facts
     }
@@ -345,10 +350,8 @@ impl Reserve {
             let signatory = transfer.cosignatory().unwrap_or(Signatory { account, key: None });
             Box::new(self.subject(signatory, in_base))
         });
-        let payer = subject.as_ref().map(|subject| &subject.profile).or(profile.as_ref());
-        let is_name_taken = payer.is_some_and(|payer| self.is_name_taken(transfer, payer));
         Facts {
-            is_name_taken,
+            is_name_taken: self.is_name_taken(transfer),
             debit: transfer.debit_if_key_is_sound(&self.rules),
             accounts: self.base.accounts(),
             id_taken_until: committed.map(|ordered| ordered.expires_at),
@@ -358,15 +361,24 @@ impl Reserve {
     }
 
     /// Heights begin again with a new genesis. A hold's index is not known yet, so any in this block may be its.
-    fn is_name_taken(&self, transfer: &Transfer, payer: &Profile) -> bool {
-        let Some(new) = HoldId::of(transfer, Position { height: self.height, index: 0 }) else {
-            return false;
+    #[inline]
+    fn is_name_taken(&self, transfer: &Transfer) -> bool {
+        let new = HoldId::of(transfer, Position { height: self.height, index: 0 });
+        new.is_some_and(|new| self.rules.version >= Version::IN_ORDER && self.base.has_name(new))
+    }
+
+    /// For a `payer` that has taken in the blocks above the base. A grant in those may be its controller's, and
+    /// execution would end the mandate with that key before the base shows who gave it.
+    fn note_givers_key(&self, payer: &mut Subject, payee: AccountId) {
+        let in_base = payer.profile.mandate(payee).and_then(|given| given.controllers_key);
+        let may_have_given = payer.grants > 0 && self.rules.version >= Version::IN_ORDER;
+        let since = payer.profile.controller.filter(|_| may_have_given);
+        let is_replaced = |giver| {
+            let mut notes = self.shards_above_base(giver).filter_map(|shard| shard.note(giver));
+            notes.any(|note| note.is_key_replaced)
         };
-        self.rules.version >= Version::IN_ORDER
-            && payer
-                .holds
-                .iter()
-                .any(|old| (old.position.height, old.payee) == (self.height, new.payee))
+        payer.is_givers_key_replaced =
+            in_base.map(|key| key.controller).into_iter().chain(since).any(is_replaced);
     }
 
     #[inline]
@@ -375,13 +387,17 @@ impl Reserve {
         signatory: Signatory,
         (balance, profile): (Amount, Option<Profile>),
     ) -> Subject {
+        let party = self.party(signatory, balance, profile.as_ref());
+        let mut profile = profile.unwrap_or_default();
+        self.base.end_mandates_of_old_keys(&mut profile);
         Subject {
-            party: self.party(signatory, balance, profile.as_ref()),
-            profile: profile.unwrap_or_default(),
+            party,
+            profile,
             is_claimed: false,
             is_key_replaced: false,
             is_controller_replaced: false,
             grants: 0,
+            is_givers_key_replaced: false,
             mandate: MandateNote::default(),
         }
     }

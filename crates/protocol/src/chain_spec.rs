@@ -265,6 +265,6 @@ impl ChainSpec {
     }
 }
 
-fn namespace(id: Hash, purpose: &str) -> Vec<u8> {
+pub(crate) fn namespace(id: Hash, purpose: &str) -> Vec<u8> {
     [purpose.as_bytes(), &id.0].concat()
 }

@@ -24,6 +24,8 @@ pub enum ChangeError {
     Expired,
     #[error("its notice must be from 1 to {0} blocks")]
     Notice(u64),
+    #[error("a change of validators or limits needs a notice of {0} blocks: propose it again")]
+    ShortNotice(u64),
     #[error("it has too many edits, or two of one thing")]
     Edits,
     #[error("the protocol version can only rise, and is {0} already")]
@@ -227,6 +229,15 @@ impl Change {
             .any(|edit| matches!(edit, Edit::Join(_) | Edit::Leave(_) | Edit::Limits(_)))
     }
 
+    /// A node that is cut off learns of a handover only from the block that records it, and may be k blocks behind.
+    /// Below version 7 this is no rule of blocks, so gateways ask it themselves.
+    pub fn check_notice(&self, k: u64) -> Result<(), ChangeError> {
+        if self.is_handover() && u64::from(self.notice_blocks) <= k {
+            return Err(ChangeError::ShortNotice(k + 1));
+        }
+        Ok(())
+    }
+
     pub(crate) fn rules_after(&self, before: &Rules) -> Rules {
         let mut rules = *before;
         for edit in &self.edits {
@@ -308,6 +319,9 @@ impl Change {
         let version = ended.rules().version;
         if self.edits.iter().any(|edit| matches!(edit, Edit::Version(new) if *new <= version)) {
             return Err(ChangeError::Version(version));
+        }
+        if version >= Version::IN_ORDER {
+            self.check_notice(ended.rules().k)?;
         }
         Ok(())
     }

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Hash, Height, Rules, StateSummary, Validator, Version, limits};
 
+/// It is in the name for the same reason as the [`Version`], which follows it.
+const PREDECESSOR_SUFFIX: &str = "; tollway-after=";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
     #[error("genesis is of protocol version {0}, and this program speaks {ours}. For an earlier one, run `tollway migrate`", ours = limits::PROTOCOL_VERSION)]
@@ -76,6 +79,17 @@ impl BorshDeserialize for Genesis {
 }
 
 impl Genesis {
+    /// The name of a network that carries on from `predecessor`, with its cards' counters.
+    pub fn name_after(name: &str, predecessor: Hash) -> String {
+        format!("{name}{PREDECESSOR_SUFFIX}{predecessor}")
+    }
+
+    /// The network whose taps are good on this one too.
+    pub fn predecessor(&self) -> Option<Hash> {
+        let (_, id) = self.name.rsplit_once(PREDECESSOR_SUFFIX)?;
+        id.parse().ok().filter(|_| self.rules.version >= Version::IN_ORDER)
+    }
+
     pub(crate) fn check(&self) -> Result<(), GenesisError> {
         if self.version != limits::PROTOCOL_VERSION {
             return Err(GenesisError::Version(self.version));

@@ -40,6 +40,9 @@ pub const TAP_LIFETIME_MAX: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// A tap's counter is at most this far above the highest that its card has paid, and less far below.
 pub const TAP_WINDOW: u64 = u128::BITS as u64;
 
+/// From version 7 it may be less than this far below. That is a tap every ten minutes for a tap's whole life.
+pub const TAP_MEMORY: u64 = 1024;
+
 /// Transfers in one batch.
 pub const BATCH_TRANSFERS_MAX: usize = 1024;
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Action, Amount, ChainSpec, Code, Legs, PublicKey, Rules, SecretKey, Signature,
-    Terms, Timestamp, encode,
+    Terms, Timestamp, Version, encode,
     hash::hex_bytes,
     keys::system_random,
     limits::{TRANSFER_BYTES_MAX, TRANSFER_BYTES_MIN},
@@ -289,7 +289,29 @@ impl Transfer {
 
     /// The fee that execution charges.
     pub fn fee(&self, rules: &Rules) -> Amount {
-        rules.fees().of(&self.to)
+        if self.is_free() { Amount::ZERO } else { rules.fees().of(&self.to) }
+    }
+
+    /// Whether it is an account's own revocation that offers no fee. From version 7 that is admitted if it ends a
+    /// mandate, so the grant's fee has paid for it.
+    #[inline]
+    pub fn is_free(&self) -> bool {
+        self.fee_limit == Amount::ZERO && self.is_own_revocation()
+    }
+
+    #[inline]
+    pub fn is_own_revocation(&self) -> bool {
+        matches!(
+            self.action(),
+            Some(Action::Mandate { account, mandate }) if *account == self.from && mandate.is_revocation()
+        )
+    }
+
+    /// Its [free](Self::is_free) version, if it has one on this network, for a signer that cannot pay the fee.
+    pub fn without_fee(&self, spec: &ChainSpec) -> Option<Self> {
+        let may_be_free = spec.newest_epoch().rules().version >= Version::IN_ORDER;
+        (may_be_free && self.is_own_revocation())
+            .then_some(Self { fee_limit: Amount::ZERO, ..*self })
     }
 
     /// The most that the transfer can take from its signer, or why no block may ever hold it.
@@ -317,7 +339,7 @@ impl Transfer {
             Payee::Terms(ref terms) => terms.check(self.from, self.amount)?,
             _ => {}
         }
-        if self.fee_limit < rules.least_fee_limits().of(&self.to) {
+        if self.fee_limit < rules.least_fee_limits().of(&self.to) && !self.is_free() {
             return Err(Code::FeeLimitTooLow);
         }
         self.signers_amount().checked_add(self.fee_limit).ok_or(Code::Overflow)

@@ -49,7 +49,8 @@ impl Version {
     pub const SLICES: Self = Self(6);
 
     /// No slice holds a change that its block would execute before one of an earlier slice. No hold gets
-    /// the name of one that is open.
+    /// the name of a carried one, and no handover has a short notice. A controller's mandates end with its key,
+    /// an empty account can revoke, and a tap can be collected long after later ones, or after a new genesis.
     pub const IN_ORDER: Self = Self(7);
 
     /// The last that this program has. New networks begin with it.

@@ -24,14 +24,19 @@ pub async fn telling_of_decline<T>(mut updates: Updates<T>, output: Output) -> T
         for (_, update) in updates.next().await.expect("each payment has an outcome") {
             match update {
                 Update::Done(outcome) => return outcome,
-                // A script may read standard error as one JSON value.
-                Update::Declined(_) if output.json && !stderr().is_terminal() => {}
-                Update::Declined(code) => note(format_args!(
-                    "It is declined{}. It may yet be paid, until it expires or is cancelled.",
-                    because(Some(code))
-                )),
+                Update::Declined(code) => tell_of_decline(code, output),
             }
         }
+    }
+}
+
+pub fn tell_of_decline(code: Code, output: Output) {
+    // A script may read standard error as one JSON value.
+    if !output.json || stderr().is_terminal() {
+        note(format_args!(
+            "It is declined{}. It may yet be paid, until it expires or is cancelled.",
+            because(Some(code))
+        ));
     }
 }
 

@@ -8,14 +8,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use tollway_client::{Client, Outcome};
-use tollway_protocol::{Amount, Payee, SignedTransfer, Timestamp, Transfer, Version};
+use tollway_client::{Client, Outcome, Update};
+use tollway_protocol::{Amount, Code, Payee, SignedTransfer, Timestamp, Transfer, Version};
 
 use super::{
     describe::Paid,
     mandates::as_reader,
     options::Options,
-    reasons::telling_of_decline,
+    reasons::{tell_of_decline, telling_of_decline},
     record::Record,
     saved::{DAMAGED, finish, in_doubt_if_saved},
 };
@@ -75,15 +75,48 @@ async fn deliver(
     options: &Options,
     output: Output,
 ) -> Outcome {
-    let send = async |signed| {
+    let offer = |signed| {
         let left = options.connection.timeout.saturating_sub(began_at.elapsed());
-        telling_of_decline(client.deliver_each(vec![signed], left), output).await
+        client.deliver_each(vec![signed], left)
+    };
+    let send = async |signed: SignedTransfer| {
+        let mut updates = offer(signed);
+        while let Some(all) = updates.next().await {
+            for (_, update) in all {
+                match update {
+                    Update::Done(outcome) => return outcome,
+                    Update::Declined(code) => {
+                        match sign_without_fee(client, signed, code, options).await {
+                            Some(free) => return telling_of_decline(offer(free), output).await,
+                            None => tell_of_decline(code, output),
+                        }
+                    }
+                }
+            }
+        }
+        unreachable!("each payment has an outcome")
     };
     let version = tokio::select! {
         outcome = send(record.signed()) => return outcome,
         Some(version) = sign_again(client, record, options) => version,
     };
     send(version).await
+}
+
+/// The version of a revocation that an empty account can make.
+async fn sign_without_fee(
+    client: &Client,
+    declined: SignedTransfer,
+    why: Code,
+    options: &Options,
+) -> Option<SignedTransfer> {
+    let free = declined.transfer.without_fee(client.spec());
+    let free = free.filter(|_| why == Code::InsufficientReserve)?;
+    let key = options.key(client).await.ok()?;
+    if !declined.is_signed_by(client.spec(), &key.public()) {
+        return None;
+    }
+    Some(sign(client, free, options).await.ok()?.signed())
 }
 
 /// A transfer that was signed during an outage may have too low a fee limit, or not name its key. The new

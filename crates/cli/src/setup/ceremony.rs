@@ -178,14 +178,12 @@ pub fn genesis(options: &GenesisOptions) -> Result<Agreement> {
     }
     let (addresses, validators): (Vec<_>, _) =
         cards.into_iter().map(|card| (card.address, card.keys)).unzip();
-    let spec = found(
-        &Folder::new(&options.dir),
-        &options.name,
-        rules,
-        validators,
-        accounts,
-        Readers::Owner,
-    )?;
+    let name = match coverage.and_then(|coverage| coverage.predecessor(rules.version)) {
+        Some(predecessor) => Genesis::name_after(&options.name, predecessor),
+        None => options.name.clone(),
+    };
+    let spec =
+        found(&Folder::new(&options.dir), &name, rules, validators, accounts, Readers::Owner)?;
     write_json(&options.dir.join(ADDRESSES_FILE), &addresses)?;
     Ok(Agreement::of(&spec))
 }
@@ -311,7 +309,16 @@ fn check_accounts(options: &JoinOptions, genesis: &Genesis) -> Result<Option<Rul
     if let Some(coverage) = &coverage {
         coverage.ensure_whole(options.leave_out_above)?;
     }
-    old_rules(&accounts, coverage.as_ref(), (options.rules.fee, options.rules.opening_fee))
+    let rules =
+        old_rules(&accounts, coverage.as_ref(), (options.rules.fee, options.rules.opening_fee))?;
+    // Without that network's counters, its taps could be paid again.
+    ensure!(
+        genesis.predecessor()
+            == coverage.as_ref().and_then(|it| it.predecessor(genesis.rules.version)),
+        "genesis does not carry on from the same network as {}",
+        path.display()
+    );
+    Ok(rules)
 }
 
 /// The rules of the network that `accounts` come from. If there was one and they are not on record,

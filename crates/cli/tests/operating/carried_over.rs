@@ -51,10 +51,8 @@ async fn end_a_network(root: &Path) -> (String, Vec<Value>) {
     (hold.as_str().unwrap().to_owned(), profiles)
 }
 
-/// `journal/bugs/bug-new-genesis-loses-uncollected-taps.md`
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the tap is lost")]
-async fn known_bug_a_tap_that_was_not_collected_outlasts_a_new_genesis() {
+async fn a_tap_that_was_not_collected_outlasts_a_new_genesis_and_none_is_paid_twice() {
     let folder = tempdir().unwrap();
     let root = folder.path();
     end_a_network(root).await;
@@ -68,6 +66,11 @@ async fn known_bug_a_tap_that_was_not_collected_outlasts_a_new_genesis() {
     let why = String::from_utf8_lossy(&collected.stderr);
     assert!(!why.contains("network") && !why.contains("signature"), "the tap is lost: {why}");
     assert!(collected.status.success(), "{why}");
+
+    for tap in ["tap.json", "old-tap.json"] {
+        let again = by_order(&format!("collect {tap} --key 9.key --deadline 30s {on_new}"));
+        exit_with(root, &again, DECLINED, "tap_used");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -15,7 +15,9 @@ use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, interval_at, sleep},
 };
-use tollway_protocol::{ChainSpec, Code, Order, Timestamp, Version, limits::ORDER_ATTEMPTS};
+use tollway_protocol::{
+    Amount, ChainSpec, Code, Order, Timestamp, Version, limits::ORDER_ATTEMPTS,
+};
 
 use super::{
     Canceller, OrderOutcome,
@@ -63,6 +65,8 @@ struct Open {
     /// The caller has heard of a decline.
     is_declined: bool,
     cancelling: Cancelling,
+    /// It is a revocation whose signer lacks the fee.
+    is_free: bool,
     /// The caller has its outcome.
     is_reported: bool,
     /// It has one of the turns, until it ends or is declined.
@@ -150,6 +154,7 @@ pub async fn run(
         phase: Phase::Live,
         is_declined: false,
         cancelling: Cancelling::No,
+        is_free: false,
         is_reported: false,
         is_catching_up: false,
     };
@@ -289,8 +294,18 @@ impl Payer {
         }
     }
 
+    /// Whether the order has a free version, which has not been signed yet.
+    fn waive_fee(&mut self, index: usize) -> bool {
+        let (spec, open) = (self.client.spec(), &mut self.orders[index]);
+        open.attempts.order.attempt(spec, 0).without_fee(spec).is_some()
+            && !std::mem::replace(&mut open.is_free, true)
+    }
+
     fn on_decline(&mut self, index: usize, code: Code, backing: Backing) {
         self.end_turn(index);
+        if code == Code::InsufficientReserve && self.waive_fee(index) {
+            return self.sign_another_version(index);
+        }
         if let (Goal::PayAtGate(gate), Backing::Short) = (&self.goal, backing) {
             _ = gate.first_refusal.set(code);
             return;
@@ -412,7 +427,7 @@ impl Payer {
     }
 
     fn unsigned(&self, index: usize, attempt: u32) -> Unsigned {
-        let Open { attempts, key, phase, cancelling, .. } = &self.orders[index];
+        let Open { attempts, key, phase, cancelling, is_free, .. } = &self.orders[index];
         let canceller = match &self.goal {
             Goal::Cancel(canceller) => Some(canceller),
             Goal::PayOrCancel(canceller)
@@ -421,7 +436,10 @@ impl Payer {
             }
             _ => None,
         };
-        let transfer = attempts.order.attempt(self.client.spec(), attempt.into());
+        let mut transfer = attempts.order.attempt(self.client.spec(), attempt.into());
+        if *is_free {
+            transfer.fee_limit = Amount::ZERO;
+        }
         let form = if transfer.to.terms().key.is_some() { NAMES_KEY } else { 0 };
         Unsigned {
             tag: form | (index as Tag * ORDER_ATTEMPTS + Tag::from(attempt)),

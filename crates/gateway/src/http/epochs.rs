@@ -70,14 +70,8 @@ pub(super) async fn change(
     let bytes = in_time(receive(&api, &holder, body, 3 * CHANGE_BYTES_MAX), throttle).await??;
     let NewChange { change, dry_run, approval_proof } =
         serde_json::from_slice(&bytes).map_err(malformed)?;
-    // A node that is cut off learns of a handover only from the block that records it, and may be k blocks behind.
-    let (notice, least) = (change.0.change.notice_blocks, api.gateway.node.spec.k() + 1);
-    if change.0.change.is_handover() && u64::from(notice) < least {
-        let detail = format!(
-            "a change of validators or limits needs a notice of {least} blocks: propose it again"
-        );
-        return Err(Rejection::because(Code::BadChange, detail));
-    }
+    let notice = change.0.change.check_notice(api.gateway.node.spec.k());
+    notice.map_err(|error| Rejection::because(Code::BadChange, error.to_string()))?;
     if dry_run {
         // The answer tells which validators are down. An approval or its proof shows that an operator is asking.
         let proof = approval_proof.map(|Hex(proof)| proof);

@@ -36,7 +36,12 @@ impl State {
     /// this state gives it. If none had anything, nothing changes.
     pub fn carrying(self, old: &ProvedProfiles) -> Self {
         let carried = (0..self.accounts()).map(AccountId).filter_map(|account| {
-            let mut profile = Profile { key: None, previous_key: None, ..old.get(account) };
+            let mut profile = old.get(account);
+            profile.end_mandates_of_old_keys(|controller| old.profiles.key_number(controller));
+            (profile.key, profile.previous_key, profile.key_number) = (None, None, 0);
+            let keys = profile.mandates.iter_mut().filter_map(|it| it.controllers_key.as_mut());
+            keys.for_each(|key| key.number = 0);
+            profile.carried_names.clear();
             profile.pass_time(old.hidden.time);
             (profile != Profile::default()).then_some((account, profile))
         });

@@ -12,7 +12,7 @@ mod write_set;
 use std::{fmt, sync::Arc};
 
 use tollway_protocol::{
-    AccountId, Amount, Hash, Height, PublicKey, StateSummary, Version,
+    AccountId, Amount, Hash, Height, HoldId, PublicKey, StateSummary, Version,
     limits::{BRANCH_CHILDREN, LEAF_BALANCES},
 };
 
@@ -79,12 +79,28 @@ impl State {
 
     /// The account's profile, confirmed against the root. Its holds are those that have not run out.
     pub fn profile(&self, account: AccountId) -> Result<Profile, Damaged> {
-        if let Some(hidden) = &self.0.hidden {
-            self.0.profiles.confirm(account, hidden.trees().map(|(_, root)| root))?;
-        }
-        Ok(self.unconfirmed_profile(account).unwrap_or_default())
+        let Some(hidden) = &self.0.hidden else { return Ok(Profile::default()) };
+        let confirm =
+            |account| self.0.profiles.confirm(account, hidden.trees().map(|(_, root)| root));
+        confirm(account)?;
+        let mut profile = self.unconfirmed_profile(account).unwrap_or_default();
+        let mut keys = profile.mandates.iter().filter_map(|mandate| mandate.controllers_key);
+        keys.try_for_each(|key| confirm(key.controller))?;
+        self.end_mandates_of_old_keys(&mut profile);
+        Ok(profile)
     }
 
+    pub(crate) fn end_mandates_of_old_keys(&self, profile: &mut Profile) {
+        profile.end_mandates_of_old_keys(|controller| self.0.profiles.key_number(controller));
+    }
+
+    /// See [`Profile::has_name`]. A hold that has run out still has its name.
+    pub(crate) fn has_name(&self, hold: HoldId) -> bool {
+        let payer = self.0.profiles.get(hold.payer);
+        payer.is_some_and(|payer| payer.has_name(hold.position.height, hold.payee))
+    }
+
+    /// Before its mandates are used, [`Self::end_mandates_of_old_keys`] must follow. Payments are spared that.
     #[inline]
     pub(crate) fn unconfirmed_profile(&self, account: AccountId) -> Option<Profile> {
         self.0.profiles.get(account).map(|profile| self.at_own_time(profile))

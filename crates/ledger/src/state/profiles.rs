@@ -100,6 +100,10 @@ impl Profiles {
         if self.is_empty() { None } else { self.read(self.cell(self.head(account))) }
     }
 
+    pub fn key_number(&self, account: AccountId) -> u64 {
+        self.get(account).map_or(0, |profile| profile.key_number)
+    }
+
     /// [`Self::get`] of each account, with their cache misses overlapped.
     pub fn each(&self, accounts: &[AccountId]) -> impl Iterator<Item = Option<Profile>> {
         self.each_first_cell(accounts).into_iter().map(|first| self.read(first))
@@ -129,9 +133,15 @@ impl Profiles {
         let rewrite = |(edits, first): (&&[Edit], Option<Found>)| {
             let account = edits[0].account;
             let mut profile = self.read(first).unwrap_or_default();
+            let key_number = |controller| self.key_number(controller);
+            if version >= Version::IN_ORDER {
+                profile.keep_names_above(height);
+            }
+            profile.end_mandates_of_old_keys(key_number);
             profile.pass_time(time);
             for &Edit { index, transfer, .. } in *edits {
-                let applied = profile.apply(transfer, Position { height, index }, time, version);
+                let position = Position { height, index };
+                let applied = profile.apply(transfer, position, time, version, key_number);
                 applied.ok_or(Breach::Unauthorized(account))?;
             }
             profile.forget_ended_mandates();

@@ -106,6 +106,44 @@ fn a_hold_that_could_get_the_name_of_a_carried_one_waits_for_the_next_block() {
 }
 
 #[test]
+fn a_carried_holds_name_is_not_given_again_once_it_is_captured_or_has_run_out() {
+    let position = Position { height: Height(4), index: 0 };
+    let capture = || by(GATE, HoldId { payer: CARD, payee: GATE, position }.capture(), 40);
+    let later = Timestamp(NOW.0 + 11);
+    for is_captured in [true, false] {
+        let mut old = chain_after(&[]);
+        [&[], &[], &[hold(GATE, 300, 10)][..]].into_iter().for_each(|block| old.push(block));
+        let mut next = next_network(&old);
+        next.push(&Vec::from_iter(is_captured.then(capture)));
+        next.propose_at(later, &[]);
+        next.propose_at(later, &[]);
+        assert_eq!(next.propose_at(later, &[hold(GATE, 50, 900)]), [(0, Code::ControlPending)]);
+        assert_eq!(next.propose_at(later, &[hold(GATE, 50, 900)]), []);
+        assert_eq!(next.propose_at(later, &[capture()]), [(0, Code::UnknownHold)]);
+        assert_eq!(next.tip().profile(CARD).unwrap().carried_names, []);
+    }
+}
+
+#[test]
+fn a_controllers_mandates_are_carried_only_if_its_present_key_gave_them() {
+    let give = |to| {
+        let mandate = Mandate::new(to, Amount(50), Duration::from_secs(3600));
+        Payee::from(Action::Mandate { account: CARD, mandate })
+    };
+    let replace = |owner| Payee::from(Action::ReplaceKey { account: GATE, owner });
+    let mut old =
+        chain_after(&[by(CARD, Action::SetController { account: CARD, controller: GATE }, 0)]);
+    old.push(&[by(GATE, give(AccountId(0)), 0), by(GATE, replace(key(7)), 0)]);
+    old.push(&[by(GATE, give(SHOP).with_key(key(7)), 0)]);
+
+    let mut next = next_network(&old);
+    let draws = || [SHOP, AccountId(0)].map(|payee| by(payee, Action::draw(CARD), 1));
+    assert_eq!(next.propose(&draws()), [(1, Code::NoMandate)]);
+    next.push(&[by(GATE, replace(key(8)), 0)]);
+    assert_eq!(next.propose(&draws()), [0, 1].map(|index| (index, Code::NoMandate)));
+}
+
+#[test]
 fn such_a_genesis_is_never_rebuilt_without_all_its_profiles() {
     let next = next_network(&chain_after(&[hold(GATE, 300, 60_000)]));
     let (state, summary) = (next.tip(), *next.tip().summary());

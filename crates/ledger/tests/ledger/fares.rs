@@ -4,7 +4,7 @@ use tollway_ledger::{Restore, State};
 use tollway_protocol::{
     AccountId, Action, Amount, Code, Height, HoldId, Payee, Position, PublicKey, Rules, Signature,
     Timestamp, Transfer, Version,
-    limits::{HOLDS_MAX, INHERITED_HOLDS_MAX},
+    limits::{HOLDS_MAX, INHERITED_HOLDS_MAX, TAP_MEMORY},
 };
 
 use crate::chain::{Chain, NOW, balances, genesis, genesis_keys, id, key, pay, refs};
@@ -43,14 +43,30 @@ fn settled(first: &[Transfer]) -> Chain {
     chain
 }
 
-/// `journal/bugs/bug-later-taps-strand-an-earlier-one.md`
 #[test]
-#[should_panic(expected = "the tap is stranded")]
-fn known_bug_a_tap_can_be_collected_whatever_its_card_signs_afterwards() {
-    let mut chain = Chain::new(1, &[100; 4]);
+fn a_tap_is_collected_once_though_a_thousand_later_ones_came_first() {
+    let mut chain = Chain::new(1, &[10_000; 4]);
     chain.rules.version = Version::NEWEST;
-    [128, 256].into_iter().for_each(|counter| chain.push(&[tap(counter)]));
-    assert_eq!(chain.propose(&[tap(1)]), [], "the tap is stranded");
+    // Another operator collects every third tap at once.
+    let (prompt, late): (Vec<u64>, Vec<u64>) = (1..=TAP_MEMORY).partition(|it| it % 3 == 1);
+    for counters in prompt.chunks(40).chain(late.rchunks(100)) {
+        let taps = || Vec::from_iter(counters.iter().map(|&counter| tap(counter)));
+        assert_eq!(chain.propose(&taps()), [], "a tap is stranded");
+        assert_eq!(chain.propose(&taps()).len(), counters.len());
+    }
+    assert_eq!(chain.tip().balance(CARD), Some(Amount(10_000 - TAP_MEMORY)));
+    assert_eq!(chain.propose(&[tap(0)]), [(0, Code::TapUsed)]);
+}
+
+#[test]
+fn a_counter_that_was_forgotten_below_version_7_stays_used() {
+    let mut chain = Chain::new(1, &[100; 4]);
+    chain.push(&[tap(1), tap(128)]);
+    chain.push(&[tap(200)]);
+    chain.rules.version = Version::NEWEST;
+    chain.push(&[tap(328)]);
+    let refused = chain.propose(&[tap(1), tap(72), tap(73), tap(128)]);
+    assert_eq!(refused, [0, 1, 3].map(|index| (index, Code::TapUsed)));
 }
 
 #[test]

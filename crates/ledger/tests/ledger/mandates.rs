@@ -155,16 +155,25 @@ fn no_draw_takes_the_fee_of_the_payers_own_revocation() {
     assert_eq!(left(&chain), None);
 }
 
-/// `journal/bugs/bug-emptied-account-cannot-revoke.md`
 #[test]
-#[should_panic(expected = "it lacks the fee")]
-fn known_bug_an_account_that_its_payee_has_emptied_can_revoke_the_mandate() {
+fn an_account_that_its_payee_has_emptied_revokes_for_nothing_and_only_once() {
+    let free = |signer| Transfer { fee_limit: Amount::ZERO, ..give(signer, mandate(OPERATOR, 0)) };
     let mut chain = settled(&[grant(u64::MAX)]);
     let all = chain.available(1).unwrap();
     settle(&mut chain, &[draw(all)]);
-    let refused = chain.propose(&[grant(0)]);
-    assert_ne!(refused, [(0, Code::InsufficientReserve)], "it lacks the fee");
-    assert_eq!(left(&chain), None);
+    assert_eq!(chain.propose(&[free(RIDER)]), [(0, Code::FeeRaised)]);
+
+    chain.rules.version = Version::IN_ORDER;
+    let before = balances(chain.tip());
+    let free_grant = Transfer { fee_limit: Amount::ZERO, ..grant(5) };
+    assert_eq!(
+        chain.propose(&[free(ISSUER), free_grant, free(RIDER), free(RIDER)]),
+        [(0, Code::FeeLimitTooLow), (1, Code::FeeLimitTooLow), (3, Code::ControlPending)]
+    );
+    assert_eq!((left(&chain), balances(chain.tip())), (None, before));
+    for code in [Code::ControlPending, Code::ControlPending, Code::NoMandate] {
+        assert_eq!(chain.propose(&[free(RIDER)]), [(0, code)]);
+    }
 }
 
 #[test]
@@ -236,15 +245,37 @@ fn a_replaced_key_ends_its_own_mandates_and_not_the_controllers() {
     }
 }
 
-/// The card's profile does not say which of its controller's keys signed.
+fn replace_issuers_key() -> Transfer {
+    by(ISSUER, Action::ReplaceKey { account: ISSUER, owner: key(7) }, 0)
+}
+
 #[test]
-#[should_panic(expected = "the thief still draws")]
-fn known_bug_a_controllers_new_key_ends_the_mandates_that_its_old_one_gave() {
-    let thief = AccountId(4);
-    let mut chain = settled(&[give(ISSUER, mandate(thief, 100))]);
-    settle(&mut chain, &[by(ISSUER, Action::ReplaceKey { account: ISSUER, owner: key(7) }, 0)]);
-    let refused = chain.propose(&[by(thief, Action::draw(RIDER), 1)]);
-    assert_eq!(refused, [(0, Code::NoMandate)], "the thief still draws");
+fn a_controllers_new_key_ends_the_mandates_that_its_old_one_gave_and_no_others() {
+    let [thief, shop, earlier] = [4, 5, 6].map(AccountId);
+    let mut chain = settled(&[give(ISSUER, mandate(earlier, 100)), grant(100)]);
+    chain.rules.version = Version::IN_ORDER;
+    settle(&mut chain, &[give(ISSUER, mandate(thief, 100))]);
+    let draws = || [thief, OPERATOR, earlier].map(|payee| by(payee, Action::draw(RIDER), 1));
+    assert_eq!(chain.propose(&draws()), []);
+    chain.push(&[replace_issuers_key()]);
+    for _ in 0..5 {
+        assert_eq!(chain.propose(&draws()), [(0, Code::NoMandate)], "the thief still draws");
+        assert_eq!(chain.tip().profile(RIDER).unwrap().mandate(thief), None);
+    }
+    let anew = give(ISSUER, mandate(shop, 100));
+    settle(&mut chain, &[Transfer { to: anew.to.with_key(key(7)), ..anew }]);
+    chain.push(&[by(shop, Action::draw(RIDER), 100)]);
+}
+
+/// Execution ends the mandate at once, so a draw that the base alone allowed would stop the chain.
+#[test]
+fn no_draw_follows_a_controllers_new_key_while_the_base_lacks_the_old_keys_grant() {
+    let mut chain = settled(&[grant(100)]);
+    chain.rules.version = Version::IN_ORDER;
+    chain.push(&[give(ISSUER, mandate(OPERATOR, 900)), replace_issuers_key(), draw(1)]);
+    for _ in 0..5 {
+        assert_eq!(chain.propose(&[draw(1)]), [(0, Code::NoMandate)]);
+    }
 }
 
 #[test]
@@ -463,6 +494,24 @@ fn the_root_of_a_profile_with_mandates_is_pinned_and_survives_snapshots_and_writ
     for copy in [restored, adopted] {
         assert_eq!(copy.profile(RIDER), state.profile(RIDER));
     }
+}
+
+#[test]
+fn the_root_of_a_profile_with_all_that_version_7_adds_is_pinned() {
+    let tap = |counter| {
+        let (valid_until, card_signature) = (NOW, Signature([0; 64]));
+        let card_key = Some(key(7));
+        by(OPERATOR, Action::Tap { card: RIDER, counter, valid_until, card_key, card_signature }, 1)
+    };
+    let mut chain = settled(&[]);
+    chain.rules.version = Version::IN_ORDER;
+    settle(&mut chain, &[replace_key(ISSUER), give(ISSUER, mandate(OPERATOR, 100))]);
+    settle(&mut chain, &[tap(5), tap(128)]);
+    settle(&mut chain, &[tap(256)]);
+    assert_eq!(
+        chain.tip().summary().root().to_string(),
+        "5d13e3b3cc820eaf4578d0cf63b5668017ddaff3eb31ff605565174a57f35d93"
+    );
 }
 
 #[test]

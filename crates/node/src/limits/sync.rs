@@ -106,8 +106,5 @@ pub const CATCH_UP_TARGET_AGE: Duration = Duration::from_secs(1);
 pub const CATCH_UP_TARGET_ROUND_TRIPS: u32 = 8;
 pub const CATCH_UP_TARGET_AGE_MAX: Duration = Duration::from_secs(6);
 
-/// How often a vote journal that could not be read is tried again.
-pub const JOURNAL_REREAD_PAUSE: Duration = Duration::from_secs(1);
-
 /// What a peer is charged for having a page opened: more than the catalogues that it takes to read.
 pub const STORE_PAGE_COST_BYTES: usize = 2 << 20;

@@ -19,7 +19,7 @@ impl Joiner {
         );
         let read_again = async {
             loop {
-                host.sleep(limits::JOURNAL_REREAD_PAUSE).await;
+                host.sleep(limits::BACKFILL_PAUSE).await;
                 let journal = Journal::inspect(
                     context.child("inspect"),
                     host,

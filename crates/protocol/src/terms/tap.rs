@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Action, Reference, Terms};
 use crate::{
     AccountId, Amount, ChainSpec, Payee, PublicKey, SecretKey, Signable, Signature, Timestamp,
-    Transfer, encode, verifier,
+    Transfer, chain_spec, encode, verifier,
 };
 
 const PURPOSE: &str = "tap";
@@ -71,6 +71,8 @@ impl SignedTap {
     }
 
     /// Whether each tap is signed by the key beside it, and names no other. A reader can ask this with no network.
+    ///
+    /// A tap may be signed for the [predecessor](crate::Genesis::predecessor), whose counters keep it from being paid twice.
     pub fn are_signed_by(
         spec: &ChainSpec,
         claims: impl IntoIterator<Item = (Self, PublicKey)>,
@@ -80,7 +82,15 @@ impl SignedTap {
             names_another |= signed.tap.key.is_some_and(|named| named != key);
             (key, encode(&signed.tap), signed.signature)
         };
-        let claims = claims.into_iter().map(claim);
-        verifier::verify_all(&spec.namespace(PURPOSE), claims) && !names_another
+        let claims = Vec::from_iter(claims.into_iter().map(claim));
+        let are_for = |network, claims: &[(PublicKey, Vec<u8>, Signature)]| {
+            let claims = claims.iter().map(|(key, tap, signature)| (*key, tap, *signature));
+            verifier::verify_all(&chain_spec::namespace(network, PURPOSE), claims)
+        };
+        let is_each_for_either =
+            |earlier| claims.chunks(1).all(|one| are_for(spec.id(), one) || are_for(earlier, one));
+        !names_another
+            && (are_for(spec.id(), &claims)
+                || spec.genesis().predecessor().is_some_and(is_each_for_either))
     }
 }

@@ -392,3 +392,20 @@ fn the_proof_of_an_approval_takes_a_genuine_one_and_holds_only_for_its_change() 
         assert!(!holds(&decode(&altered).unwrap(), &signed), "byte {index}");
     }
 }
+
+#[test]
+fn from_version_7_no_block_records_a_handover_with_a_notice_of_k_blocks() {
+    let network = with_operators();
+    let judge = |edit, notice_blocks| {
+        let ended = network.spec.newest_epoch();
+        let change = Change::ending(ended, notice_blocks, Timestamp(u64::MAX), vec![edit]);
+        let approvals = change.approvals_by(&network.spec, ended, |it| [operator(it)]);
+        network.judge(&SignedChange { change, approvals })
+    };
+    let (leave, k) = (|| Edit::Leave(network.identity(3).public()), network.spec.k() as u32);
+    assert_eq!(judge(leave(), k), Ok(()));
+    network.make(vec![Edit::Version(Version::IN_ORDER)], 20);
+    assert_eq!(judge(leave(), k), Err(ChangeError::ShortNotice(u64::from(k) + 1)));
+    assert_eq!(judge(leave(), k + 1), Ok(()));
+    assert_eq!(judge(Edit::Fee(Amount(0)), 1), Ok(()));
+}

@@ -101,11 +101,13 @@ impl Books<'_> {
             });
             let example = || format!("block {height}, index {index} ({flaw:?}): {transfer:?}");
             let all_exist = reading.accounts().all(|account| account.index() < self.accounts.len());
-            if flaw.is_some() || transfer.fee_limit < fee || !all_exist {
+            let is_free =
+                transfer.fee_limit.0 == 0 && deeds.waives_fee(rules.version, &reading, self.base);
+            if flaw.is_some() || (transfer.fee_limit < fee && !is_free) || !all_exist {
                 findings.add(Wrong::Invalid, example);
                 return false;
             }
-            deeds.add(transfer, Position { height, index }, block.time, opened);
+            deeds.add(transfer, Position { height, index }, (block.time, rules.version), opened);
             for (account, amount) in reading.reserved {
                 if !self.reserve(account, amount) {
                     findings.add(Wrong::OverReserve, example);
@@ -150,6 +152,8 @@ impl Books<'_> {
     fn settle_terms(&mut self, transfer: &Transfer, rules: &Rules) {
         let reading = Reading::of(transfer);
         let fee = if reading.opened_key().is_some() { rules.opening_fee } else { rules.fee };
+        // Only a revocation is ordered with a lower limit.
+        let fee = fee.min(transfer.fee_limit);
         let credits = reading.credits.iter().map(|&(to, amount)| (reading.payer, to, amount));
         for (from, to, amount) in
             credits.chain([(reading.signer, Some(AccountId::FEE_COLLECTOR), fee)])

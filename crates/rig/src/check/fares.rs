@@ -108,6 +108,12 @@ fn run(
         let time = Timestamp(parent.time.0 + [500, 500, 501, 1000][random.random_range(0..4)]);
         let count = random.random_range(offered_max / 2..=offered_max);
         let mut offered = Vec::from_iter((0..count).map(|_| mischief.transfer(time)));
+        for signed in offered.iter_mut().filter(|it| it.transfer.to.terms().key.is_none()) {
+            let sender = signed.transfer.from;
+            if let Some(free) = signed.transfer.without_fee(&spec).filter(|_| sender.0 < accounts) {
+                *signed = free.sign(&spec, &SEED.account_key(sender));
+            }
+        }
         let reserve = chain.reserve();
         let admit = |offered: &[SignedTransfer]| {
             let admission = reserve.admit(time, &unsigned(offered));
@@ -197,4 +203,14 @@ fn so_do_mandates_and_draws_among_all_the_other_kinds() {
     assert_eq!(seen.admitted.len(), 15, "{:?}", seen.admitted);
     assert!(seen.refused.is_superset(&[Code::NoMandate, Code::OverCap].into()));
     run(1, (Version::MANDATES, 2), 1500, 7, 6000, &mut Seen::default());
+}
+
+#[test]
+fn so_do_controllers_new_keys_free_revocations_and_late_taps() {
+    let mut seen = Seen::default();
+    for seed in 0..48 {
+        run(seed, (Version::IN_ORDER, seed % 6), 4 + seed as u32 % 9, 60, 40, &mut seen);
+    }
+    assert_eq!(seen.admitted.len(), 15, "{:?}", seen.admitted);
+    run(1, (Version::IN_ORDER, 2), 1500, 7, 6000, &mut Seen::default());
 }

@@ -92,7 +92,12 @@ impl<'a> Model<'a> {
         epoch.map_or((self.rules.fee, self.rules.opening_fee), |&(_, fee, opening)| (fee, opening))
     }
 
+    /// What an ordered transfer pays. Only a revocation is ordered with a limit below the price.
     pub fn fee(&self, transfer: &Transfer, height: Height) -> Amount {
+        self.price(transfer, height).min(transfer.fee_limit)
+    }
+
+    fn price(&self, transfer: &Transfer, height: Height) -> Amount {
         match Reading::of(transfer).opened_key() {
             None => self.fees(height).0,
             Some(_) => self.fees(height).1,
@@ -135,7 +140,7 @@ impl<'a> Model<'a> {
     /// Makes a transfer of the next block count against those that are judged after it.
     pub fn note_admitted(&mut self, transfer: &Transfer, time: Timestamp) {
         let position = Position { height: self.top().next(), index: 0 };
-        self.deeds.add(transfer, position, time, AccountId(u32::MAX));
+        self.deeds.add(transfer, position, (time, self.rules.version), AccountId(u32::MAX));
     }
 
     /// Why block `height` may not hold the transfer, reserve, id and signature aside.
@@ -147,12 +152,12 @@ impl<'a> Model<'a> {
     ) -> Option<&'static str> {
         let exists = |account| self.balance(account, self.base(height)).is_some();
         let reading = Reading::of(transfer);
+        let is_free = transfer.fee_limit == Amount::ZERO
+            && self.deeds.waives_fee(self.rules.version, &reading, self.timed(self.base(height)));
+        let is_short = |height| transfer.fee_limit < self.price(transfer, height) && !is_free;
         let flaws = [
-            (transfer.fee_limit < self.fee(transfer, height), "has a fee limit below the fee"),
-            (
-                transfer.fee_limit < self.fee(transfer, Height::GENESIS),
-                "has a fee limit below the first fee",
-            ),
+            (is_short(height), "has a fee limit below the fee"),
+            (is_short(Height::GENESIS), "has a fee limit below the first fee"),
             (transfer.expires_at < time, "has expired"),
             (transfer.expires_at.since(time) > self.rules.lifetime_max(), "expires too late"),
             (!reading.accounts().all(exists), "names an account that its base lacks"),
@@ -197,7 +202,8 @@ impl<'a> Model<'a> {
                 self.opened_keys.push(key);
                 self.balances.push(Amount::ZERO);
             }
-            self.deeds.add(transfer, Position { height, index }, block.header.time, opened);
+            let when = (block.header.time, self.rules.version);
+            self.deeds.add(transfer, Position { height, index }, when, opened);
             credits
                 .extend(reading.credits.iter().map(|&(to, amount)| (to.unwrap_or(opened), amount)));
             credits.extend([(payer, Amount::ZERO), (AccountId::FEE_COLLECTOR, fee)]);

@@ -1,18 +1,21 @@
 //! Every transfer with terms, under the account that it acts on. Each answer is worked out afresh from those.
 
+use std::{collections::BTreeMap, ops::Range};
+
 use foldhash::HashMap;
 use tollway_protocol::{
     AccountId, Action, Amount, Height, Payee, Position, PublicKey, Timestamp, Transfer, Version,
 };
 
 use super::{
-    mandates::{self, MANDATES_MAX},
+    mandates::{self, Given, MANDATES_MAX},
     reading::{Reading, controlled, first, mandate_in},
 };
 
 const HOLDS_MAX: usize = 16;
 const DRAWN_HOLDS_MAX: usize = 4;
 const COUNTERS: u128 = 128;
+const COUNTERS_FROM_VERSION_7: u128 = 1024;
 const WEEK_MS: u64 = 7 * 24 * 3_600_000;
 
 /// A block that others are admitted against.
@@ -29,6 +32,7 @@ pub struct Deeds(HashMap<AccountId, Vec<Deed>>);
 pub(super) struct Deed {
     pub position: Position,
     pub time: Timestamp,
+    pub version: Version,
     pub signer: AccountId,
     pub amount: Amount,
     pub action: Action,
@@ -50,14 +54,22 @@ impl Deeds {
         &mut self,
         transfer: &Transfer,
         position: Position,
-        time: Timestamp,
+        (time, version): (Timestamp, Version),
         opened: AccountId,
     ) {
         let Payee::Terms(_) = transfer.to else { return };
         let reading @ Reading { signer, action, subject, amount, .. } = Reading::of(transfer);
         let account = if reading.opened_key().is_some() { opened } else { subject };
         let deeds = self.0.entry(account).or_default();
-        deeds.push(Deed { position, time, signer, amount, action, is_in_earlier_slice: false });
+        deeds.push(Deed {
+            position,
+            time,
+            version,
+            signer,
+            amount,
+            action,
+            is_in_earlier_slice: false,
+        });
         // Within a block the draws come first, a new key after what the old one gave, and the controller last.
         deeds.sort_by_key(|deed| {
             let (is_draw, is_mandate) =
@@ -149,7 +161,7 @@ impl Deeds {
                 let drawn = holds.filter(|deed| deed.signer == signer && deed.hold().is_some());
                 first([
                     (
-                        self.left_to_draw(subject, signer, base, time) < amount.0.into(),
+                        self.left_to_draw(subject, signer, base, (time, version)) < amount.0.into(),
                         "draws what no mandate allows",
                     ),
                     (is_frozen(subject), "draws from a frozen account"),
@@ -167,8 +179,7 @@ impl Deeds {
                     deed.signer == signer
                         && mandate_in(&deed.action).is_some_and(|it| it.to == mandate.to)
                 });
-                let mut live =
-                    mandates::after(subject, self.around(subject, base.height).0, base.time);
+                let mut live = self.mandates(subject, base);
                 live.retain(|_, given| given.cap.0 > 0);
                 let grants = recent().filter_map(|deed| mandate_in(&deed.action));
                 let count = live.len() + grants.filter(|grant| grant.cap.0 > 0).count();
@@ -193,7 +204,10 @@ impl Deeds {
             Action::Tap { counter, valid_until, card_key, .. } => {
                 let settled = || self.around(subject, base.height).0.iter();
                 let highest = u128::from(settled().filter_map(Deed::counter).max().unwrap_or(0));
-                let is_near = u128::from(counter) + COUNTERS > highest
+                let before_7 =
+                    settled().filter(|deed| deed.version.0 < 7).filter_map(Deed::counter);
+                let is_near = u128::from(counter) + COUNTERS > before_7.max().unwrap_or(0).into()
+                    && u128::from(counter) + COUNTERS_FROM_VERSION_7 > highest
                     && u128::from(counter) <= highest + COUNTERS;
                 first([
                     (
@@ -240,11 +254,18 @@ impl Deeds {
         payer: AccountId,
         payee: AccountId,
         base: Base,
-        time: Timestamp,
+        (time, version): (Timestamp, Version),
     ) -> i128 {
         let (settled, recent) = self.around(payer, base.height);
-        let mandates = mandates::after(payer, settled, base.time);
+        let mandates = self.mandates(payer, base);
         let Some(given) = mandates.get(&payee) else { return 0 };
+        let is_grant = |deed: &Deed| mandate_in(&deed.action).is_some_and(|it| it.cap.0 > 0);
+        let may_have_given = version.0 >= 7 && recent.iter().any(is_grant);
+        let controller = self.standing(payer, base.height).controller.filter(|_| may_have_given);
+        let mut givers = given.by_controller.map(|deed| deed.signer).into_iter().chain(controller);
+        if givers.any(|giver| self.has_new_key(giver, base.height.next()..Height(u64::MAX))) {
+            return 0;
+        }
         let (mut cap, mut used) = (given.cap, given.used(settled, base.time));
         for deed in recent {
             match deed.action {
@@ -259,6 +280,28 @@ impl Deeds {
             }
         }
         i128::from(cap.0) - used as i128
+    }
+
+    /// Whether an own revocation may go without a fee.
+    pub fn waives_fee(&self, version: Version, reading: &Reading, base: Base) -> bool {
+        let Action::Mandate { account, mandate } = reading.action else { return false };
+        let is_own_revocation = reading.signer == account && mandate.cap.0 == 0;
+        let is_live =
+            || self.mandates(account, base).get(&mandate.to).is_some_and(|it| it.cap.0 > 0);
+        version.0 >= 7 && is_own_revocation && is_live()
+    }
+
+    fn mandates(&self, account: AccountId, base: Base) -> BTreeMap<AccountId, Given<'_>> {
+        let has_new_key = |giver, blocks| self.has_new_key(giver, blocks);
+        mandates::after(account, self.around(account, base.height).0, base, has_new_key)
+    }
+
+    fn has_new_key(&self, account: AccountId, blocks: Range<Height>) -> bool {
+        let mut deeds = self.0.get(&account).into_iter().flatten();
+        deeds.any(|deed| {
+            matches!(deed.action, Action::ReplaceKey { .. })
+                && blocks.contains(&deed.position.height)
+        })
     }
 
     fn standing(&self, account: AccountId, height: Height) -> Standing {

@@ -1,10 +1,10 @@
 //! An account's mandates, worked out afresh from all that has been done to it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use tollway_protocol::{AccountId, Action, Amount, Mandate, Timestamp};
+use tollway_protocol::{AccountId, Action, Amount, Height, Mandate, Timestamp};
 
-use super::deeds::Deed;
+use super::deeds::{Base, Deed};
 
 pub(super) const MANDATES_MAX: usize = 32;
 
@@ -18,22 +18,31 @@ pub(super) struct Given<'a> {
     period: i128,
     draws: Vec<&'a Deed>,
     is_by_key: bool,
+    /// The grant, if a controller made it from version 7.
+    pub by_controller: Option<&'a Deed>,
 }
 
-/// By payee, at `time`, after the account's `deeds`, which are in the order of their effect.
+/// By payee, in the `base`, after the account's `deeds`, which are in the order of their effect.
 pub(super) fn after(
     account: AccountId,
     deeds: &[Deed],
-    time: Timestamp,
+    base: Base,
+    has_new_key: impl Fn(AccountId, Range<Height>) -> bool,
 ) -> BTreeMap<AccountId, Given<'_>> {
+    let end_those_of_old_keys = |all: &mut BTreeMap<AccountId, Given>, before: Height| {
+        let is_of_old_key = |grant: &Deed| has_new_key(grant.signer, grant.position.height..before);
+        let ended = all.values_mut().filter(|given| given.by_controller.is_some_and(is_of_old_key));
+        ended.for_each(|given| given.cap = Amount::ZERO);
+    };
     let (mut all, mut done) = (BTreeMap::<AccountId, Given>::new(), 0);
     for block in deeds.chunk_by(|one, next| one.position.height == next.position.height) {
         let time = block[0].time;
+        end_those_of_old_keys(&mut all, block[0].position.height);
         pass_time(&mut all, &deeds[..done], time);
         for deed in block {
             match deed.action {
                 Action::Mandate { mandate, .. } | Action::OpenWithMandate { mandate, .. } => {
-                    give(&mut all, mandate, time, deed.signer == account);
+                    give(&mut all, mandate, deed, deed.signer == account);
                 }
                 Action::Draw { .. } => {
                     all.entry(deed.signer).and_modify(|given| given.draws.push(deed));
@@ -48,11 +57,19 @@ pub(super) fn after(
         done += block.len();
         pass_time(&mut all, &deeds[..done], time);
     }
-    pass_time(&mut all, deeds, time);
+    end_those_of_old_keys(&mut all, base.height.next());
+    pass_time(&mut all, deeds, base.time);
     all
 }
 
-fn give(all: &mut BTreeMap<AccountId, Given>, mandate: Mandate, time: Timestamp, is_by_key: bool) {
+fn give<'a>(
+    all: &mut BTreeMap<AccountId, Given<'a>>,
+    mandate: Mandate,
+    deed: &'a Deed,
+    is_by_key: bool,
+) {
+    let (time, is_opening) = (deed.time, matches!(deed.action, Action::OpenWithMandate { .. }));
+    let by_controller = Some(deed).filter(|_| deed.version.0 >= 7 && !is_by_key && !is_opening);
     let Mandate { to, cap, period_ms, resets_at } = mandate;
     if cap.0 == 0 {
         all.entry(to).and_modify(|given| given.cap = cap);
@@ -65,7 +82,7 @@ fn give(all: &mut BTreeMap<AccountId, Given>, mandate: Mandate, time: Timestamp,
         (None, _) => time.0.into(),
     };
     let draws = earlier.map(|earlier| earlier.draws).unwrap_or_default();
-    let mut given = Given { cap, period_ms, origin, period: 0, draws, is_by_key };
+    let mut given = Given { cap, period_ms, origin, period: 0, draws, is_by_key, by_controller };
     given.period = given.period_of(time);
     all.insert(to, given);
 }

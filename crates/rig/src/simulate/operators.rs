@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollway_protocol::{Amount, ChainSpec, Change, Edit, Limits, SignedChange};
+use tollway_protocol::{Amount, ChainSpec, Change, Edit, Epoch, Limits, SignedChange, Version};
 
 use super::{machine::Machine, world::World};
 
@@ -81,7 +81,7 @@ impl World {
             self.now().plus(self.interval() * VALID_INTERVALS),
             edits,
         );
-        self.seed.approve(&self.spec, ended, change)
+        self.seed.approve(&self.spec, ended, with_valid_notice(change, ended))
     }
 
     /// Clients and the checker learn of a change with the first block that has it.
@@ -91,6 +91,14 @@ impl World {
             self.record.lock().history.note_epochs(&self.spec);
         }
     }
+}
+
+/// From version 7 no block records a handover with a notice of k blocks or fewer.
+pub fn with_valid_notice(mut change: Change, ended: &Epoch) -> Change {
+    if change.is_handover() && ended.rules().version >= Version::IN_ORDER {
+        change.notice_blocks = change.notice_blocks.max(ended.rules().k as u32 + 1);
+    }
+    change
 }
 
 impl Machine {

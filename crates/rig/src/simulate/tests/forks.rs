@@ -46,6 +46,7 @@ impl Scene {
             ],
         };
         let change = Change::ending(ended, notice_blocks, world.now().plus(LIMIT), edits);
+        let change = crate::simulate::operators::with_valid_notice(change, ended);
         world.machines[0].offer(world, world.seed.approve(&spec, ended, change)).await;
         assert!(self.within(LIMIT, || spec.newest_epoch().number() > ended.number()).await);
         spec.newest_epoch().first_height().0 - 1
