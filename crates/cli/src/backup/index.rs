@@ -17,6 +17,8 @@ const ENCRYPTED_FORMAT: u32 = 3;
 /// An index begins with this, and the hash of all that follows that. Earlier programs wrote none.
 const CHECKSUM_KEY: &[u8] = br#"{"checksum":""#;
 pub const PART_BYTES: u64 = 16 << 20;
+/// A [list](Saved::list) begins with this, and the hashes follow.
+const LIST_START: &[u8] = b"tollway-parts-in-order\n";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Index {
@@ -140,6 +142,17 @@ impl Index {
     }
 }
 
+/// Whether a part of this length may be a [list](Saved::list).
+pub fn may_be_list(length: u64) -> bool {
+    let hashes = length.checked_sub(LIST_START.len() as u64);
+    hashes.is_some_and(|bytes| bytes.is_multiple_of(size_of::<Hash>() as u64))
+}
+
+/// `None` if it is no list.
+pub fn parts_in_list(bytes: &[u8]) -> Option<Vec<Hash>> {
+    Some(bytes.strip_prefix(LIST_START)?.as_chunks().0.iter().copied().map(Hash).collect())
+}
+
 /// Whether a file of this name stays in its folder.
 pub fn is_plain_name(name: &str) -> bool {
     Path::new(name).file_name() == Some(name.as_ref()) && !name.contains('\0')
@@ -164,6 +177,12 @@ impl Saved {
         let offsets = (0..self.bytes).step_by(PART_BYTES as usize);
         let part = |(&hash, offset)| Part { hash, length: PART_BYTES.min(self.bytes - offset) };
         self.parts.iter().zip(offsets).map(part)
+    }
+
+    /// The order of a long file's parts. It is stored as one more part, so that a lost index costs no file.
+    pub fn list(&self) -> Option<Bytes> {
+        let hashes = self.parts.iter().flat_map(|hash| hash.0);
+        (self.parts.len() > 1).then(|| LIST_START.iter().copied().chain(hashes).collect())
     }
 
     /// Whether `file` begins with every byte of this copy.

@@ -67,7 +67,7 @@ pub async fn examine_unknown(
 }
 
 /// Fails only if the whole store is out of reach, so that one bad part costs no other.
-async fn fetch_part(store: &Store, part: Part) -> Result<Option<Bytes>> {
+pub async fn fetch_part(store: &Store, part: Part) -> Result<Option<Bytes>> {
     if let Ok(found) = store.get_part(part.hash, part.length).await {
         return Ok(found);
     }

@@ -1,9 +1,10 @@
 //! Reads an index that no checksum vouches for: one of release 0.2.0, or one that is damaged or lost with its copy.
 //!
 //! Such an index is only a hint. Each part is named by its hash, and nearly every file says in its own bytes
-//! what it is called. So all that is needed of the index is the order of the parts of a long file.
+//! what it is called. The order of a long file's parts is in a list among them, or else only in the index.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     time::SystemTime,
 };
@@ -17,8 +18,8 @@ use tollway_protocol::Hash;
 use super::{
     FILES_AT_ONCE, Node,
     bucket::Bucket,
-    index::{Index, PART_BYTES, Saved, is_plain_name},
-    parts::{Fetched, fetch},
+    index::{Index, PART_BYTES, Part, Saved, is_plain_name, may_be_list, parts_in_list},
+    parts::{Fetched, fetch, fetch_part},
     store::Store,
 };
 use crate::output::{note, progress};
@@ -61,7 +62,7 @@ pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Dou
         return Ok((index, Doubts::default()));
     }
     let parsed = Index::parse(text).ok();
-    let listed = match store.parts().await {
+    let mut listed = match store.parts().await {
         // Keys that may only read objects cannot list them.
         Err(error) if parsed.is_some() && Bucket::is_forbidden(&error) => BTreeMap::new(),
         listed => listed?,
@@ -90,7 +91,8 @@ pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Dou
         );
     }
 
-    let candidates = candidates(parsed, text, &listed);
+    let lists = if parsed.is_none() { take_lists(store, &mut listed).await? } else { Vec::new() };
+    let candidates = candidates(parsed, text, lists, &listed);
     let bar = progress("identifying", candidates.len() as u64);
     let judge = async |mut candidate: Candidate| {
         let verdict = candidate.judge(node, store).await?;
@@ -106,11 +108,33 @@ pub async fn open(node: &Node, store: &Store, text: &[u8]) -> Result<(Index, Dou
     Ok((index, doubts))
 }
 
-/// The index's entries, the runs of hashes in its text, and if it does not parse, each other part by itself.
-fn candidates(parsed: Option<Index>, text: &[u8], listed: &BTreeMap<Hash, u64>) -> Vec<Candidate> {
+/// Takes the lists out of the `listed` parts, and returns what they name. Of two copies of a file the longer is first.
+async fn take_lists(store: &Store, listed: &mut BTreeMap<Hash, u64>) -> Result<Vec<Vec<Hash>>> {
+    let mut lists = Vec::new();
+    for (hash, length) in listed.clone().into_iter().filter(|&(_, length)| may_be_list(length)) {
+        let bytes = fetch_part(store, Part { hash, length }).await?;
+        if let Some(parts) = bytes.and_then(|bytes| parts_in_list(&bytes)) {
+            listed.remove(&hash);
+            lists.push(parts);
+        }
+    }
+    for parts in &mut lists {
+        parts.truncate(parts.iter().take_while(|hash| listed.contains_key(hash)).count());
+    }
+    lists.sort_by_key(|parts| Reverse(parts.iter().map(|hash| listed[hash]).sum::<u64>()));
+    Ok(lists)
+}
+
+/// The index's entries, the `lists`, the runs of hashes in its text, and if it does not parse, each other part by itself.
+fn candidates(
+    parsed: Option<Index>,
+    text: &[u8],
+    lists: Vec<Vec<Hash>>,
+    listed: &BTreeMap<Hash, u64>,
+) -> Vec<Candidate> {
     let by_half =
         HashMap::from_iter(listed.keys().flat_map(|hash| halves(hash.0).map(|it| (it, *hash))));
-    let mut loose = runs_in(text, &by_half, listed);
+    let mut loose = [lists, runs_in(text, &by_half, listed)].concat();
     let mut candidates = Vec::new();
     match parsed {
         Some(parsed) => {
@@ -129,7 +153,7 @@ fn candidates(parsed: Option<Index>, text: &[u8], listed: &BTreeMap<Hash, u64>) 
         None => {
             let mut singles = Vec::from_iter(listed.keys().copied());
             // Of two copies of a file that grows, the longer has more.
-            singles.sort_by_key(|hash| std::cmp::Reverse(listed[hash]));
+            singles.sort_by_key(|hash| Reverse(listed[hash]));
             loose.extend(singles.into_iter().map(|hash| vec![hash]));
         }
     }
@@ -262,7 +286,8 @@ mod tests {
         for bit in 0..8 * text.len() {
             let mut rotten = text.clone();
             rotten[bit / 8] ^= 1 << (bit % 8);
-            let found = candidates(None, &rotten, &listed).into_iter().map(|it| it.saved.parts);
+            let found =
+                candidates(None, &rotten, Vec::new(), &listed).into_iter().map(|it| it.saved.parts);
             assert_eq!(Vec::from_iter(found), files, "bit {bit}");
         }
     }

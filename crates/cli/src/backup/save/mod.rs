@@ -36,6 +36,9 @@ const PASS_PAUSE: Duration = Duration::from_secs(1);
 const OTHER_CHAIN: &str =
     "the backup is left as it is. After a choice of chains, back up to a new place";
 
+const NOT_KEPT: &str =
+    "the store does not keep what is written to it. The backup is left as it was";
+
 #[derive(Args)]
 pub struct SaveOptions {
     #[command(flatten)]
@@ -281,7 +284,7 @@ impl Run {
             }
             note("warning: a part that was just written cannot be read back, so it is sent again");
         }
-        bail!("the store does not keep what is written to it. The backup is left as it was")
+        bail!(NOT_KEPT)
     }
 
     /// A node keeps the snapshots of a chain that it has left. They are of no use to a backup.
@@ -344,8 +347,12 @@ impl Run {
     }
 
     async fn commit(&mut self) -> Result<()> {
-        let store = &self.parts.store;
-        let (listed, mut used) = (store.parts().await?, BTreeSet::new());
+        let (store, mut used) = (&self.parts.store, BTreeSet::new());
+        for list in self.index.files().filter_map(|(_, _, file)| file.list()) {
+            used.extend(self.parts.send(list).await?);
+        }
+        ensure!(self.parts.confirm_sent().await?, NOT_KEPT);
+        let listed = store.parts().await?;
         for (_, _, file) in self.index.files() {
             ensure!(
                 !self.parts.hold(file) || file.parts.iter().all(|hash| listed.contains_key(hash)),
