@@ -10,7 +10,8 @@ Found by the independent tests of backups and of suspected bugs. It broke O9 and
 
 **Cost.** The backup's unit may write in `shares`.
 
-**Still open.** A node reads its old whole blocks only when asked, so one that is never backed up does not notice their rot. A backup that never starts raises no alert.
+**With no backup.** A node read its old whole blocks only when asked. It now reads up to 1,024 of them, or 16,384 transfers, each minute, and more often if it would not get round in 30 days, with a fifth of a thread at most:
+`damage_that_nobody_asks_about_becomes_a_gap`. A note that root left on a new volume was closed to the node, and is now replaced: `root_restores_to_a_new_volume_only_once_that_is_the_nodes`. A backup that never starts raises no alert.
 
 **Test.** `damage_that_only_a_backup_reads_is_mended_at_the_next_start_and_is_overdue_until_then`.
 

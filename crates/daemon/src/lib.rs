@@ -215,6 +215,7 @@ fn run_until_stopped(
             }
             host.spawn("forecast_disks", metrics::forecast_disks(node.clone(), dir.clone()));
             host.spawn("watch_links", metrics::watch_links(node.clone()));
+            host.spawn("scrub_blocks", node.store.clone().scrub());
             host.collect(metrics::NetworkMetrics(node.clone(), refusals));
             let keeps_statements = config.history.statements || options.statements;
             let statements = keeps_statements.then(|| data.join("statements"));

@@ -14,7 +14,7 @@ use std::{
 use tollway_core::access::Privacy;
 use tollway_host::{
     durable::{self, NewFile, Readers},
-    owner,
+    owner::{self, User},
 };
 use tollway_protocol::Timestamp;
 
@@ -93,10 +93,12 @@ pub fn write_last_backup(dir: &Path) -> io::Result<()> {
 
 /// So that a backup that has never worked, or not since a wipe, counts as overdue.
 pub fn note_failed_backup(dir: &Path) -> io::Result<()> {
-    if path(dir, LAST_BACKUP).try_exists()? {
-        return Ok(());
+    // One that root left on a new volume is closed to the node.
+    let is_nodes = User::owning(&path(dir, LAST_BACKUP)) == User::owning(&dir.join("data"));
+    match backup_time(dir) {
+        Some(_) if is_nodes => Ok(()),
+        time => write_backup_time(dir, time.unwrap_or_default()),
     }
-    write_backup_time(dir, Timestamp(0))
 }
 
 fn write_backup_time(dir: &Path, time: Timestamp) -> io::Result<()> {

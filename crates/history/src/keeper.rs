@@ -18,9 +18,13 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub async fn run(self) {
+    pub async fn run(self, first_height: Height) {
         loop {
-            self.release_blocks().await;
+            self.release_blocks(Height(1)).await;
+            // The blocks just below a lost one are never sealed.
+            if first_height > Height(1) {
+                self.release_blocks(first_height).await;
+            }
             for shelf in self.shelves.all() {
                 self.drop_second_shares(&shelf).await;
                 for older in self.shelves.all() {
@@ -115,9 +119,9 @@ impl Keeper {
 
     /// Goes up the log, as far as a quorum agrees. It does so under any retention, since the cure for a full
     /// disk is to lower that. The notes stay, since pruned blocks that share a file with others are back after a start.
-    async fn release_blocks(&self) {
+    async fn release_blocks(&self, from: Height) {
         let store = &self.reader.store;
-        let mut next = store.lowest(Height(1));
+        let mut next = store.lowest(from);
         while let Some(height) = next {
             let Some(shelf) = self.shelves.due_at(height) else {
                 next = store.lowest(self.shelves.next_due(height));

@@ -74,5 +74,5 @@ pub fn start(
     host.spawn("seal", sealer.clone().seal_own_blocks());
     host.spawn("rebuild", sealer.rebuild());
     keeper.shelves.all().for_each(|shelf| keeper.look_after(shelf));
-    host.spawn("keep_shares", keeper.run());
+    host.spawn("keep_shares", keeper.run(first_height));
 }

@@ -6,8 +6,8 @@ pub(crate) use tollway_core::history::limits::FETCH_BYTES;
 pub use tollway_core::history::limits::RETENTION_SLACK;
 pub(crate) use tollway_p2p::limits::{FETCH_TIMEOUT, PROPOSAL_HEDGE_DELAY};
 pub(crate) use tollway_store::limits::{
-    PROOF_DESCENDANTS_TOLERATED, STORE_DESCENDANTS_MAX, STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE,
-    STORE_READS_MAX, STORE_SEARCHED_BLOCKS_MAX,
+    PROOF_DESCENDANTS_TOLERATED, SCRUB_PAUSE_MAX, SCRUB_PERIOD, STORE_DESCENDANTS_MAX,
+    STORE_OPEN_ATTEMPTS, STORE_OPEN_PAUSE, STORE_READS_MAX, STORE_SEARCHED_BLOCKS_MAX,
 };
 
 /// The pause between two polls of what the nodes hold, and how long they have to answer.
@@ -30,10 +30,6 @@ pub const URGENT_READ_BYTES_MAX: usize = 256 << 10;
 
 /// The pieces that are read together when a share is checked.
 pub const SHARE_CHECK_ROWS: usize = 1024;
-
-/// Every share is checked in each period. While there are few, one is checked after each pause.
-pub const SCRUB_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
-pub const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The bytes of segments that a validator decodes and codes again for its peers. It takes a sixth of a core.
 pub const REMADE_BYTES_A_SECOND: u32 = 16_000_000;

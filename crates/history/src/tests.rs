@@ -519,7 +519,7 @@ fn blocks_and_second_shares_go_only_on_enough_answers_with_the_same_manifest() {
             let reader = reader(&bed, Some(shelf.clone()), conduct).await;
             commit_to(&bed, &reader.store, chain(&bed.spec)[SEALED - 1].header()).await;
             let keeper = Keeper { reader, shelves: shelf.0.clone() };
-            bed.host.timeout(Duration::from_secs(20), keeper.run()).await;
+            bed.host.timeout(Duration::from_secs(20), keeper.run(Height(1))).await;
             let may_prune = !shelf.agreed_at(Height(1)).await.is_empty();
             assert_eq!(
                 (may_prune, shelf.next_with_second(Height(1)).await.is_none()),

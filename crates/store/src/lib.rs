@@ -29,6 +29,7 @@ pub mod name;
 pub mod open;
 mod read;
 pub mod record;
+mod scrub;
 pub mod segment;
 mod staging;
 mod state;
@@ -39,7 +40,12 @@ mod tests;
 mod volume_files;
 mod writer;
 
-use std::{future::pending, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -570,24 +576,31 @@ impl Store {
     ///
     /// Blocks that share a segment with a kept one may be back after a restart.
     pub async fn prune(&self, below: Height) {
-        let _hold = self.log.state.lock().index.keep_open(Height::GENESIS..=below);
+        self.prune_within(Height::GENESIS..below).await;
+    }
+
+    /// The same for these heights alone. A segment with anything of a lower one stays.
+    pub async fn prune_within(&self, Range { start: from, end: below }: Range<Height>) {
+        let _hold = self.log.state.lock().index.keep_open(from..=below);
         loop {
             // One volume at a time, since only an open one knows its segments.
-            let lowest = self.log.state.lock().index.volumes.lowest_closed();
+            let lowest = self.log.state.lock().index.volumes.lowest_closed(from);
             let volume = lowest.map(|first| self.log.sizes.paging.volume_of(first));
             match volume.filter(|volume| *volume.end() < below) {
                 Some(volume) => {
                     drop(self.hold(*volume.start()).await);
-                    self.prune_open(volume.end().next()).await;
+                    self.prune_open(from..volume.end().next()).await;
                 }
-                None => return self.prune_open(below).await,
+                None => return self.prune_open(from..below).await,
             }
         }
     }
 
-    async fn prune_open(&self, below: Height) {
-        let _hold = self.hold(below).await;
-        let spent = self.log.state.lock().index.prune(below);
+    async fn prune_open(&self, heights: Range<Height>) {
+        let _lower =
+            if heights.start > Height(1) { Some(self.hold(heights.start).await) } else { None };
+        let _upper = self.hold(heights.end).await;
+        let spent = self.log.state.lock().index.prune(heights);
         for name in spent {
             if let Err(error) = self.log.files.remove(name).await {
                 return disk::stop(&self.log.host, "prune the block log", error).await;

@@ -75,6 +75,10 @@ pub const STORE_REREAD_PAUSE: Duration = Duration::from_secs(2);
 /// The further pause after each that still cannot be, which spares a failing disk.
 pub const STORE_REREAD_REST: Duration = Duration::from_millis(100);
 
+/// Every block and share is checked in each period. While there are few, some are checked after each pause.
+pub const SCRUB_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+pub const SCRUB_PAUSE_MAX: Duration = Duration::from_secs(60);
+
 /// Queries whose turn has come: one that is being searched for, and the next.
 pub const STORE_QUERIES_MAX: usize = 2;
 

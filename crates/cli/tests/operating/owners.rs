@@ -221,11 +221,15 @@ async fn root_restores_to_a_new_volume_only_once_that_is_the_nodes() {
     succeed(root, &format!("backup saved --dir {NODE}"));
 
     shell(root, &format!("cd {NODE}; rm -r data shares; mkdir data shares"));
+    let back_up = || fail(root, &format!("backup saved --dir {NODE}"), "no blocks");
+    back_up();
     for volume in ["data", "shares"] {
         let cure = format!("chown {SERVICE}:{SERVICE} {NODE}/{volume}/");
         fail(root, &format!("restore saved --dir {NODE}"), &cure);
         shell(root, &cure);
     }
+    // The node could not read the note that the first failure left.
+    back_up();
     succeed(root, &format!("restore saved --dir {NODE}"));
     assert_the_services(&root.join(NODE));
 }

@@ -193,7 +193,7 @@ fn a_validator_that_keeps_every_block_keeps_no_old_page_open() {
     Testbed::run(4, 3, async |bed| {
         let (disk, blocks) = (filed(&bed).await, long_chain(&bed.spec, u64::MAX));
         let (shelf, reader) = start(&bed, &disk, &blocks).await;
-        bed.host.spawn("keep", Keeper { reader, shelves: shelf.0.clone() }.run());
+        bed.host.spawn("keep", Keeper { reader, shelves: shelf.0.clone() }.run(Height(1)));
         assert!(shelf.file_at(Height(100)).await.is_some());
         settle(&bed).await;
         // The lowest page stays open, since its second shares wait for the silent peers.

@@ -59,15 +59,18 @@ impl FullDisk<'_> {
                 );
             }
             host.sleep(limits::FETCH_RETRY).await;
-            released = self.ask().await.unwrap_or_default();
+            released = self.ask(Height(1)).await.unwrap_or_default();
+            if retention.first_height() > Height(1) {
+                released.extend(self.ask(retention.first_height()).await.unwrap_or_default());
+            }
         }
     }
 
-    /// The heights in the log's lowest run that it may delete. A claim names only heights, and the node has yet
+    /// The heights in the log's first run from `from` up that it may delete. A claim names only heights, and the node has yet
     /// to learn whether it is on the validators' chain. So a claim counts only with the same header above them.
-    async fn ask(&self) -> Option<RangeSet<u64>> {
+    async fn ask(&self, from: Height) -> Option<RangeSet<u64>> {
         let Self { peers, store, shelves, retention, .. } = self;
-        let runs = store.runs(Height(1));
+        let runs = store.runs(from);
         let last = retention.first_unexpired()?.min(*runs.first()?.end());
         let (header, _) = store.header(last).await?;
         let others = peers.validators().filter(|&peer| peer != peers.me());

@@ -3,7 +3,7 @@
 //! Pruning, backfill, refusals, the status and the metrics all ask here. So a block is called
 //! `pruned` only if the node need not fetch it. A validator has to keep every block, whole or as a share.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use rangemap::RangeSet;
 use tollway_core::history::{Census, Expiry, Run, Thresholds};
@@ -167,29 +167,46 @@ impl Retention {
         if !self.has_expired_blocks(snapshots) {
             return false;
         }
-        let (lowest, mut below) = (self.store.lowest(Height(1)), self.first_needed(snapshots));
-        // A node that can have no shares, as only in tests, goes by age alone.
-        if self.shelves.as_ref().is_some_and(|shelves| shelves.has_disk()) {
-            let runs = self.store.runs(Height(1)).into_iter();
-            let mut kept =
-                runs.filter_map(|run| released.gaps(&(run.start().0..run.end().next().0)).next());
-            below = kept.next().map_or(below, |kept| below.min(Height(kept.start)));
+        // The blocks just below a lost one can never be sealed, and so stay for good.
+        let above_lost = Some(self.first_height).filter(|&height| height > Height(1));
+        for from in [Height::GENESIS].into_iter().chain(above_lost) {
+            let below = self.first_kept(from, self.first_needed(snapshots), released).await;
+            if self.store.lowest(from).is_some_and(|lowest| lowest < below) {
+                self.store.prune_within(from..below).await;
+                return true;
+            }
         }
-        if let Some(shelves) = self.shelves() {
-            below = self.first_unsealed(shelves, below).await;
-        }
-        if Some(below) <= lowest {
-            return false;
-        }
-        self.store.prune(below).await;
-        true
+        false
     }
 
-    /// A height, at most `wanted`, below which this validator has sound shares of all that the log has and of a
-    /// lifetime of blocks beyond, with a manifest that a quorum gave. So no search needs both the log and shares.
-    async fn first_unsealed(&self, shelves: &Shelves, wanted: Height) -> Height {
-        let lowest = self.store.lowest(Height(1)).unwrap_or_default();
-        let (mut next, mut sealed_below) = (Height(1), Height::GENESIS);
+    /// The height, at most `below`, up to which the log's blocks from `from` may go.
+    async fn first_kept(
+        &self,
+        from: Height,
+        mut below: Height,
+        released: &RangeSet<u64>,
+    ) -> Height {
+        // A node that can have no shares, as only in tests, goes by age alone.
+        if self.shelves.as_ref().is_some_and(|shelves| shelves.has_disk()) {
+            let runs = self.store.runs(from).into_iter();
+            let mut kept = runs.filter_map(|run| {
+                released.gaps(&(run.start().0.max(from.0)..run.end().next().0)).next()
+            });
+            below = kept.next().map_or(below, |kept| below.min(Height(kept.start)));
+        }
+        match self.shelves() {
+            Some(shelves) => self.first_unsealed(shelves, from..below).await,
+            None => below,
+        }
+    }
+
+    /// A height, at most the end of `heights`, below which this validator has sound shares of all that the log has
+    /// of them and of a lifetime of blocks beyond, with a manifest that a quorum gave. So no search needs both the
+    /// log and shares.
+    async fn first_unsealed(&self, shelves: &Shelves, heights: Range<Height>) -> Height {
+        let (mut next, wanted) = (heights.start.max(Height(1)), heights.end);
+        let (lowest, mut sealed_below) =
+            (self.store.lowest(next).unwrap_or_default(), Height::GENESIS);
         while sealed_below < wanted.min(lowest.next())
             && let Some(height) = self.store.lowest(next)
         {

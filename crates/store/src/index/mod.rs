@@ -67,6 +67,8 @@ struct SegmentInfo {
     length: u32,
     /// The highest block that needs the segment.
     needed_by: Height,
+    /// No lower block does.
+    needed_from: Height,
     is_sealed: bool,
 }
 
@@ -110,7 +112,8 @@ impl Index {
     }
 
     pub fn set_segment(&mut self, name: SegmentName, length: u32, is_sealed: bool) {
-        let new = SegmentInfo { name, length: 0, needed_by: Height::GENESIS, is_sealed };
+        let (needed_from, needed_by) = (Height(u64::MAX), Height::GENESIS);
+        let new = SegmentInfo { name, length: 0, needed_from, needed_by, is_sealed };
         let number = self.number_of(name).unwrap_or_else(|| self.choose_number(name));
         let kept = self.segments.entry(number).or_insert(new);
         self.bytes = self.bytes + u64::from(length) - u64::from(kept.length);
@@ -204,6 +207,7 @@ impl Index {
     pub fn pin(&mut self, segment: u32, height: Height) {
         let Some(kept) = self.segments.get_mut(&segment) else { return };
         kept.needed_by = kept.needed_by.max(height);
+        kept.needed_from = kept.needed_from.min(height);
         self.volumes.add_segment(*self.paging.volume_of(height).start(), segment);
     }
 
@@ -349,25 +353,29 @@ impl Index {
         }
     }
 
-    /// Forgets all below `below`, whose page and lower volumes must be open. Returns the segments that nothing needs any more.
-    pub fn prune(&mut self, below: Height) -> Vec<SegmentName> {
-        let commits = self.commits.extract_if(..below, |_, _| true).map(|(_, old)| old.block);
-        let abandoned = self.uncommitted.extract_if(..(below, Hash::ZERO), |_| true);
+    /// Forgets these heights. The pages at both ends, and the volumes between, must be open. Returns the segments
+    /// that nothing needs any more.
+    pub fn prune(&mut self, heights: Range<Height>) -> Vec<SegmentName> {
+        let Range { start: from, end: below } = heights;
+        let commits = self.commits.extract_if(from..below, |_, _| true).map(|(_, old)| old.block);
+        let abandoned =
+            self.uncommitted.extract_if((from, Hash::ZERO)..(below, Hash::ZERO), |_| true);
         for block in commits.chain(abandoned.map(|(_, block)| block)) {
             self.blocks.remove(&block);
         }
-        self.pages.prune(below);
-        self.prune_volumes(below);
-        self.copies.forget(Height::GENESIS..below);
-        self.lost_commits.retain(|&height, _| height >= below);
-        self.lost_blocks.retain(|_, stored| stored.height >= below);
-        if below > Height::GENESIS {
-            self.whole.remove(0..below.0);
-            self.bare.remove(0..below.0);
+        self.pages.prune(from..below);
+        self.prune_volumes(from..below);
+        self.copies.forget(from..below);
+        self.lost_commits.retain(|height, _| !heights.contains(height));
+        self.lost_blocks.retain(|_, stored| !heights.contains(&stored.height));
+        if !heights.is_empty() {
+            self.whole.remove(from.0..below.0);
+            self.bare.remove(from.0..below.0);
         }
         let needed = LazyCell::new(|| self.volumes.needed());
         let is_spent = |number: &u32, kept: &mut SegmentInfo| {
-            kept.is_sealed && kept.needed_by < below && !needed.contains(number)
+            let is_within = kept.needed_from >= from && kept.needed_by < below;
+            kept.is_sealed && is_within && !needed.contains(number)
         };
         let spent = self.segments.extract_if(.., is_spent).map(|(_, kept)| {
             self.bytes -= u64::from(kept.length);

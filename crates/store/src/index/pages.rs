@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::{Arc, Weak},
 };
 
@@ -90,8 +91,8 @@ impl Pages {
         self.closed.insert(first, page);
     }
 
-    pub fn prune(&mut self, below: Height) {
-        for (_, page) in self.closed.extract_if(..below, |_, page| page.last < below) {
+    pub fn prune(&mut self, Range { start: from, end: below }: Range<Height>) {
+        for (_, page) in self.closed.extract_if(from..below, |_, page| page.last < below) {
             self.by_last_time.remove(&page.last_time);
         }
     }

@@ -4,7 +4,7 @@
 //! file, and the segments that only closed volumes need leave memory. A start that has the volume's [`Summary`]
 //! reads none of those segments. Both are only ever derived from the segments.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeInclusiveSet;
@@ -121,8 +121,9 @@ impl Volumes {
         self.closed().find(|(_, summary)| summary.has(number)).map(|(first, _)| first)
     }
 
-    pub fn lowest_closed(&self) -> Option<Height> {
-        self.closed().next().map(|(first, _)| first)
+    /// The first that begins at `from` or above.
+    pub fn lowest_closed(&self, from: Height) -> Option<Height> {
+        self.closed().map(|(first, _)| first).find(|&first| first >= from)
     }
 
     /// `None` unless the volume is closed.
@@ -213,7 +214,10 @@ impl Index {
             }
             let number = self.number_of(name).expect("it has just been added");
             self.volumes.add_segment(first, number);
-            self.segments.entry(number).and_modify(|it| it.needed_by = it.needed_by.max(needed_by));
+            self.segments.entry(number).and_modify(|kept| {
+                kept.needed_by = kept.needed_by.max(needed_by);
+                kept.needed_from = kept.needed_from.min(first);
+            });
             numbers.push(number);
         }
         for (page, positions) in self.paging.pages_of_volume(first).zip(details.pages) {
@@ -299,11 +303,14 @@ impl Index {
         }
     }
 
-    /// The volumes that reach below that height must be open.
-    pub(super) fn prune_volumes(&mut self, below: Height) {
-        let kept = *self.paging.volume_of(below).start();
-        for (_, volume) in self.volumes.all.extract_if(..kept, |_, _| true) {
+    /// The volumes that have any of those heights must be open.
+    pub(super) fn prune_volumes(&mut self, Range { start: from, end: below }: Range<Height>) {
+        let [lowest, kept] = [from, below].map(|height| *self.paging.volume_of(height).start());
+        for (_, volume) in self.volumes.all.extract_if(from.min(kept)..kept, |_, _| true) {
             self.volumes.has_unsaved_changes |= volume.summary.is_some();
+        }
+        if lowest < from {
+            self.volumes.forget_summary(lowest);
         }
         if kept < below {
             self.volumes.forget_summary(kept);

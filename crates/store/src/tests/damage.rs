@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     PARTITION, Search, Sizes, Store,
-    limits::STORE_IDLE_FILES_MAX,
+    limits::{SCRUB_PAUSE_MAX, STORE_IDLE_FILES_MAX},
     open::{FORMAT_VERSION, LABEL_NAME, Label},
 };
 
@@ -111,6 +111,27 @@ fn a_flipped_bit_anywhere_costs_at_most_one_height_and_can_be_repaired() {
         }
     }
     assert!(harmful > 1000);
+}
+
+#[test]
+fn damage_that_nobody_asks_about_becomes_a_gap() {
+    let blocks = chain(12, 3, 3);
+    let mut damaged = image(&blocks, 0);
+    let batch = blocks[4].batches()[1].bytes();
+    let (file, at) = damaged
+        .iter_mut()
+        .find_map(|(_, file)| {
+            file.windows(batch.len()).position(|it| it == batch).map(|at| (file, at))
+        })
+        .unwrap();
+    file[at] ^= 1;
+    let mut machine = Machine::new();
+    machine.boot(async |context| restore(&context, &damaged).await);
+    machine.run_with(TINY, async |store| {
+        assert_eq!(store.gaps(Height(1)), []);
+        store.log.host.timeout(13 * SCRUB_PAUSE_MAX, store.clone().scrub()).await;
+        assert_eq!(store.gaps(Height(1)), [Height(5)..=Height(5)]);
+    });
 }
 
 #[test]

@@ -141,7 +141,7 @@ fn fuzzed_catalogues() {
         edits.iter().for_each(|edit| index.apply(edit));
         _ = (index.history(), index.height_at(Timestamp(1000)));
         index.window(Timestamp(0)..=Timestamp(2000));
-        index.prune(Height(2));
+        index.prune(Height::GENESIS..Height(2));
         true
     });
 }

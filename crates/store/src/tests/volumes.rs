@@ -147,6 +147,40 @@ fn pruning_removes_the_files_of_closed_volumes() {
 }
 
 #[test]
+fn pruning_above_a_gap_removes_files_and_costs_no_block_below_it() {
+    // The last two have no gap, as after a wrong `first_height`.
+    for (lower, from) in [(24, 30), (50, 53), (57, 61), (40, 41), (48, 49)] {
+        let (mut machine, blocks) = (Machine::new(), chain(240, 2, 3));
+        run(&mut machine, async |store| {
+            store.keep(&blocks[4..lower]).await;
+            store.keep(&blocks[from - 1..150]).await;
+            // These share files with later ones.
+            store.keep(&blocks[..4]).await;
+            store.keep(&blocks[150..]).await;
+        });
+        let count =
+            |machine: &mut Machine| machine.boot(async |it| files(&it, PARTITION).await.len());
+        let (before, from) = (count(&mut machine), Height(from as u64));
+        let check_all = async |store: &Store| {
+            for block in blocks[..lower].iter().chain(&blocks[182..]) {
+                assert_eq!(store.block_at(block.height()).await.unwrap().hash(), block.hash());
+            }
+        };
+        for below in [101, 183] {
+            run(&mut machine, async |store| {
+                store.prune_within(from..Height(below)).await;
+                store.settle().await;
+                assert_eq!(store.heights(), Some((below, 240)));
+                check_all(&store).await;
+            });
+        }
+        run(&mut machine, async |store| check_all(&store).await);
+        let left = count(&mut machine);
+        assert!(left < before * 2 / 3, "{left} of {before} are left, from {from}");
+    }
+}
+
+#[test]
 fn a_file_of_another_chain_among_closed_volumes_is_refused() {
     let (mut machine, blocks) = (Machine::new(), chain(120, 2, 3));
     run(&mut machine, async |store| store.keep(&blocks).await);

@@ -434,10 +434,8 @@ async fn headers_that_fill_several_parts_are_mended_across_the_parts_ends() {
     }
 }
 
-/// `journal/bugs/bug-restore-without-an-index-drops-long-files.md`.
 #[tokio::test]
-#[should_panic(expected = "only the file's first part is restored")]
-async fn known_bug_a_file_of_two_parts_is_restored_without_the_index() {
+async fn a_file_of_two_parts_is_restored_without_the_index() {
     let past = Past::of(1, "forever").await;
     // Zeros stand for the rest of a long file.
     let path = past.files("data/blocks").remove(0);
@@ -447,16 +445,14 @@ async fn known_bug_a_file_of_two_parts_is_restored_without_the_index() {
     back_up(&past);
     crate::program::shell(past.root(), &format!("rm -r saved/{INDEX} saved/{COPIES}"));
     past.lose(&["data"]);
-    tollway(past.root(), &format!("restore saved {DIR}")).output().unwrap();
+    succeed(past.root(), &format!("restore saved {DIR}"));
     let restored = fs::read(&path).unwrap();
     assert_ne!(restored.len(), 16 << 20, "only the file's first part is restored");
     assert!(restored == sound);
 }
 
-/// `journal/bugs/bug-lost-blocks-stop-all-pruning.md`.
 #[tokio::test]
-#[should_panic(expected = "nothing above the hole is pruned")]
-async fn known_bug_a_validator_prunes_above_blocks_that_are_gone_for_good() {
+async fn a_validator_prunes_above_blocks_that_are_gone_for_good() {
     let mut past = Past::of(0, "forever").await;
     let rig = tollway_rig::local::tollway().unwrap().with_file_name("tollway-rig");
     past.network.set_command(0, rig, &["node", "--segment-heights", "16"]);
@@ -489,14 +485,17 @@ async fn known_bug_a_validator_prunes_above_blocks_that_are_gone_for_good() {
     config.write(&past.path("")).unwrap();
 
     past.go_on(|_| true).await;
-    let above = logs(&past).pop().unwrap();
+    let (below, above) = (logs(&past).remove(0), logs(&past).pop().unwrap());
     past.start().await;
     // Twice the retention, by the number of blocks and so by their times.
     let top = past.network.wait_for(0, |_| true).await.unwrap().ordered_height;
     for goal in (1..=6).map(|step| top.plus(400 * step)) {
         past.network.wait_for(0, |status| status.executed_height > goal).await.unwrap();
     }
-    assert!(!above.exists(), "nothing above the hole is pruned");
+    let is_pruned = async || (!above.exists()).then_some(());
+    crate::program::eventually("blocks above the hole are pruned", is_pruned).await;
+    let is_all_sealed = status.gaps[0].first_height.0 % 16 == 1;
+    assert!(below.exists() || is_all_sealed, "no share has the blocks just below the hole");
 }
 
 #[tokio::test(flavor = "multi_thread")]
