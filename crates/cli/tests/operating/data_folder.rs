@@ -5,11 +5,13 @@ use std::{
     fs,
     os::unix::fs::{FileExt, symlink},
     path::{Path, PathBuf},
+    process::Command,
     time::Duration,
 };
 
 use tempfile::tempdir;
 use tollway_client::{Answer, Node};
+use tollway_daemon::Config;
 use tollway_datadir::read_json;
 use tollway_protocol::{AccountId, Finality, Height, Version, api::Hex, encode};
 use tollway_rig::{
@@ -209,6 +211,39 @@ async fn statements_on_a_bad_sector_are_written_afresh() {
     // Reads of its first page fail with an I/O error.
     symlink("/proc/self/mem", &file).unwrap();
     network.start(follower).unwrap();
+    eventually("a statement is given again", statement).await;
+}
+
+#[tokio::test]
+async fn a_follower_on_a_nearly_full_disk_writes_its_statements_afresh_and_marks_no_line() {
+    let root = tempdir().unwrap();
+    let options = "--followers 1 --lifetime-ms 2000 --snapshot-interval 100ms";
+    let (mut network, follower) = (running_network(root.path(), options).await, 4);
+    network.kill(follower);
+    // Only this command sees the small disk, of which a tenth is free.
+    let on_small_disk = |then: &str| {
+        let fill = "mount -t tmpfs -o size=200m none data && fallocate -l 180m data/filler";
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", &format!("{fill} && exec {then}")]);
+        command.current_dir(network.folder().node_path(follower));
+        command
+    };
+    if !on_small_disk("true").output().is_ok_and(|it| it.status.success()) {
+        return eprintln!("not tested, since it needs the right to mount");
+    }
+    let dir = network.folder().node_path(follower);
+    let mut config = Config::read(&dir).unwrap();
+    config.history.retention = "1s".parse().unwrap();
+    config.write(&dir).unwrap();
+    let program = tollway_rig::local::tollway().unwrap();
+    let node = format!("'{}' node --dir . --threads 1", program.display());
+    let command = on_small_disk(&node);
+    network.start_as(follower, command).unwrap();
+
+    let has_begun_afresh = async || network.log(follower).contains("too full").then_some(());
+    eventually("the statements are removed", has_begun_afresh).await;
+    let client = traffic::client(network.folder(), [follower]);
+    let statement = async || client.nodes()[0].statement(AccountId(1), <_>::default()).await.ok();
     eventually("a statement is given again", statement).await;
 }
 

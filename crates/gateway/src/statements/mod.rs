@@ -25,7 +25,7 @@ use anyhow::{Result, anyhow, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use rangemap::RangeSet;
 use tokio::task::spawn_blocking;
-use tollway_host::Watch;
+use tollway_host::{Watch, os};
 use tollway_node::{Node, sync::Retention};
 use tollway_protocol::{
     AccountId, Amount, Code, Hash, Height, Payee, Position, Transfer, TransferId,
@@ -274,7 +274,8 @@ impl Statements {
 
     async fn keep(&self, gateway: &Gateway, folder: &Path, shown: &Gauge) -> Result<Infallible> {
         let (node, folder) = (&gateway.node, folder.to_owned());
-        let index = Arc::new(spawn_blocking(move || Index::open(&folder)).await??);
+        let opened = folder.clone();
+        let index = Arc::new(spawn_blocking(move || Index::open(&opened)).await??);
         index.keep_only(self.listed.as_deref())?;
         let mut covered = index.covered()?;
         match index.newest_block()? {
@@ -299,6 +300,11 @@ impl Statements {
             let unexpired = node.retention.first_unexpired().filter(|_| self.listed.is_none());
             let lowest = unexpired.unwrap_or_default().max(self.forgotten.get());
             if sweep.is_none() && covered.is_sweep_due(lowest) {
+                // A sweep writes a mark for each line that it deletes, and frees no room until much later.
+                ensure!(
+                    os::room_wanted_bytes(&folder) == 0,
+                    "the disk is too full to delete old lines"
+                );
                 self.forgotten.set(lowest);
                 covered.remove_below(lowest);
                 let index = index.clone();
