@@ -89,9 +89,15 @@ impl Handovers {
         earlier: &Seat,
         view: u64,
     ) -> Result<(), DiskError> {
-        let Node { spec, identity, .. } = &self.node;
+        let (Node { host, spec, identity, .. }, setup) = (&self.node, &self.seats.setup);
         let mark = UnusedKey::above(view, spec, identity.public());
-        if earlier.precedes_handover() || earlier.has_journal() {
+        // The block that passes the operators' choice can end the committee before any fence has decided.
+        let has_just_chosen = async || {
+            let signed = setup.choice.filter(|_| earlier.resumer.vote.read(Option::is_some));
+            let Some(choice) = signed else { return false };
+            Journal::predates(choice.view(), setup.last_vote.get(), storage, host).await
+        };
+        if earlier.precedes_handover() || earlier.has_journal() || has_just_chosen().await {
             mark.write(storage).await?;
         }
         Ok(())

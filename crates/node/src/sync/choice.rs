@@ -83,6 +83,15 @@ pub async fn stop_if_abandoned(
         ));
         pending().await
     }
+    let slice = OptionFuture::from(choice.slice.map(|hash| store.compact(hash))).await.flatten();
+    if let Some(slice) = slice.filter(|slice| slice.header.parent != choice.hash) {
+        host.fail(format_args!(
+            "the `slice` in `choice` is of block {}, and does not follow the chosen block: leave it out, \
+             unless a node whose `ordered_height` is {} shows another",
+            slice.header.height, choice.height
+        ));
+        pending().await
+    }
     let open = OpenSlice::load(host, spec, store, folder(OpenSlice::PARTITION)).await;
     open.stop_if_abandoned(choice).await;
     // A change that the spec lacks is fetched again.

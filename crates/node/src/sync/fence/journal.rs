@@ -184,9 +184,20 @@ impl Journal {
         }
     }
 
+    /// Whether the validator has not voted since the choice with this view: its disk had the chosen block, and
+    /// its last noted vote, in any committee, is from before.
+    pub async fn predates(
+        view: u64,
+        last_vote: Option<Signed>,
+        context: &impl Runtime,
+        host: &Host,
+    ) -> bool {
+        last_vote.is_some_and(|vote| vote.view <= view)
+            && !Self::was_behind(view, context, host).await
+    }
+
     /// For a validator whose last block is the chosen one. An empty journal counts as an old one does, until a
-    /// later vote is shown, but only if its disk had the chosen block and its last noted vote, in any
-    /// committee, is from before.
+    /// later vote is shown, but only if it [predates](Self::predates) the choice.
     pub async fn mark_if_lost(
         &mut self,
         mark: UnusedKey,
@@ -195,10 +206,7 @@ impl Journal {
         host: &Host,
     ) {
         let is_lost = self.votes.0.is_empty() && self.mark.is_none() && !self.is_unreadable;
-        if !is_lost
-            || last_vote.is_none_or(|vote| vote.view > mark.above_view)
-            || Self::was_behind(mark.above_view, context, host).await
-        {
+        if !is_lost || !Self::predates(mark.above_view, last_vote, context, host).await {
             return;
         }
         if let Err(error) = mark.write(context).await {
