@@ -7,11 +7,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | Open, in whole or in part | |
 |---|---|
 | [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
-| [bug-restore-without-an-index-drops-long-files.md](bug-restore-without-an-index-drops-long-files.md) | With its index lost, `restore` drops the end of a long file |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
-| [bug-lost-blocks-stop-all-pruning.md](bug-lost-blocks-stop-all-pruning.md) | Blocks that are gone for good stop all pruning |
-| [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |
-| [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
 | [bug-amount-before-words-with-digits.md](bug-amount-before-words-with-digits.md) | `1,500 (2 adults)` paid 1, and a rounded balance entered genesis |
 | [bug-roots-can-be-guessed.md](bug-roots-can-be-guessed.md) | A stranger who knows every balance can work out a quiet block's payments from the public root |
 | [bug-backlog-after-outage.md](bug-backlog-after-outage.md) | With two liars on full cores, an outage's backlog never cleared |
@@ -41,6 +37,11 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
+| [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |
+| [bug-follower-with-statements-stays-full.md](bug-follower-with-statements-stays-full.md) | A follower with statements did not recover from a full disk |
+| [bug-lost-blocks-stop-all-pruning.md](bug-lost-blocks-stop-all-pruning.md) | Blocks that are gone for good stop all pruning |
+| [bug-restore-without-an-index-drops-long-files.md](bug-restore-without-an-index-drops-long-files.md) | With its index lost, `restore` drops the end of a long file |
 | [bug-new-genesis-loses-uncollected-taps.md](bug-new-genesis-loses-uncollected-taps.md) | A new genesis loses every tap that was not collected |
 | [bug-controllers-mandates-outlast-its-key.md](bug-controllers-mandates-outlast-its-key.md) | Mandates that a thief gives with a controller's key outlast that key |
 | [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |

@@ -46,7 +46,7 @@ pub enum Sought {
 
 impl Sought {
     /// The times of the blocks that could hold it.
-    fn times(&self, spec: &ChainSpec) -> RangeInclusive<Timestamp> {
+    pub fn times(&self, spec: &ChainSpec) -> RangeInclusive<Timestamp> {
         let (first, last) = match self {
             Self::AnyVersion(transfer) => (transfer.expires_at, transfer.expires_at),
             Self::HolderOfId(Transfer { expires_at, .. }) => (
@@ -58,7 +58,7 @@ impl Sought {
         first.minus(spec.longest_lifetime())..=last
     }
 
-    fn matches(&self, ordered: &Transfer, spec: &ChainSpec) -> bool {
+    pub fn matches(&self, ordered: &Transfer, spec: &ChainSpec) -> bool {
         match self {
             Self::AnyVersion(transfer) => transfer.is_version_of(ordered),
             Self::HolderOfId(transfer) => {

@@ -7,19 +7,16 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    num::NonZeroUsize,
     ops::ControlFlow,
     path::Path,
     sync::Arc,
-    thread,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use commonware_consensus::Viewable;
-use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use tollway_core::sync::{Choice, Conflict};
 use tollway_history::{OfflineShares, lineage::header_file_ends};
-use tollway_host::{Host, Pools, Priority, Runtime, Workers, data_files, os};
+use tollway_host::{Host, Priority, Runtime, data_files};
 use tollway_ledger::{GenesisKeys, State};
 use tollway_node::{
     epochs::{self, files::Files},
@@ -33,9 +30,8 @@ use tollway_store::Store;
 
 use super::{
     EPOCHS_FILE, Folder, add_saved_epochs,
-    backup::NodeFiles,
     reach::{self, Point, Reach},
-    share_folder, stopped_journal,
+    share_folder, stopped, stopped_journal,
 };
 
 pub struct LastState {
@@ -80,28 +76,10 @@ pub fn read(
     let spec = Arc::new(folder.spec()?);
     let keys = folder.account_keys(spec.genesis())?;
     let data = dir.join("data");
-    ensure!(
-        data.is_dir(),
-        "{} is not there. To export from shares alone, make it an empty folder",
-        data.display()
-    );
-    let _lock = os::lock_folder(&data).context("the node has to be stopped first")?;
-    ensure!(
-        !NodeFiles::of(dir).has_arrivals(),
-        "restored files are waiting for the node's next start: run `tollway restore` again to put them in place"
-    );
-    let threads = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let workers = Workers::Pools(Arc::new(Pools::start(threads)?));
-    // The runtime locks its folder by writing a file there, and the node's disk may be read-only.
-    let scratch = tempfile::tempdir().context("cannot make a temporary folder")?;
-    let runtime = runtime::Config::new().with_storage_directory(scratch.path());
-    runtime::Runner::new(runtime).start(async |context| {
-        let host = Host::new(context.child("host"), workers);
-        host.data_folder().set(Some(data.clone()));
+    stopped::read(dir, async |context, host, scratch| {
         // One that cannot be used is like none, and the export says where it stops.
         let checkpoint = spec.at_genesis();
         let _ = add_saved_epochs(&epochs_file, &checkpoint);
-        let scratch = scratch.path();
         let reader = Reader {
             dir,
             data: &data,
@@ -115,18 +93,12 @@ pub fn read(
         };
         // A reading learns the changes that data/epochs has lost. Until then it could verify nothing that later
         // validators have signed, so it begins again.
-        let read = async {
-            loop {
-                let known = reader.spec.epochs().count();
-                let outcome = reader.read(&context, through).await;
-                if reader.spec.epochs().count() == known {
-                    return outcome;
-                }
+        loop {
+            let known = reader.spec.epochs().count();
+            let outcome = reader.read(context, through).await;
+            if reader.spec.epochs().count() == known {
+                return outcome;
             }
-        };
-        tokio::select! {
-            reason = host.failure() => Err(anyhow!(reason)),
-            result = read => result,
         }
     })
 }

@@ -7,8 +7,10 @@ mod folder;
 pub mod last_state;
 pub mod migrate;
 pub mod reach;
+pub mod search;
 pub mod secret_file;
 pub mod share_folder;
+mod stopped;
 mod stopped_journal;
 
 pub use folder::{

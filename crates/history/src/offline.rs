@@ -163,8 +163,39 @@ impl OfflineShares {
 
     /// The committed child of `parent`, if there are enough shares to decode it and its proof.
     pub async fn block_after(&mut self, parent: &Header) -> Option<(Arc<Block>, Finality)> {
-        let (mut opened, header) = self.header_after(parent).await?;
-        let block = opened.block(&header).await?;
+        let (opened, header) = self.header_after(parent).await?;
+        Some((opened.block(&header).await?, self.finality_of(opened, header).await?))
+    }
+
+    /// The header with this hash, of whichever chain.
+    pub async fn header(&mut self, height: Height, hash: Hash) -> Option<Header> {
+        Some(self.open_with(height, hash).await?.1)
+    }
+
+    /// With its proof, if the shares have one.
+    pub async fn block(&mut self, header: &Header) -> Option<(Arc<Block>, Option<Finality>)> {
+        let (opened, header) = self.open_with(header.height, header.hash()).await?;
+        Some((opened.block(&header).await?, self.finality_of(opened, header).await))
+    }
+
+    async fn open_with(&mut self, height: Height, hash: Hash) -> Option<(Arc<Opened>, Header)> {
+        for segment in self.segments_at(height) {
+            let opened = self.open(segment).await;
+            if let Some(header) = opened.header(height).await.filter(|it| it.hash() == hash) {
+                return Some((opened, header));
+            }
+        }
+        None
+    }
+
+    fn segments_at(&self, height: Height) -> Vec<SegmentId> {
+        let lowest = SegmentId { last: height, first: Height::GENESIS, hash: Hash::ZERO };
+        let reaching = self.names.range(lowest..).map(|(segment, _)| *segment);
+        let near = reaching.take_while(|it| it.last.above(height) < SEGMENT_HEIGHTS);
+        near.filter(|it| it.first <= height).collect()
+    }
+
+    async fn finality_of(&mut self, mut opened: Arc<Opened>, header: Header) -> Option<Finality> {
         let mut descendants = Vec::new();
         while descendants.len() <= limits::STORE_DESCENDANTS_MAX {
             let last = descendants.last().unwrap_or(&header);
@@ -173,7 +204,7 @@ impl OfflineShares {
                 let finality =
                     Finality { header, descendants: descendants.clone().into(), finalization };
                 if finality.verify(&self.spec).is_ok() {
-                    return Some((block, finality));
+                    return Some(finality);
                 }
             }
             let child;
@@ -210,11 +241,8 @@ impl OfflineShares {
     /// height either agrees, or is shown not to follow `parent`.
     async fn header_after(&mut self, parent: &Header) -> Option<(Arc<Opened>, Header)> {
         let height = parent.height.next();
-        let lowest = SegmentId { last: height, first: Height::GENESIS, hash: Hash::ZERO };
-        let reaching = self.names.range(lowest..).map(|(segment, _)| *segment);
-        let near = reaching.take_while(|it| it.last.above(height) < SEGMENT_HEIGHTS);
         let mut found: Option<(Arc<Opened>, Header)> = None;
-        for segment in Vec::from_iter(near.filter(|it| it.first <= height)) {
+        for segment in self.segments_at(height) {
             let opened = self.open(segment).await;
             let header = opened.header(height).await?;
             let is_abandoned = self.choice.is_some_and(|choice| choice.abandons(&header));

@@ -6,6 +6,7 @@ mod cancel;
 mod control;
 pub mod describe;
 mod fares;
+mod in_export;
 mod look;
 mod mandates;
 mod options;

@@ -66,6 +66,8 @@ pub struct Options {
     /// the new genesis was made, given that export's for-clients.json.
     #[arg(long, value_name = "PROOF", requires = "order")]
     pub in_export: Option<PathBuf>,
+    #[command(flatten)]
+    pub old_node: super::in_export::OldNode,
     /// Where to keep the payment and its certificate. If the file exists, no other payment is made
     /// [default: payments/ID.json, in the network's folder if any]
     #[arg(long, value_name = "FILE")]

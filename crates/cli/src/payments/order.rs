@@ -7,12 +7,12 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tollway_client::{Canceller, Client, OrderOutcome, Payment, Sought, Update};
-use tollway_datadir::read_json;
 use tollway_protocol::{Action, ChainSpec, Code, Order};
 
 use super::{
     cancel::{self, Unpaid},
     describe::Paid,
+    in_export::{self, OldNode},
     mandates::{as_reader, what_is_left},
     options::Options,
     reasons::{because, explaining_delay, telling_of_decline, why_unknown},
@@ -22,7 +22,7 @@ use crate::{
     exit::Exit,
     key_options::{KeyOptions, blame},
     output::{Output, note},
-    state_proof::{Proof, absence},
+    state_proof::absence,
 };
 
 pub async fn pay(order: &Order, options: &Options, output: Output) -> Result<Paid> {
@@ -38,7 +38,9 @@ pub async fn pay(order: &Order, options: &Options, output: Output) -> Result<Pai
     let expiry = humantime::format_rfc3339_seconds(expiry);
     let timeout = *options.connection.timeout;
     let answer = match &options.in_export {
-        Some(proof) => Update::Done(find_in_export(&client, order, proof, timeout).await?),
+        Some(proof) => {
+            Update::Done(find_in_export(&client, order, (proof, &options.old_node), timeout).await?)
+        }
         None => offer(&client, order, options, output).await?,
     };
     let left = async |refusal| {
@@ -167,12 +169,11 @@ async fn offer(
 async fn find_in_export(
     client: &Client,
     order: &Order,
-    proof: &Path,
+    export: (&Path, &OldNode),
     timeout: Duration,
 ) -> Result<OrderOutcome> {
-    let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;
-    let found = client.search_blocks(Sought::Order(*order), &included, timeout).await;
-    match found.context(Exit::Unknown)? {
+    let (found, included) = in_export::find(client, Sought::Order(*order), export, timeout).await?;
+    match found {
         Some(payment) => Ok(OrderOutcome::of_payment(order, payment)),
         None => Err(anyhow!(absence(&included)).context(Exit::Refused)),
     }

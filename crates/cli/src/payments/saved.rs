@@ -8,12 +8,12 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use tollway_client::{Client, Holder, Outcome, Payment, Sought, Unpaid};
-use tollway_datadir::read_json;
 use tollway_protocol::{Certificate, ChainSpec, Code, Position, Timestamp, Transfer};
 
 use super::{
     control,
     describe::{Described, Paid},
+    in_export::{self, OldNode},
     mandates::what_is_left,
     reasons::{because, explaining_delay, why_unknown},
     record::Record,
@@ -25,7 +25,7 @@ use crate::{
     key_options::KeyOptions,
     output::Output,
     setup::accounts::Accounts,
-    state_proof::{ACCOUNTS_FILE, Proof, absence},
+    state_proof::{ACCOUNTS_FILE, absence},
 };
 
 const REPLACED_KEY: &str = ". If the key has been replaced on a private network, add --key with the present one, or a \
@@ -48,6 +48,8 @@ pub struct ResolveOptions {
     /// made, given that export's for-clients.json. One of the old network's nodes is enough.
     #[arg(long, value_name = "PROOF")]
     in_export: Option<PathBuf>,
+    #[command(flatten)]
+    old_node: OldNode,
     #[command(flatten)]
     key: KeyOptions,
     #[command(flatten)]
@@ -83,7 +85,7 @@ pub fn in_doubt(error: anyhow::Error) -> anyhow::Error {
 }
 
 async fn look_up(options: &ResolveOptions) -> Result<Paid> {
-    let ResolveOptions { file, in_export, key, connection } = options;
+    let ResolveOptions { file, in_export, old_node, key, connection } = options;
     let (client, timeout) = (connection.client_as(key)?, *connection.timeout);
     let mut record = Record::read(file, client.spec())?;
     let signed = [record.signed()];
@@ -93,9 +95,8 @@ async fn look_up(options: &ResolveOptions) -> Result<Paid> {
         return paid.map_err(|error| control::qualify(error, signed[0].transfer.to.terms().action));
     };
     // A saved certificate settles nothing: it may be of a later block, or of another chain.
-    let included = read_json::<Proof>(proof)?.included(client.spec()).context(Exit::Unproven)?;
     let sought = Sought::HolderOfId(signed[0].transfer);
-    let found = client.search_blocks(sought, &included, timeout).await.context(Exit::Unknown)?;
+    let (found, included) = in_export::find(&client, sought, (proof, old_node), timeout).await?;
     if found.as_ref().is_none_or(|it| !it.signed.transfer.is_version_of(&signed[0].transfer)) {
         ensure_signed(&record, proof, client.spec()).context(Exit::Unknown)?;
         if let Some(Payment { signed: holder, position, certificate }) = found {

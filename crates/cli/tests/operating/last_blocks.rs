@@ -23,7 +23,9 @@ use tollway_rig::{
 };
 
 use crate::{
-    program::{ACCOUNTS, BALANCE, UNKNOWN, eventually, fail, shell, succeed, tollway},
+    program::{
+        ACCOUNTS, BALANCE, REFUSED, UNKNOWN, eventually, exit_with, fail, shell, succeed, tollway,
+    },
     traffic,
 };
 
@@ -140,10 +142,8 @@ async fn an_export_counts_the_blocks_in_shares_and_includes_them_once_it_has_eno
     fail(root, "export-state --dir network/node-0 --out none", "may prove a later block");
 }
 
-/// `journal/bugs/bug-in-export-cannot-read-shares.md`.
 #[tokio::test]
-#[should_panic(expected = "the payment stays in doubt")]
-async fn known_bug_a_payment_in_an_export_from_shares_is_found_at_the_node_that_made_it() {
+async fn a_payment_in_an_export_from_shares_is_found_in_the_folder_that_it_was_made_from() {
     let folder = tempdir().unwrap();
     let root = folder.path();
     let (mut network, _) = after_a_payment(root, 1, SEGMENT_HEIGHTS).await;
@@ -155,18 +155,25 @@ async fn known_bug_a_payment_in_an_export_from_shares_is_found_at_the_node_that_
     empty_data(&network);
     export(root, "last", &format!("--through {paid}"));
 
-    network.start(0).unwrap();
-    network.wait_for(0, |_| true).await.unwrap();
-    let ask = format!("{pay} --in-export last/for-clients.json --timeout 5s");
-    let code = tollway(root, &ask).output().unwrap().status.code();
-    assert_ne!(code, Some(UNKNOWN), "the payment stays in doubt");
-    assert_eq!(code, Some(0));
+    export(root, "short", &format!("--through {}", paid.minus(1)));
+
+    let ask = |command: &str, export| {
+        format!("{command} --in-export {export}/for-clients.json --old-node network/node-0")
+    };
+    assert_eq!(
+        succeed(root, &ask(&format!("{pay} --save fare.json"), "last"))["position"]["height"],
+        paid.0
+    );
+    succeed(root, "verify --dir network fare.json");
+    succeed(root, &ask("resolve --dir network fare.json", "last"));
+    exit_with(root, &ask(&pay, "short"), REFUSED, "not in blocks");
+    exit_with(root, &ask(&pay.replace("fare", "other"), "last"), REFUSED, "not in blocks");
+    fs::remove_dir_all(root.join("network/node-0/shares")).unwrap();
+    exit_with(root, &ask(&pay, "last"), UNKNOWN, "lacks block");
 }
 
-/// `journal/bugs/bug-choice-just-before-a-handover.md`.
 #[tokio::test]
-#[should_panic(expected = "the chain stands still")]
-async fn known_bug_a_choice_of_the_block_before_a_committees_last_lets_the_chain_go_on() {
+async fn a_choice_of_the_block_before_a_committees_last_lets_the_chain_go_on() {
     let folder = tempdir().unwrap();
     let root = folder.path();
     let setup = Setup { block_interval_ms: 1000, ..Setup::default() };

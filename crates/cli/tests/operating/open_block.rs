@@ -73,13 +73,27 @@ async fn a_payment_in_an_open_block_outlasts_a_restore_is_exported_and_is_proved
     }
     exit_with(root, "verify --dir network all/proof.json", UNKNOWN, "no committed block carries");
 
-    network.start(FOLLOWER).unwrap();
-    assert_eq!(status(&network).await["open_slice"], open_slice);
     let ask =
         |order, export| format!("{pay} --order fare-{order} --in-export {export}/for-clients.json");
+    let in_folder = format!("{} --old-node network/node-1", ask(orders, "all"));
+    assert_eq!(succeed(root, &in_folder)["position"], position);
+    network.start(FOLLOWER).unwrap();
+    assert_eq!(status(&network).await["open_slice"], open_slice);
     assert_eq!(succeed(root, &ask(orders, "all"))["position"], position);
     exit_with(root, &ask(orders + 1, "all"), REFUSED, "not in blocks");
     exit_with(root, &ask(orders, "short"), REFUSED, "not in blocks");
+
+    // Once its block is whole, a choice of a later one cannot name that slice.
+    network.start(VALIDATOR).unwrap();
+    network.wait_for(FOLLOWER, |status| status.ordered_height.0 > height).await.unwrap();
+    [VALIDATOR, FOLLOWER].into_iter().for_each(|node| network.kill(node));
+    let (dir, slice) = (network.folder().node_path(FOLLOWER), open_slice["hash"].as_str().unwrap());
+    let (path, block, later) = (dir.join("node.toml"), "11".repeat(32), height + 99);
+    let line = format!(
+        "choice = {{ number = 1, height = {later}, hash = \"{block}\", slice = \"{slice}\" }}\n"
+    );
+    fs::write(&path, line + &fs::read_to_string(&path).unwrap()).unwrap();
+    exit_with(root, "node --dir network/node-1", 1, "does not follow the chosen block");
 }
 
 #[test]
