@@ -161,6 +161,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [capacity-for-voters.md](capacity-for-voters.md) | Giving blocks only to validators that vote, and counting only what they admit |
 | [time-to-commit.md](time-to-commit.md) | Syncs, writes and signatures between a block's time and its commit |
 | [fewer-messages.md](fewer-messages.md) | What one view costs a validator, and sending certificates and words of saving to few |
+| [path-of-a-view.md](path-of-a-view.md) | A close that costs no more than a slice, looking batches up before their cut, and why a proof keeps two syncs |
 | [following.md](following.md) | Voting on a majority's work, so that a commit waits only for the slowest machine's signatures |
 | [slowest-machine.md](slowest-machine.md) | What a payment still waits for the slowest machine to do, with a third down or lying |
 | [two-cores.md](two-cores.md) | A machine that has lost most of its cores: why it held the chain for seconds, and the work that it is now spared |

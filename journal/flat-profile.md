@@ -20,7 +20,7 @@ The runtime took a quarter of a core at 55,000/s, and a third at 22,500/s with e
 
 **Tried: a filter of the accounts that a block names.** With slices a sender is looked up in up to ten summaries, and is in none of them. [The trial](trials/account-filter.patch) gives each summary 16 bits an account, and skips the lookup on a miss.
 Two nodes with it ran beside two without, twice. The lookups fell from 2.8 to 3.1% of a node to 2.0 to 2.3%. But the threads that derive took 1.32 to 1.46 µs a transfer with it, and 1.31 to 1.43 without.
-Building the filter may take back what it saves, which was not traced. That program also had an idle heap sampler. The ledger's tests pass with it. It was not kept.
+Building the filter may take back what it saves, which was not traced. That program also had an idle heap sampler. The ledger's tests pass with it. It was not kept then. [A filter came later](path-of-a-view.md), to spare the close a second summary.
 
 **Weighed and not built.** Larger checks without IFMA would save a validator 1 to 1.5 µs by estimate, but [they cost waiting](vouching-with-slices.md#a-checks-size). Only arithmetic that takes several square roots at once would reach the target.
 

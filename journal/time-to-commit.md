@@ -94,7 +94,7 @@ The ring's cost is that a certificate which only one validator has takes about t
 
 ## Not done
 
-- **Deriving ahead of the cut.** It is the largest step on the slowest machine. A transfer's look-ups depend only on the parent, so they could be made as its batch is checked.
+- **Deriving ahead of the cut.** It is the largest step on the slowest machine. A transfer's look-ups depend only on the parent, so they could be made as its batch is checked. [It has since been built](path-of-a-view.md).
 - **Taking f + 1 *notarize* votes as vouches** for the last batches' signatures. That might save the slowest machine 30 ms, but it changes invariant 14.
 - **Voting to notarize on f + 1 others' votes,** and deriving meanwhile. The block is still needed for the second vote, so that would save only about 40 ms, and a notarization would prove less. Both votes have since come to [follow a majority](following.md).
 - **Keeping honest leaders under attack.** With 33 liars telling `scatter,no-votes`, four terms ended over late batches in 30 s. A quicker rise of the bound would spare them, but a liar that then leads can use all of it.
