@@ -167,4 +167,5 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [two-cores.md](two-cores.md) | A machine that has lost most of its cores: why it held the chain for seconds, and the work that it is now spared |
 | [sealed-votes.md](sealed-votes.md) | Taking the vote guard's delay off a commit |
 | [lighter-mempool.md](lighter-mempool.md) | Taking the reserve and the cache misses off the mempool's one task |
+| [before-the-cut.md](before-the-cut.md) | Cuts that a fare misses, and the burn beside the votes |
 | [slices-speed.md](slices-speed.md) | Making slices quick among 100: the leader's policy, the first slice, busy lanes and the cores |
