@@ -205,3 +205,30 @@ a batch that just misses a cut waits a notarization and a commit, which took 400
 A voter that lacks a block now stays patient if that block's parent is an earlier leader's, or if the view is already final. That stops no clock, as the rejected patch did, so the test that it had failed is unchanged, and the patch is deleted.
 The price is that those whom `bare-majority` leaves to follow no longer complain of a late commit once it is final. Among 31 with whole blocks, in one seed, the first liar now kept its term with a p99 of 1,090 ms, where all three had gone with one of 1,030.
 With slices it kept its term with a p99 of 546. Neither run with whole blocks evicted an honest leader, so the test of this is a scripted scene.
+
+## Judging by dates
+
+**Problem.** Honest leaders [were still evicted](bugs/bug-honest-leaders-evicted.md), and each earlier cure had been one more excuse. These rules replace the excuse for a first block's date and the separate one for deafness.
+
+| Rule | Why it has this form |
+|---|---|
+| A batch's deadline counts once a committed block has left it out, though it was owed two thirds of a bound before the block's date | The deadline itself is the old one. So no leader goes sooner than before, and a censor goes at most one commit later |
+| A block counts as dated no earlier than a bound before its commit | A leader chooses its date. By the date alone, a liar could have made payments wait about an interval and four bounds |
+| No clock runs while a quorum's frames are overdue, nor for as long again, up to a heartbeat and 40 ms | With f down the slowest machine is in that quorum. A whole heartbeat for each short lapse would have kept dead leaders |
+| The bound has twice the validator's worst stall of the last minute, up to about 1.2 s | A timer shows only the part of a stall after it was due. On a busy chain reviews come long before their timers, so stalls of under 200 ms are seldom seen, and cost nothing |
+| It has four of the validator's last sync, less 50 ms, if that is under about 1.2 s. Silence does not | Quick disks change nothing, and no frame waits for a disk |
+
+**What it gains.** Among 7 simulated validators whose every sync took 100 ms, a leader crashed. In three seeds 0.4.0 then evicted 10 live leaders, and with 160 ms it evicted 15. Now none goes.
+At about 250 ms a view reaches the engine's timeout, and terms fail as before.
+
+**What it costs.** These are mostly worked out, and no lie is adapted to them yet. A liar that keeps its term can have payments wait about one bound longer. Where most validators have stalled for 300 ms, a dead leader stays up to 600 ms longer for a minute.
+A new committee's leader can wait a heartbeat for frames that were sent before it had its seat. A stalling leader's successor may have one bound more, if the first left a block open: in one simulated seed, two such liars made the worst wait 798 ms, where it was 688.
+
+**What failed.** All were simulated, with one seed each.
+
+- **Sparing every term's first block.** The second of two `postpone` liars then had its empty block committed, and kept its term for another. The worst wait went from 1.39 to 1.88 s. Only a first block after 2 s without one is spared now.
+- **Allowing for syncs of any length,** in three forms. Up to a bound of 2.4 s, syncs of 400 ms had four terms fail at one bound, one of them by the engine's timeout. Added to what strikes allow, and to the patience and that timeout,
+  it hid how slow terms were to end: with syncs of 3 s the backoff skipped no steps. With that mended, one slow disk of a second kept a term alive for three blocks, and seven more then failed, since the quick validators had learned nothing. So very slow disks are left to strikes.
+- **The quorum rule alone.** At a handover with three of ten down and two slow to make files, the first leader still went. It had proposed before the last validator could hear it.
+- **Having every leader wait until it has heard a quorum.** That put a new network's first block off by 80 ms, for nothing: a quorum has voted to end the two blank terms before it.
+- **Our first test of that handover passed with the old rules.** It took the first term for the handover's own, since that term had always been lost.

@@ -46,6 +46,8 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-controllers-mandates-outlast-its-key.md](bug-controllers-mandates-outlast-its-key.md) | Mandates that a thief gives with a controller's key outlast that key |
 | [bug-emptied-account-cannot-revoke.md](bug-emptied-account-cannot-revoke.md) | An account that its payee has emptied cannot revoke the mandate |
 | [bug-later-taps-strand-an-earlier-one.md](bug-later-taps-strand-an-earlier-one.md) | A card's later taps strand an earlier one |
+| [bug-honest-leaders-evicted.md](bug-honest-leaders-evicted.md) | Honest leaders were evicted for a slow quorum, a common stall, or a committee that was still starting |
+| [bug-gap-counts-first-certificates.md](bug-gap-counts-first-certificates.md) | The load tool's gap was up to 440 ms too long |
 | [bug-complaint-just-after-deafness.md](bug-complaint-just-after-deafness.md) | A validator that had just begun to hear again called the leader silent |
 | [bug-old-statement-ends.md](bug-old-statement-ends.md) | A statement that ended was over 30 s old |
 | [bug-dashboard-misleads.md](bug-dashboard-misleads.md) | The dashboard denied payments, and showed holds as paid and revoked mandates as in force |

@@ -9,6 +9,7 @@ pub struct DiskWaits {
     host: Host,
     /// When each began, oldest first.
     open: Watch<Vec<SystemTime>>,
+    vote_sync: Watch<Duration>,
 }
 
 /// Ends when it is dropped, so work that is given up does not count for ever.
@@ -19,13 +20,26 @@ struct Wait<'a> {
 
 impl DiskWaits {
     pub fn new(host: Host) -> Self {
-        Self { host, open: Watch::default() }
+        Self { host, open: Watch::default(), vote_sync: Watch::default() }
     }
 
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
         let wait = Wait { open: &self.open, began_at: self.host.clock() };
         self.open.update(|open| open.push(wait.began_at));
         work.await
+    }
+
+    /// The same for the sync of a vote, which is timed too.
+    pub async fn during_vote<T>(&self, sync: impl Future<Output = T>) -> T {
+        let began_at = self.host.clock();
+        let result = self.during(sync).await;
+        self.vote_sync.set(self.host.since(began_at));
+        result
+    }
+
+    /// How long the last vote took to sync.
+    pub fn vote_sync(&self) -> Duration {
+        self.vote_sync.get()
     }
 
     /// How long the oldest has lasted so far. Zero if there is none.

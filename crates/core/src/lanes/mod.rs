@@ -643,14 +643,12 @@ impl Lanes {
             .map(|heard| heard.at)
     }
 
-    /// The latest time since which f + 1 other validators have each sent a frame, if so many ever have.
-    pub fn peers_heard_at(&self, now: SystemTime) -> Option<SystemTime> {
-        if self.lanes.len() == 1 {
-            return Some(now);
-        }
-        let mut times = Vec::from_iter(self.heard.values().map(|heard| heard.at));
+    /// The latest time since which a quorum of voters, with this one, have each sent a frame, if so many ever have.
+    pub fn quorum_heard_at(&self, now: SystemTime) -> Option<SystemTime> {
+        let validators = (0..self.lanes.len() as u16).map(ValidatorIndex);
+        let mut times = Vec::from_iter(validators.filter_map(|it| self.voter_heard_at(it, now)));
         times.sort_unstable();
-        times.into_iter().nth_back(self.epoch.faults())
+        times.into_iter().nth_back(self.epoch.quorum() - 1)
     }
 
     /// How many other validators' complaints name one of these terms.

@@ -24,6 +24,19 @@ pub(super) enum Failure {
     Other,
 }
 
+/// The bound at one moment, and what it is made of.
+#[derive(Clone, Copy)]
+pub(super) struct Bounds {
+    pub whole: Duration,
+    /// With no strike, stall or slow sync.
+    pub least: Duration,
+    /// What strikes add to that, and what this node's own stalls do.
+    pub raised_by: Duration,
+    pub for_stalls: Duration,
+    /// See [`Backoff::short_bound`].
+    pub short: Duration,
+}
+
 pub(super) struct Backoff {
     allowance: Duration,
     /// Of each strike beyond [`STRIKES_QUICK`].
@@ -51,13 +64,32 @@ impl Backoff {
         }
     }
 
+    /// A leader and its voters may well stall and sync as this node does, so no term has to fail to show that.
+    pub fn bounds(
+        &self,
+        strikes: u32,
+        round_trip: Duration,
+        stall: Duration,
+        sync: Duration,
+    ) -> Bounds {
+        let (least, struck) = (self.bound(0, round_trip), self.bound(strikes, round_trip));
+        let short = self.short_bound(round_trip);
+        let for_stalls = stall.min(short / 2);
+        // The allowance has room for quick syncs. Very slow ones outlast the engine's timeout, which only strikes
+        // stretch, so allowing for those would only lengthen terms that have to fail.
+        let syncs = (sync * OVERRUNS_ALLOWED).saturating_sub(ALLOWANCE / 3);
+        let for_syncs = if syncs < short / 2 { syncs } else { Duration::ZERO };
+        let whole = struck.max(least + for_stalls + for_syncs);
+        Bounds { whole, least, raised_by: struck - least, for_stalls, short }
+    }
+
     /// The bound at so many `strikes`, where a quorum answers within `round_trip`.
-    pub fn bound(&self, strikes: u32, round_trip: Duration) -> Duration {
+    fn bound(&self, strikes: u32, round_trip: Duration) -> Duration {
         self.grown(self.growth(strikes), round_trip)
     }
 
     /// About two seconds. Only late terms on a slow chain raise the bound further.
-    pub fn short_bound(&self, round_trip: Duration) -> Duration {
+    fn short_bound(&self, round_trip: Duration) -> Duration {
         self.bound(STRIKES_QUICK, round_trip)
     }
 

@@ -30,8 +30,8 @@ pub struct Facts {
     pub leader_heard_at: Option<SystemTime>,
     /// The same for the leaders of the next terms.
     pub successors_heard_at: [Option<SystemTime>; SUCCESSORS_COVERED],
-    /// See [`crate::lanes::Lanes::peers_heard_at`].
-    pub peers_heard_at: Option<SystemTime>,
+    /// See [`crate::lanes::Lanes::quorum_heard_at`].
+    pub quorum_heard_at: Option<SystemTime>,
     /// How many other validators' complaints name one of [`covering_terms`].
     pub complaints: usize,
     /// Whether this term has an uncommitted block that a majority have voted for, and that this validator
@@ -52,6 +52,8 @@ pub struct Facts {
     pub awaits_execution: bool,
     /// How long a quorum takes to answer this node.
     pub round_trip: Duration,
+    /// How long this node's disk took to sync its last vote.
+    pub vote_sync: Duration,
     pub votes_heard: VotesHeard,
     /// The most strikes that a majority say that they have. One that has restarted, or has skipped
     /// terms, would otherwise give every term up too soon.

@@ -57,7 +57,7 @@ pub const GROWTH_MAX: f64 = 180.0;
 /// Ending a term takes one sync and one round of votes. A commit takes about so many times that.
 pub const OVERRUNS_ALLOWED: u32 = 4;
 
-/// The bound falls by a third in each such span without a strike.
+/// The bound falls by a third in each such span without a strike. A node's own stall raises it for as long.
 pub const STRIKE_LASTS: Duration = Duration::from_secs(60);
 
 /// A strike also lasts at least so many bounds, since a network that stays slow loses a term when it is forgiven.

@@ -1,9 +1,11 @@
+use tollway_protocol::{Height, ValidatorIndex};
+
 use super::{
     Grievance::{NoCommit, NoSlice, Overdue, Silent},
     limits::{ALLOWANCE, STRIKE_LASTS},
     *,
 };
-use crate::lanes::Owed;
+use crate::lanes::{Owed, limits::FRAME_PAUSE_MAX};
 
 const VALIDATORS: usize = 10;
 const MAJORITY: usize = 6;
@@ -43,7 +45,7 @@ impl Validator {
             owed: Owed { since: at(0), lane: None, overfilled_in: Term(0), passed_over: None },
             leader_heard_at: Some(at(0)),
             successors_heard_at: [Some(at(1 << 30)); _],
-            peers_heard_at: Some(at(1 << 30)),
+            quorum_heard_at: Some(at(1 << 30)),
             complaints: 0,
             is_block_backed: false,
             has_proposal: false,
@@ -54,6 +56,7 @@ impl Validator {
             slice_owed_since: None,
             awaits_execution: false,
             round_trip: Duration::from_millis(20),
+            vote_sync: Duration::ZERO,
             votes_heard: VotesHeard::default(),
             shared_strikes: 0,
         };
@@ -233,42 +236,89 @@ fn a_slow_commit_is_excused_only_if_nobody_complains() {
     }
 }
 
+/// A timer that was due at `due_ms` fires so much later.
+fn stalled(is_leader_up: bool, due_ms: u64, stall_ms: u64) -> Validator {
+    let mut validator = Validator::new(3);
+    validator.is_leader_up = is_leader_up;
+    validator.wait(due_ms - 1);
+    validator.ms = due_ms + stall_ms;
+    validator.see(|_| {});
+    validator
+}
+
 #[test]
 fn a_validator_that_was_stalled_takes_as_long_again_or_a_bound_before_it_complains() {
-    for (stall_ms, catching_up_ms) in [(50, 50), (5000, BOUND_MS)] {
-        for is_leader_up in [true, false] {
-            let mut validator = Validator::new(3);
-            validator.is_leader_up = is_leader_up;
-            let (due_ms, grievance) = match is_leader_up {
-                true => (INTERVAL_MS + PART_MS, NoCommit),
-                false => (HEARTBEAT.as_millis() as u64 + PART_MS, Silent),
-            };
-            validator.wait(due_ms - 1);
-            validator.ms = due_ms + stall_ms;
-            validator.see(|_| {});
-            let expected = due_ms + stall_ms + catching_up_ms;
-            assert_eq!(validator.complains_at(), Some((expected, grievance)));
-        }
+    let (silence_ms, block_ms) = (HEARTBEAT.as_millis() as u64 + PART_MS, INTERVAL_MS + PART_MS);
+    // The stall also raises the bound, of which the leader has two thirds.
+    for (stall_ms, catching_up_ms, raised_ms) in [(60, 60, 80), (5000, BOUND_MS, 798)] {
+        let until_ms = stall_ms + catching_up_ms;
+        let complaint = stalled(false, silence_ms, stall_ms).complains_at();
+        assert_eq!(complaint, Some((silence_ms + until_ms, Silent)));
+        let complaint = stalled(true, block_ms, stall_ms).complains_at();
+        assert_eq!(complaint, Some((block_ms + until_ms + raised_ms, NoCommit)));
     }
 }
 
 #[test]
-fn a_validator_that_hears_from_under_f_plus_one_blames_nobody_until_it_hears_again() {
-    for is_leader_up in [true, false] {
+fn for_a_minute_a_leader_may_stall_for_twice_as_long_as_this_validator_has_up_to_about_a_second() {
+    for (stall_ms, later_ms, allowed_ms) in [(150, 5000, 300), (150, 61_000, 0), (3000, 5000, 1197)]
+    {
+        let mut validator = stalled(true, HEARTBEAT.as_millis() as u64 + PART_MS, stall_ms);
+        let silent_from = validator.ms + later_ms;
+        while validator.ms < silent_from {
+            validator.commit();
+            assert!(validator.is_content_until(validator.ms + INTERVAL_MS));
+        }
+        assert!(validator.bound_ms().abs_diff(BOUND_MS + allowed_ms) <= 1);
+        validator.commit();
+        validator.back();
+        validator.is_leader_up = false;
+        let expected = silent_from + HEARTBEAT.as_millis() as u64 + PART_MS + allowed_ms;
+        assert_eq!(validator.complains_at(), Some((expected, Silent)));
+    }
+}
+
+#[test]
+fn its_own_slow_syncs_raise_the_bound_unless_only_strikes_can_help_and_excuse_no_silence() {
+    for (sync_ms, bound_ms) in [(10, BOUND_MS), (300, BOUND_MS + 1150), (400, BOUND_MS)] {
         let mut validator = Validator::new(3);
         validator.is_leader_up = false;
-        validator.facts.peers_heard_at = Some(at(60));
+        validator.see(|facts| facts.vote_sync = Duration::from_millis(sync_ms));
+        assert_eq!(validator.bound_ms(), bound_ms);
+        let silence_ms = HEARTBEAT.as_millis() as u64 + PART_MS;
+        assert_eq!(validator.complains_at(), Some((silence_ms, Silent)));
+    }
+}
+
+#[test]
+fn a_validator_that_hears_no_quorum_blames_nobody_until_it_does() {
+    let frame_gap_ms = (HEARTBEAT + FRAME_PAUSE_MAX).as_millis() as u64;
+    for (heard_at, is_leader_up) in [(Some(at(60)), true), (Some(at(60)), false), (None, false)] {
+        let mut validator = Validator::new(3);
+        validator.is_leader_up = false;
+        validator.see(|facts| facts.quorum_heard_at = heard_at);
         assert!(validator.is_content_until(1500));
         validator.is_leader_up = is_leader_up;
-        validator.see(|facts| facts.peers_heard_at = Some(at(1 << 30)));
-        let (ms, grievance) = validator.complains_at().unwrap();
-        let (expected, span) = match is_leader_up {
-            true => (NoCommit, 1400 + INTERVAL_MS + PART_MS..1500 + INTERVAL_MS + PART_MS),
-            // A live leader would have been heard within a heartbeat.
-            false => (Silent, 1750..1751),
+        validator.see(|facts| facts.quorum_heard_at = Some(at(1 << 30)));
+        let expected = match is_leader_up {
+            true => (1500 - 60 + INTERVAL_MS + PART_MS, NoCommit),
+            // A live leader's next frame would have come by then.
+            false => (1500 + frame_gap_ms, Silent),
         };
-        assert!(grievance == expected && span.contains(&ms), "{grievance:?} at {ms} ms");
+        assert_eq!(validator.complains_at(), Some(expected));
     }
+}
+
+/// With f down, the quorum has the slowest machine in it.
+#[test]
+fn a_quorums_frames_that_are_a_little_late_keep_a_dead_leader_only_a_little_longer() {
+    let mut validator = Validator::new(3);
+    validator.is_leader_up = false;
+    validator.facts.quorum_heard_at = Some(at(90));
+    validator.wait(400);
+    validator.facts.quorum_heard_at = Some(at(400));
+    let (ms, grievance) = validator.complains_at().unwrap();
+    assert!(grievance == Silent && (420..=440).contains(&ms), "{grievance:?} at {ms} ms");
 }
 
 #[test]
@@ -335,23 +385,41 @@ fn a_new_leaders_bound_runs_from_when_its_first_cut_is_due() {
     assert_eq!(validator.complains_at(), Some((3400 + BOUND_MS, NoCommit)));
 }
 
-/// Otherwise each honest leader would be evicted at its second block, and leave the next in the same place.
+/// A slow quorum can put the next cut off, and the leader cannot help that.
 #[test]
-fn a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_date() {
-    // The cut is due at 300, and its block commits at 425 and is dated 525.
-    for (owed_ms, counts_from_ms) in [(310, 525), (290, 290)] {
+fn a_batch_has_a_deadline_of_its_own_only_once_a_block_of_a_later_date_has_left_it_out() {
+    // The block commits at 500. It counts as cut at its date, or a bound before its commit if that is later.
+    for (age_ms, owed_ms, expected) in [
+        (100, 259, (259 + INTERVAL_MS + PART_MS, Overdue(LANE))),
+        (100, 260, (2 * INTERVAL_MS + PART_MS, NoCommit)),
+        (300, 149, (149 + INTERVAL_MS + PART_MS, Overdue(LANE))),
+        (300, 150, (200 + BOUND_MS + INTERVAL_MS + PART_MS, NoCommit)),
+    ] {
         let mut validator = Validator::new(3);
-        validator.facts.first_block_wait = Duration::from_millis(300);
+        validator.wait(INTERVAL_MS);
+        validator.facts.committed_age = Duration::from_millis(age_ms);
+        validator.commit_leaving(at(owed_ms), Some(LANE));
+        assert_eq!(validator.complains_at(), Some(expected));
+    }
+}
+
+/// That block is cut before its date, and after an outage it may take nothing.
+#[test]
+fn a_terms_first_block_must_take_what_was_owed_well_before_its_cut_unless_the_chain_has_stood_still()
+ {
+    for (term_ms, owed_ms, is_left_out) in
+        [(1000, 859, true), (1000, 860, false), (2000, 100, false)]
+    {
+        let mut validator = Validator::new(3);
+        validator.wait(term_ms);
         validator.skip_term();
-        validator.facts.first_block_wait = Duration::ZERO;
-        validator.wait(400);
-        validator.back();
-        validator.wait(425);
-        validator.facts.committed_ahead = Duration::from_millis(100);
-        validator.commit();
-        validator.see(|facts| (facts.owed.since, facts.owed.lane) = (at(owed_ms), Some(LANE)));
-        let deadline = counts_from_ms + INTERVAL_MS + PART_MS;
-        assert_eq!(validator.complains_at(), Some((deadline, Overdue(LANE))));
+        validator.wait(term_ms + 100);
+        validator.commit_leaving(at(owed_ms), Some(LANE));
+        let expected = match is_left_out {
+            true => (owed_ms + INTERVAL_MS + PART_MS, Overdue(LANE)),
+            false => (term_ms + 100 + INTERVAL_MS + PART_MS, NoCommit),
+        };
+        assert_eq!(validator.complains_at(), Some(expected));
     }
 }
 
@@ -444,9 +512,9 @@ fn waits_for_this_nodes_own_execution_do_not_count_unless_the_leader_has_overfil
 #[test]
 fn a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it() {
     let mut validator = Validator::new(1);
-    validator.see(|facts| facts.owed.lane = Some(LANE));
     for start in [0, 500, 1000] {
         validator.wait(start);
+        validator.commit_leaving(at(0), Some(LANE));
         validator.see(|facts| facts.awaits_execution = true);
         validator.wait(start + 200);
         validator.see(|facts| facts.awaits_execution = false);
@@ -615,10 +683,12 @@ fn a_node_that_lags_is_patient_without_the_block() {
 #[test]
 fn a_block_that_has_begun_gets_a_bound_more_for_its_close_but_none_for_a_batch_that_is_left_out() {
     for (owed_ms, lane, expected) in [
-        (INTERVAL_MS, None, (BOUND_MS + INTERVAL_MS + PART_MS, NoCommit)),
+        (2 * INTERVAL_MS, None, (BOUND_MS + 2 * INTERVAL_MS + PART_MS, NoCommit)),
         (30, Some(LANE), (30 + INTERVAL_MS + PART_MS, Overdue(LANE))),
     ] {
         let mut validator = Validator::new(3);
+        validator.wait(INTERVAL_MS);
+        validator.commit();
         validator.see(|facts| {
             (facts.final_slice, facts.owed.since, facts.owed.lane) = (Some(7), at(owed_ms), lane);
             facts.has_proposal = true;

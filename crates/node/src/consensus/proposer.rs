@@ -41,6 +41,11 @@ impl Proposer {
             return None;
         }
         lanes.enter(view);
+        // A validator that has yet to take its seat would miss the proposal, and no vote is sent twice. If a term has
+        // failed since the parent, a quorum has voted for that.
+        if view == parent_view + 1 {
+            lanes.until(|lanes| lanes.quorum_heard_at(host.clock()).is_some()).await;
+        }
         self.voter.adopt(last).await;
         let parent = chain.snapshot().slice(last).map_or(last, |open| open.slice.header().parent);
         if parent == last && chain.snapshot().is_run_full(parent) && may_repeat_in(view) {

@@ -179,7 +179,7 @@ impl Copies {
     pub async fn save(&mut self, views: &Views) -> Result<(), DiskError> {
         let number = self.number + 1;
         let file = &self.files[(number % 2) as usize];
-        self.waits.during(file.write_durably(0, Body::pack(number, views))).await?;
+        self.waits.during_vote(file.write_durably(0, Body::pack(number, views))).await?;
         self.number = number;
         Ok(())
     }

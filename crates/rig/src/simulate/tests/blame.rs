@@ -6,7 +6,7 @@ use std::time::Duration;
 use tollway_core::term::Term;
 use tollway_node::Leaders;
 use tollway_p2p::Channel;
-use tollway_protocol::Rules;
+use tollway_protocol::{Height, Rules, ValidatorIndex};
 
 use super::{between, calm_network, scene::Scene};
 use crate::{
@@ -154,10 +154,9 @@ fn with_f_down_a_voter_that_has_yet_to_fetch_an_inherited_block_costs_the_new_le
     });
 }
 
-/// Crowded cores stall every node so, and a bound learns only by evictions.
+/// Crowded cores stall every node so.
 #[test]
-#[should_panic(expected = "an honest leader was evicted")]
-fn known_bug_a_leader_keeps_its_term_where_every_validator_stalls_now_and_then() {
+fn a_leader_keeps_its_term_where_every_validator_stalls_now_and_then() {
     let plan = ten(0);
     let leader = plan.leaders().next().expect("someone leads");
     let others = (0..VALIDATORS).filter(|&node| node != leader);
@@ -165,6 +164,103 @@ fn known_bug_a_leader_keeps_its_term_where_every_validator_stalls_now_and_then()
     let episodes = others.chain([leader]).zip((3000..).step_by(1000)).map(stall).collect();
     let Outcome { failures, headers, .. } = run(Plan { episodes, ..plan });
     assert_eq!(failures, [""; 0]);
+    let term = Term::of(headers[0].view);
+    assert!(headers.iter().all(|it| Term::of(it.view) == term), "an honest leader was evicted");
+}
+
+/// The terms of the blocks that a node has committed, from a height on.
+async fn terms_from(scene: &Scene, node: usize, first: Height) -> Vec<Term> {
+    let (store, mut terms) = (scene.gateway(node).node.store.clone(), Vec::new());
+    for height in (first.0..=scene.height(node)).map(Height) {
+        terms.push(Term::of(store.header(height).await.expect("it is committed").0.view));
+    }
+    terms
+}
+
+/// Each term from `first` on that was cut short had a dead leader.
+fn assert_no_live_leader_went(leaders: &Leaders, first: Term, terms: &[Term], dead: &[usize]) {
+    let is_live = |term: &Term| !dead.contains(&leaders.of_term(*term).index());
+    let first_live = (first.0..).map(Term).find(is_live);
+    assert_eq!(terms.last().copied(), first_live, "a live leader was evicted: {terms:?}");
+}
+
+/// Every block needs the validators that are last to make their new journals, or to learn of the handover.
+#[test]
+fn with_f_down_a_new_committees_first_live_leader_keeps_its_term_however_staggered_the_starts() {
+    for (seed, creation_ms, sync_ms) in [(0, 150, 0), (1, 300, 0), (2, 0, 60), (3, 100, 40)] {
+        Scene::play(Plan { joiners: 1, ..ten(seed) }, async |scene @ Scene(world)| {
+            let (through, leaver, slow, dead) = (0, 1, [2, 3], [7, 8, 9]);
+            scene.change(through, Vec::new()).await;
+            dead.into_iter().for_each(|node| drop(world.machines[node].stop(world, true)));
+            for (node, parts) in slow.into_iter().zip(1..) {
+                let mut ailments = world.machines[node].ailments.lock();
+                ailments.creation_delay = ms(creation_ms * parts / 2);
+                ailments.sync_delay = ms(sync_ms * parts / 2);
+            }
+            world.sleep(ms(5000)).await;
+            scene.replace(through, leaver).await;
+            let epoch = world.spec.newest_epoch();
+            let first = epoch.first_height();
+            assert!(scene.within(ms(20_000), || scene.height(through) > first.0 + 8).await);
+
+            let terms = terms_from(scene, through, first).await;
+            let is_dead = |it: &usize| {
+                dead.contains(&usize::from(epoch.number_of(ValidatorIndex(*it as u16))))
+            };
+            let dead = Vec::from_iter((0..VALIDATORS).filter(is_dead));
+            let leaders = Leaders::of_epoch(&world.spec, epoch);
+            assert_no_live_leader_went(&leaders, terms[0], &terms, &dead);
+        });
+    }
+}
+
+/// The kill comes at each part of a block in turn, and every commit then needs a slow voter. The f are either all
+/// dead, or one lives on to complain of each leader, which ends the others' patience.
+#[test]
+fn the_successor_of_leaders_that_are_killed_keeps_its_term_beside_a_slow_voter() {
+    for (kill_ms, liars) in (FAIL_AT_MS..FAIL_AT_MS + 500).step_by(100).zip([0, 1].repeat(3)) {
+        let mut plan = ten(0);
+        plan.workload.rides = 30;
+        let turns = Vec::from_iter(plan.leaders().take(VALIDATORS));
+        let (dead, slow) = (&turns[..FAULTS - liars], turns[FAULTS + 1]);
+        if liars > 0 {
+            plan.liars = [turns[FAULTS + 2]].into();
+            plan.lies = vec![Lie::NoVotes, Lie::FalseComplaints];
+        }
+        let slow_disk = Fault::SlowDisk { machines: [slow].into(), delay: ms(60) };
+        let mut episodes = Vec::from_iter(dead.iter().map(|&node| crash(node, kill_ms)));
+        episodes.push(between(kill_ms, ENDS_MS, slow_disk));
+        let outcome = run(Plan { episodes, ..plan });
+        assert_eq!(outcome.failures, [""; 0], "at {kill_ms} ms");
+        let mut terms = Vec::from_iter(outcome.headers.iter().map(|it| Term::of(it.view)));
+        terms.dedup();
+        assert_eq!(terms, [terms[0], Term(terms[0].0 + dead.len() as u64)], "at {kill_ms} ms");
+    }
+}
+
+/// A term's first block takes several syncs to be backed. Their own tell the validators what to allow.
+#[test]
+fn a_dead_leaders_successor_keeps_its_term_where_every_disk_is_slow() {
+    let plan = ten(0);
+    let slower = Fault::SlowDisk { machines: (0..VALIDATORS).collect(), delay: ms(80) };
+    let mut episodes = Vec::from([2000, 4000].map(|at_ms| between(at_ms, ENDS_MS, slower.clone())));
+    episodes.push(crash(plan.leaders().next().expect("someone leads"), 7000));
+    let outcome = run(Plan { episodes, ..plan });
+    assert_eq!(outcome.failures, [""; 0]);
+    assert_eq!(outcome.events["honest_leader_replaced"], 1);
+}
+
+/// To the others, that is a leader which has left a validator out.
+#[test]
+#[should_panic(expected = "an honest leader was evicted")]
+fn known_bug_liars_that_complain_beside_a_voter_that_stalls_cost_the_leader_nothing() {
+    let plan = Plan { lies: vec![Lie::NoVotes, Lie::FalseComplaints], ..ten(0) };
+    let turns = Vec::from_iter(plan.leaders().take(VALIDATORS));
+    let (honest, liars) = turns.split_at(VALIDATORS - FAULTS);
+    let stall = |at_ms| between(at_ms, at_ms + 900, Fault::Pause(Aim::Machine(honest[1])));
+    let episodes = (4000..13_000).step_by(2100).map(stall).collect();
+    let Outcome { headers, .. } =
+        run(Plan { liars: liars.iter().copied().collect(), episodes, ..plan });
     let term = Term::of(headers[0].view);
     assert!(headers.iter().all(|it| Term::of(it.view) == term), "an honest leader was evicted");
 }
