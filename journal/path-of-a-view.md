@@ -36,9 +36,7 @@ Doing it inside each check would have found the batch in the cache. But that mis
 
 ## What it gained
 
-### Among 100
-
-One run without the five and one with them, on the same machines, at 90,000 a second. Each figure is the median in ms over a quarter of the machines. The changes were timed together, but they shorten different steps.
+One run among 100 without the five and one with them, on the same machines, at 90,000 a second. Each figure is the median in ms over a quarter of the machines. The changes were timed together, but they shorten different steps.
 
 | Step | Before | After | By |
 |---|---|---|---|
@@ -49,6 +47,8 @@ One run without the five and one with them, on the same machines, at 90,000 a se
 | The deriving threads' CPU, ms a second | 115 | 40 | Some of that moved to other threads, which were not counted |
 
 **The clients' waits show no gain.** The second run had a slower leader, and a p50 and p99 of 158 and 256 ms against 148 and 211. Gains of 2 to 4 ms are far below what one run can show.
+
+**Not measured:** the p99 on one machine, the highest rate, and traffic that is mostly taps or draws. No quiet machine was free. On one machine the close took 9.5 ms more than a slice, so that is about what its p99 can gain.
 
 ## One sync for a slice's proof: not kept
 
